@@ -1,0 +1,1 @@
+"""hopsight names the datacenter switch that is dropping packets."""

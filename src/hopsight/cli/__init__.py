@@ -1,0 +1,1 @@
+"""Commands; starts and supervises the processes."""

@@ -1,0 +1,28 @@
+"""How hot loops are compiled: without the GIL, cached on disk, and never stale."""
+
+import hashlib
+import os
+from pathlib import Path
+
+import numba
+
+PACKAGE = Path(__file__).parent
+
+
+def _cache_folder() -> str:
+    """Numba checks only a function's own file, so a change to code that others inline moves the whole cache."""
+    shared = sorted([*PACKAGE.glob("wire/*.py"), PACKAGE / "topology" / "fabric.py", Path(__file__)])
+    stamp = hashlib.sha256(b"".join(path.read_bytes() for path in shared))
+    stamp.update(str(numba.config.BOUNDSCHECK).encode())
+    home = PACKAGE / "__pycache__" if os.access(PACKAGE, os.W_OK) else Path.home() / ".cache" / "hopsight"
+    return str(Path(os.environ.get("NUMBA_CACHE_DIR", home)) / f"kernels-{stamp.hexdigest()[:12]}")
+
+
+numba.config.CACHE_DIR = _cache_folder()
+
+# A loop that Python calls. It may allocate.
+kernel = numba.njit(cache=True, nogil=True, error_model="numpy")
+
+# A loop, or a step of one, that allocates nothing. Without reference counts, passing an array costs nothing.
+hot = numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)
+step = numba.njit(nogil=True, error_model="numpy", _nrt=False, forceinline=True)

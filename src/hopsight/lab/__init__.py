@@ -1,0 +1,1 @@
+"""Stand-in switches and hosts, drills and the simulator."""

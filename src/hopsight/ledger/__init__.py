@@ -1,0 +1,1 @@
+"""Plans, seals and alerts in etcd, and the archive behind it."""

@@ -1,0 +1,1 @@
+"""Weighs the evidence, names the switch and reports coverage."""

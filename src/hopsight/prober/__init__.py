@@ -1,0 +1,1 @@
+"""Plans probes, sends them, hears the replies and follows up the missing ones."""

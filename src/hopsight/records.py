@@ -1,0 +1,141 @@
+"""What the system confirms and reports: outcomes, alerts and coverage."""
+
+from dataclasses import dataclass, field
+from enum import IntEnum
+from typing import Literal
+
+import numpy as np
+from pydantic import BaseModel
+
+# A probe ID is (epoch, batch number, index). A batch's ID is that of its first probe.
+INDEX_BITS, NUMBER_BITS = 22, 24
+MAX_BATCH = 1 << INDEX_BITS
+
+
+def batch_id(epoch: int, number: int) -> int:
+    return (epoch << NUMBER_BITS | number) << INDEX_BITS
+
+
+def batch_of(probe_id: int) -> int:
+    return probe_id >> INDEX_BITS << INDEX_BITS
+
+
+def epoch_of(probe_id: int) -> int:
+    return probe_id >> (INDEX_BITS + NUMBER_BITS)
+
+
+class Outcome(IntEnum):
+    answered = 0
+    host_timeout = 1
+    network_timeout = 2
+    insufficient_evidence = 3
+
+
+@dataclass(frozen=True)
+class Intent:
+    """A prober's word, given before it sends, that it may send probes batch .. batch + count - 1."""
+
+    batch: int
+    count: int
+    plan: bytes  # see hopsight.plan
+
+
+@dataclass(frozen=True)
+class Seal:
+    """The outcomes of a batch. Every probe has the `usual` outcome but for the exceptions."""
+
+    intent: Intent
+    usual: Outcome
+    exceptions: np.ndarray  # uint32 indexes within the batch, ascending
+    outcomes: np.ndarray  # uint8, one for each exception
+    paths: bytes = b""  # of lost probes, capped; see hopsight.analyzer.paths
+
+
+class Evidence(BaseModel):
+    probe_id: str
+    leg: Literal["probe", "reply"]
+    last_seen: str | None
+    next: str | None
+    path: list[str | None] = []  # the switches on its flow's way out and back; null where none was seen
+
+
+class Loss(BaseModel):
+    estimate: float
+    low: float
+    high: float
+    lost: int
+    of: int
+
+
+class AlertEvent(BaseModel):
+    switch: str
+    seq: int
+    state: Literal["firing", "acknowledged", "resolved"]
+    kind: Literal["loss", "blackhole", "corruption", "down"]
+    at: float  # the writer's wall clock: for people, never for ordering
+    peer: str | None = None
+    chip: int | None = None
+    direction: Literal["down", "up", "across", "any"] = "any"
+    loss: Loss | None = None
+    evidence: list[Evidence] = []
+    ruled_out: list[str] = []
+    recheck: list[list[int]] = []  # flows that showed the fault, so that any localizer can see it end
+    by: str | None = None  # who acknowledged
+    note: str | None = None
+
+
+class Reason(IntEnum):
+    """Why a switch has its coverage."""
+
+    watched = 0
+    alert_open = 1
+    no_mirror_session = 2
+    mirror_silent = 3
+    not_probed = 4
+    mirror_lossy = 5
+    too_few_probes = 6
+    hosts_not_answering = 7
+    last_hop_loss = 8
+    loss_not_located = 9
+    blind = 10
+
+    @property
+    def coverage(self) -> str:
+        return _REASONS[self][0]
+
+    @property
+    def sentence(self) -> str:
+        return _REASONS[self][1]
+
+
+_REASONS = {
+    Reason.watched: ("healthy", "its mirror works and enough probes cross it"),
+    Reason.alert_open: ("faulty", "it has an open alert"),
+    Reason.no_mirror_session: ("unobserved", "the topology gives it no mirror session"),
+    Reason.mirror_silent: ("unobserved", "no copies are arriving from it"),
+    Reason.not_probed: ("unobserved", "no prober is reporting on it"),
+    Reason.mirror_lossy: ("partial", "too many of its copies are lost or late"),
+    Reason.too_few_probes: ("partial", "too few probes cross it to keep the promise"),
+    Reason.hosts_not_answering: ("partial", "its hosts are overloaded or silent, so their ports are not tested"),
+    Reason.last_hop_loss: ("partial", "probes vanish between it and its hosts, and either could be the cause"),
+    Reason.loss_not_located: ("partial", "probes vanish near it, and the evidence names no switch"),
+    Reason.blind: ("unobserved", "hopsight cannot reach its ledger or has no fresh analysis"),
+}
+
+
+class Notice(BaseModel):
+    """Trouble that is not a switch alert."""
+
+    kind: Literal["hosts_overloaded", "hosts_silent", "last_hop_loss", "unobserved_loss"]
+    switch: str
+    text: str
+
+
+@dataclass(frozen=True)
+class Coverage:
+    """One localizer's view, with an entry for each switch in the fabric's order."""
+
+    reasons: np.ndarray  # uint8, Reason
+    floors: np.ndarray  # float32: the least one-way loss that would be alerted in time; 1 if none would
+    notices: list[Notice] = field(default_factory=list)
+    nodes: dict[str, dict[str, float]] = field(default_factory=dict)  # each live node's counters

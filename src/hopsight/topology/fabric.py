@@ -1,0 +1,118 @@
+"""The topology as arrays. Switches, NICs and probers are numbered; names are only for people."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from hopsight.jit import kernel, step
+
+EGRESS_NONE, EGRESS_EDGE, EGRESS_ALL = range(3)
+TO_SWITCH, TO_NIC, TO_PROBER = range(3)
+MAX_LEVELS = 4
+
+
+@dataclass
+class Fabric:
+    """Switches are numbered level by level from the probers down, so the ToRs come last. NICs go rack by rack."""
+
+    names: list[str]
+    tiers: list[str]
+    pods: list[str]
+    level: np.ndarray  # int8; 0 is next to the probers
+    address: np.ndarray  # uint32
+    mac: np.ndarray  # int64
+    erspan: np.ndarray  # int8; 0 without a mirror session
+    egress: np.ndarray  # int8, EGRESS_*
+    port_start: np.ndarray  # int32; switch s has rows port_start[s]:port_start[s + 1] of the three below
+    port_kind: np.ndarray  # int8, TO_*
+    port_peer: np.ndarray  # int32; the number of a switch, NIC or prober
+    port_chip: np.ndarray  # int8
+    nic_address: np.ndarray  # uint32
+    nic_switch: np.ndarray  # int32
+    nic_host: list[str]
+    prober_names: list[str]
+    prober_address: np.ndarray  # uint32
+
+    def __len__(self) -> int:
+        return len(self.names)
+
+    @cached_property
+    def number(self) -> dict[str, int]:
+        return {name: number for number, name in enumerate(self.names)}
+
+    @cached_property
+    def levels(self) -> int:
+        return int(self.level[-1]) + 1
+
+    @cached_property
+    def first_tor(self) -> int:
+        return int(np.searchsorted(self.level, self.level[-1]))
+
+    @cached_property
+    def rack_start(self) -> np.ndarray:
+        """Rack r is under switch first_tor + r, and has NICs rack_start[r]:rack_start[r + 1]."""
+        return np.searchsorted(self.nic_switch, np.arange(self.first_tor, len(self) + 1)).astype(np.int32)
+
+    @cached_property
+    def above(self) -> list[list[int]]:
+        """For each switch, its neighbours towards the probers."""
+        return self._neighbours(-1)
+
+    @cached_property
+    def below(self) -> list[list[int]]:
+        return self._neighbours(1)
+
+    def _neighbours(self, step_down: int) -> list[list[int]]:
+        numbers = list(range(len(self)))  # one int object for each switch, shared by all the lists
+        found = []
+        for switch in numbers:
+            ports = self.ports(switch)
+            peers = self.port_peer[ports][self.port_kind[ports] == TO_SWITCH]
+            peers = np.unique(peers[self.level[peers] == self.level[switch] + step_down])
+            found.append([numbers[peer] for peer in peers.tolist()])
+        return found
+
+    def ports(self, switch: int) -> slice:
+        return slice(self.port_start[switch], self.port_start[switch + 1])
+
+    @cached_property
+    def chips(self) -> dict[int, dict[int, int]]:
+        """For each multi-chip switch, the chip that faces each neighbouring switch."""
+        found = {}
+        for switch in np.flatnonzero(np.maximum.reduceat(self.port_chip, self.port_start[:-1])).tolist():
+            ports = self.ports(switch)
+            linked = self.port_kind[ports] == TO_SWITCH
+            peers, chips = self.port_peer[ports][linked], self.port_chip[ports][linked]
+            found[switch] = dict(zip(peers.tolist(), chips.tolist(), strict=True))
+        return found
+
+
+def address_table(addresses: np.ndarray) -> np.ndarray:
+    """A hash table from address to its position in `addresses`, for `look_up`."""
+    table = np.full(4 << len(addresses).bit_length(), -1, np.int64)
+    _fill(table, addresses)
+    return table
+
+
+@step
+def _home(table, address):
+    return (address * 0x2545F4914F6CDD1D >> 36) & (len(table) - 1)
+
+
+@kernel
+def _fill(table, addresses):
+    for position in range(len(addresses)):
+        slot = _home(table, np.int64(addresses[position]))
+        while table[slot] >= 0:
+            slot = (slot + 1) & (len(table) - 1)
+        table[slot] = position << 32 | np.int64(addresses[position])
+
+
+@step
+def look_up(table, address):
+    """The position of an address, or -1."""
+    slot = _home(table, address)
+    while table[slot] >= 0 and table[slot] & 0xFFFFFFFF != address:
+        slot = (slot + 1) & (len(table) - 1)
+    return table[slot] >> 32

@@ -1,0 +1,31 @@
+"""The topology file, as people and importers write it. docs/topology.md describes it."""
+
+from typing import Literal
+
+from pydantic import Field
+
+from hopsight.inputs import Strict
+
+
+class Mirror(Strict):
+    erspan: Literal[1, 2, 3] = 3
+    egress: Literal["none", "edge", "all"] = Field(
+        "none", description="which leaving packets are copied too; `edge` is those for a host or a prober"
+    )
+
+
+class Switch(Strict):
+    name: str
+    address: str = Field(description="the source of its copies, and where it ends IP-in-IP")
+    mac: str = Field(pattern=r"^[0-9a-fA-F]{2}(:[0-9a-fA-F]{2}){5}$", description="of its routed ports")
+    tier: str = Field("", description="a label for people; the wiring decides the real level")
+    pod: str = ""
+    mirror: Mirror | None = Field(description="null if it has no mirror session")
+    ports: list[str] = Field(description="the switch, host or prober on each port; a host once for each NIC")
+    chips: list[int] = Field([], description="the line chip of each port, if there are several")
+
+
+class TopologyFile(Strict):
+    switches: list[Switch] = Field(min_length=1)
+    hosts: dict[str, list[str]] = Field(min_length=1, description="each host's NIC addresses")
+    probers: dict[str, str] = Field(min_length=1, description="each prober's address")

@@ -1,0 +1,164 @@
+"""Packets in bulk. A train is a run of packets of one size, back to back in a buffer.
+
+Over UDP each packet is a datagram of its own, but the kernel moves a whole train in one step
+(UDP_SEGMENT to send, UDP_GRO to receive).
+"""
+
+import contextlib
+import ctypes
+import errno
+import socket
+import time
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.config import split_address
+from hopsight.jit import hot
+
+TRAIN = np.dtype([("offset", "i8"), ("size", "i4"), ("count", "i4"), ("arrived_at", "f8")])
+
+UDP_SEGMENT, UDP_GRO, SO_RCVBUFFORCE, SO_TIMESTAMPNS, SO_MEMINFO = 103, 104, 33, 35, 55
+MAX_TRAIN_BYTES, SLOT_BYTES, SEND_BATCH = 65_000, 65_536 + 64, 1024
+MESSAGE_WORDS, CONTROL_WORDS = 8, 8  # an mmsghdr, and the room for its control messages, in 64-bit words
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.sendmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.c_int]
+_libc.recvmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.c_int, ctypes.c_void_p]
+
+
+class Packets(NamedTuple):
+    data: np.ndarray  # uint8
+    trains: np.ndarray  # TRAIN; `arrived_at` is the kernel's stamp, on the monotonic clock
+
+
+def pack(packets: list[bytes], arrived_at: float = 0.0) -> Packets:
+    """Loose packets as trains of one."""
+    trains = np.zeros(len(packets), TRAIN)
+    trains["size"], trains["count"], trains["arrived_at"] = [len(packet) for packet in packets], 1, arrived_at
+    trains["offset"] = np.cumsum(trains["size"]) - trains["size"]
+    return Packets(np.frombuffer(bytearray(b"".join(packets)), np.uint8), trains)
+
+
+def unpack(packets: Packets) -> list[bytes]:
+    return [
+        packets.data[start : start + size].tobytes()
+        for offset, size, count, _ in packets.trains.tolist()
+        for start in range(offset, offset + size * count, size or 1)
+    ]
+
+
+def _message_table(count: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """mmsghdr, iovec and control blocks, already pointing at each other."""
+    messages, vectors = np.zeros((count, MESSAGE_WORDS), np.int64), np.zeros((count, 2), np.int64)
+    control = np.zeros((count, CONTROL_WORDS), np.int64)
+    messages[:, 2], messages[:, 3] = vectors.ctypes.data + 16 * np.arange(count), 1
+    messages[:, 4] = control.ctypes.data + 8 * CONTROL_WORDS * np.arange(count)
+    return messages, vectors, control
+
+
+@hot
+def _describe(trains, train, done, base, max_segments, messages, vectors, control):
+    """Fills messages from packet `done` of `train` on. Returns how many, and where to go on."""
+    filled = 0
+    while train < len(trains) and filled < len(messages):
+        size, left = trains[train]["size"], trains[train]["count"] - done
+        count = min(left, max_segments, max(1, MAX_TRAIN_BYTES // max(size, 1)))
+        if count > 0:
+            vectors[filled, 0], vectors[filled, 1] = base + trains[train]["offset"] + done * size, count * size
+            control[filled, 0], control[filled, 1], control[filled, 2] = 18, UDP_SEGMENT << 32 | 17, size
+            messages[filled, 5] = 24 if count > 1 else 0
+            filled += 1
+        done += count
+        if count == left:
+            train, done = train + 1, 0
+    return filled, train, done
+
+
+class TrainSender:
+    def __init__(self, address: str) -> None:
+        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
+        self.socket.connect(split_address(address))
+        self._table = _message_table(SEND_BATCH)
+        self._messages_at = self._table[0].ctypes.data
+        self._max_segments = 128
+
+    def send(self, packets: Packets) -> bool:
+        """Whether the kernel took them all."""
+        train, done, base, whole = 0, 0, packets.data.ctypes.data, True
+        while train < len(packets.trains):
+            filled, *following = _describe(packets.trains, train, done, base, self._max_segments, *self._table)
+            sent = 0
+            while sent < filled:
+                at = self._messages_at + 8 * MESSAGE_WORDS * sent
+                taken = _libc.sendmmsg(self.socket.fileno(), at, filled - sent, 0)
+                if taken < 0 and ctypes.get_errno() == errno.EINVAL and self._max_segments > 64:
+                    self._max_segments = 64  # the limit before Linux 6.9
+                    whole, following = (whole, [train, done]) if sent == 0 else (False, following)
+                    break
+                whole &= taken > 0
+                sent += max(taken, 1)
+            train, done = following
+        return whole
+
+    def close(self) -> None:
+        self.socket.close()
+
+
+@hot
+def _read_back(received, messages, control, clock_offset, trains):
+    """Turns received messages into trains. A short last datagram is a train of its own."""
+    filled = 0
+    for message in range(received):
+        length = size = messages[message, 7] & 0xFFFFFFFF
+        arrived_at, word = 0.0, 0
+        while 8 * word + 16 < messages[message, 5] and word + 3 < CONTROL_WORDS:
+            if control[message, word + 1] == UDP_GRO << 32 | 17:
+                size = control[message, word + 2] & 0xFFFFFFFF
+            elif control[message, word + 1] == SO_TIMESTAMPNS << 32 | 1:
+                arrived_at = control[message, word + 2] + 1e-9 * control[message, word + 3] - clock_offset
+            word += max(2, (control[message, word] + 7) >> 3)
+        messages[message, 5] = 8 * CONTROL_WORDS
+        offset = message * SLOT_BYTES
+        while length > 0:
+            size = min(size, length)
+            train = trains[filled]
+            train["offset"], train["size"], train["count"] = offset, size, length // size
+            train["arrived_at"] = arrived_at
+            offset, length, filled = offset + length - length % size, length % size, filled + 1
+    return filled
+
+
+class TrainReceiver:
+    def __init__(self, address: str, buffer_bytes: int = 128 << 20, slots: int = 64) -> None:
+        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, buffer_bytes)
+        with contextlib.suppress(PermissionError):  # without privilege, net.core.rmem_max is the limit
+            self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, buffer_bytes)
+        self.socket.setsockopt(socket.SOL_UDP, UDP_GRO, 1)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self.socket.bind(split_address(address))
+        self._data, self._trains = np.zeros(slots * SLOT_BYTES, np.uint8), np.zeros(2 * slots, TRAIN)
+        self._messages, self._vectors, self._control = _message_table(slots)
+        self._vectors[:, 0], self._vectors[:, 1] = self._data.ctypes.data + SLOT_BYTES * np.arange(slots), SLOT_BYTES
+        self._messages[:, 5] = 8 * CONTROL_WORDS
+        self._messages_at = self._messages.ctypes.data
+
+    def fileno(self) -> int:
+        return self.socket.fileno()
+
+    def receive(self) -> Packets | None:
+        """Some of what is waiting, without blocking. It is valid until the next call."""
+        received = _libc.recvmmsg(self.fileno(), self._messages_at, len(self._messages), socket.MSG_DONTWAIT, None)
+        if received <= 0:
+            return None
+        filled = _read_back(received, self._messages, self._control, time.time() - time.monotonic(), self._trains)
+        return Packets(self._data, self._trains[:filled])
+
+    def overflows(self) -> int:
+        """How many times the kernel has dropped something because this socket's buffer was full."""
+        return int.from_bytes(self.socket.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 36)[32:], "little")
+
+    def close(self) -> None:
+        self.socket.close()
