@@ -1,0 +1,3 @@
+from hopsight.cli.main import main
+
+main()

@@ -1,0 +1,28 @@
+"""The `hopsight` command. Command modules import what they need inside each command, so every role starts small."""
+
+import os
+import sys
+
+import typer
+
+from hopsight.cli import roles
+from hopsight.inputs import BadInput
+
+app = typer.Typer(
+    help="Names the datacenter switch that is dropping packets, within seconds.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+app.add_typer(roles.app)
+
+
+def main() -> None:
+    # Set before NumPy loads. Nothing here multiplies matrices, and an idle pool costs a spinning thread a core.
+    for pool in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
+        os.environ.setdefault(pool, "1")
+    try:
+        app(prog_name="hopsight")
+    except BadInput as error:
+        print(error, file=sys.stderr)
+        sys.exit(2)

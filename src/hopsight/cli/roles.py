@@ -1,0 +1,62 @@
+"""One command for each role. Each runs one node of the configuration until SIGTERM."""
+
+import importlib
+import logging
+import signal
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hopsight.config import load_config
+from hopsight.inputs import BadInput
+
+app = typer.Typer()
+
+# role: (its section of the configuration, the module whose `run` it is, its help)
+ROLES = {
+    "prober": ("probers", "hopsight.prober.process", "Send probes and hear their replies."),
+    "analyzer": ("analyzers", "hopsight.analyzer.process", "Capture mirror copies and seal outcomes."),
+    "localizer": ("analyzers", "hopsight.localizer.process", "Raise alerts and report coverage, beside an analyzer."),
+    "store": ("stores", "hopsight.ledger.store", "Run and guard one etcd node."),
+    "api": ("apis", "hopsight.console.process", "Serve the HTTP API and archive the ledger."),
+}
+
+
+def prepare_process(node: str) -> None:
+    """Logs go to stderr, one line each. SIGTERM and SIGINT raise SystemExit, so that `finally` blocks run."""
+    import structlog
+
+    structlog.configure(
+        processors=[
+            lambda _logger, _level, event: {"node": node, **event},
+            structlog.processors.add_log_level,
+            structlog.processors.TimeStamper(fmt="iso"),
+            structlog.processors.format_exc_info,
+            structlog.processors.LogfmtRenderer(key_order=["timestamp", "level", "node", "event"]),
+        ],
+        wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
+        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        cache_logger_on_first_use=True,
+    )
+    for stop in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(stop, lambda *_: sys.exit(0))
+
+
+def _add_command(role: str, section: str, module: str, summary: str) -> None:
+    @app.command(role, help=summary, rich_help_panel="Roles")
+    def run_role(
+        name: Annotated[str, typer.Argument(help=f"One of the configuration's {section}.")],
+        config_file: Annotated[Path, typer.Option("--config", envvar="HOPSIGHT_CONFIG", help="The configuration.")],
+    ) -> None:
+        prepare_process(name)
+        config = load_config(config_file)
+        nodes = getattr(config, section)
+        if name not in nodes:
+            raise BadInput(f"{config_file}: {section}: has no {name}, only {', '.join(nodes) or 'nothing'}")
+        importlib.import_module(module).run(config, name)
+
+
+for _role, _details in ROLES.items():
+    _add_command(_role, *_details)

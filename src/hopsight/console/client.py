@@ -1,0 +1,203 @@
+"""The HTTP API's client. It moves to the next API node when one is dead, paused or cut off from the ledger."""
+
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any, Self, TypeVar
+from urllib.parse import quote
+
+import httpx
+import pyarrow as pa
+
+from hopsight.console import runs
+from hopsight.console.schema import (
+    Acknowledgement,
+    AlertPage,
+    CoverageReport,
+    ProbeReport,
+    Status,
+    SwitchCoverage,
+    SwitchReport,
+)
+from hopsight.records import AlertEvent
+
+# A paused node looks like a quiet one until a poll overstays, so these two bound how late it can make an alert.
+POLL_S, PATIENCE_S = 0.5, 0.5
+BULK_PATIENCE_S = 1.0
+MAX_PATIENCE_S = 8.0
+RETRY_PAUSE_S = 0.1
+
+
+class ApiUnavailable(Exception):
+    """No API node gave an answer."""
+
+
+class Refused(Exception):
+    """The API said no: an unknown switch or probe, or no alert to acknowledge."""
+
+
+@dataclass(frozen=True)
+class OutcomePage:
+    table: pa.Table  # probe_id (uint64), outcome (a dictionary of names); a sampled page may have no rows
+    cursor: str
+    caught_up: bool
+
+
+Page = TypeVar("Page", AlertPage, OutcomePage)
+
+
+class Client:
+    """Thread-safe. A call tries each node once, starting with the last that answered, then raises ApiUnavailable."""
+
+    def __init__(self, addresses: Iterable[str]) -> None:
+        self._urls = [address.rstrip("/") if "://" in address else f"http://{address}" for address in addresses]
+        self._preferred = 0
+        self._failed_rounds = 0
+        self._http = httpx.Client(trust_env=False)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._http.close()
+
+    def status(self) -> Status:
+        """Blind only if no node that answers can see."""
+        return Status.model_validate(self._sighted("/status"))
+
+    def coverage(self) -> CoverageReport:
+        return CoverageReport.model_validate(self._sighted("/coverage"))
+
+    def switches(self) -> list[SwitchCoverage]:
+        return [SwitchCoverage.model_validate(row) for row in self._ask("GET", "/switches").json()]
+
+    def switch(self, name: str) -> SwitchReport:
+        return SwitchReport.model_validate(self._ask("GET", f"/switches/{quote(name, safe='')}").json())
+
+    def probe(self, probe_id: int) -> ProbeReport:
+        return ProbeReport.model_validate(self._ask("GET", f"/probes/{probe_id}", MAX_PATIENCE_S).json())
+
+    def alerts(self) -> AlertPage:
+        """The open alerts as the events that fired and acknowledged them, and the feed's cursor at that moment."""
+        return AlertPage.model_validate(self._ask("GET", "/alerts").json())
+
+    def ack(self, switch: str, by: str, note: str = "", seq: int | None = None) -> AlertEvent:
+        """Returns the durable `acknowledged` event. Safe to repeat. `seq` is that of the firing event."""
+        body = Acknowledgement(by=by, note=note, seq=seq).model_dump()
+        path = f"/alerts/{quote(switch, safe='')}/ack"
+        return AlertEvent.model_validate(self._ask("POST", path, BULK_PATIENCE_S, json=body).json())
+
+    def alert_page(self, cursor: str = "", wait_s: float = 0) -> AlertPage:
+        query = {"cursor": cursor, "wait_s": wait_s}
+        return AlertPage.model_validate(self._ask("GET", "/feeds/alerts", PATIENCE_S, wait_s, params=query).json())
+
+    def outcome_page(
+        self, cursor: str = "", wait_s: float = 0, sample: int = 1, partition: int = 0, partitions: int = 1
+    ) -> OutcomePage:
+        query = {"cursor": cursor, "wait_s": wait_s, "sample": sample, "partition": partition, "partitions": partitions}
+        reply = self._ask("GET", "/feeds/outcomes", BULK_PATIENCE_S, wait_s, params=query)
+        caught_up = reply.headers[runs.CAUGHT_UP_HEADER] == "true"
+        return OutcomePage(runs.decode(reply.content), reply.headers[runs.CURSOR_HEADER], caught_up)
+
+    def follow_alerts(self, cursor: str = "", stop: threading.Event | None = None) -> Iterator[AlertEvent]:
+        """Every event after the cursor, once each, through any outage, until `stop` is set."""
+        for page in _follow(lambda at: self.alert_page(at, POLL_S), cursor, stop):
+            yield from page.events
+
+    def follow_outcomes(
+        self,
+        cursor: str = "",
+        stop: threading.Event | None = None,
+        sample: int = 1,
+        partition: int = 0,
+        partitions: int = 1,
+    ) -> Iterator[OutcomePage]:
+        return _follow(lambda at: self.outcome_page(at, POLL_S, sample, partition, partitions), cursor, stop)
+
+    def read_alerts(self, cursor: str = "") -> Iterator[AlertEvent]:
+        """Every event after the cursor, up to the feed's present end."""
+        for page in _read(self.alert_page, cursor):
+            yield from page.events
+
+    def read_outcomes(
+        self, cursor: str = "", sample: int = 1, partition: int = 0, partitions: int = 1
+    ) -> Iterator[OutcomePage]:
+        """Ends once it has caught up with the feed."""
+        return _read(lambda at: self.outcome_page(at, 0, sample, partition, partitions), cursor)
+
+    def _sighted(self, path: str) -> dict[str, Any]:
+        return self._ask("GET", path, good=lambda reply: not reply.json()["blind"]).json()
+
+    def _ask(
+        self,
+        method: str,
+        path: str,
+        patience_s: float = PATIENCE_S,
+        wait_s: float = 0,
+        good: Callable[[httpx.Response], bool] = lambda _: True,
+        **request: Any,
+    ) -> httpx.Response:
+        # When every node timed out they may only be slow, and asking as briefly again would never succeed.
+        timeout_s = wait_s + min(patience_s * 2**self._failed_rounds, MAX_PATIENCE_S)
+        first, second_best, problems, timeouts = self._preferred, None, [], 0
+        for turn in range(len(self._urls)):
+            node = (first + turn) % len(self._urls)
+            try:
+                reply = self._http.request(method, self._urls[node] + path, timeout=timeout_s, **request)
+            except httpx.TransportError as error:
+                timeouts += isinstance(error, httpx.TimeoutException)
+                problems.append(f"{self._urls[node]}: {error}")
+                continue
+            if reply.is_server_error:
+                problems.append(f"{self._urls[node]}: {_detail(reply)}")
+            elif reply.is_client_error:
+                raise Refused(_detail(reply))
+            elif good(reply):
+                self._preferred, self._failed_rounds = node, 0
+                return reply
+            else:
+                second_best = reply
+        if second_best is not None:
+            return second_best
+        if timeouts:
+            self._failed_rounds = min(self._failed_rounds + 1, 4)
+        raise ApiUnavailable("; ".join(problems))
+
+
+def _detail(reply: httpx.Response) -> str:
+    try:
+        return str(reply.json()["detail"])
+    except (ValueError, KeyError):
+        return reply.reason_phrase
+
+
+def _follow(fetch: Callable[[str], Page], cursor: str, stop: threading.Event | None) -> Iterator[Page]:
+    while stop is None or not stop.is_set():
+        try:
+            page = fetch(cursor)
+        except ApiUnavailable:
+            time.sleep(RETRY_PAUSE_S)
+            continue
+        if page.cursor != cursor:
+            cursor = page.cursor
+            yield page
+
+
+def _read(fetch: Callable[[str], Page], cursor: str, give_up_s: float = 30) -> Iterator[Page]:
+    answered_at = time.monotonic()
+    while True:
+        try:
+            page = fetch(cursor)
+        except ApiUnavailable:
+            if time.monotonic() - answered_at > give_up_s:
+                raise
+            time.sleep(RETRY_PAUSE_S)
+            continue
+        yield page
+        if page.caught_up:
+            return
+        cursor, answered_at = page.cursor, time.monotonic()

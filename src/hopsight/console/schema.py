@@ -1,0 +1,68 @@
+"""What the HTTP API takes and gives. The server and the client share these, and OpenAPI is drawn from them."""
+
+from typing import Literal
+
+from pydantic import BaseModel, Field
+
+from hopsight.inputs import Strict
+from hopsight.records import AlertEvent, Notice
+
+State = Literal["healthy", "partial", "unobserved", "faulty"]
+
+
+class AlertPage(BaseModel):
+    events: list[AlertEvent]
+    cursor: str = Field(description="resumes after the last event, at any API node")
+    caught_up: bool = Field(description="the feed held nothing more")
+
+
+class Acknowledgement(Strict):
+    by: str = Field(min_length=1, max_length=100)
+    note: str = Field("", max_length=2000)
+    seq: int | None = Field(None, ge=1, description="of the firing event; if given, no later alert is acknowledged")
+
+
+class CoverageReport(BaseModel):
+    """A switch on none of the three lists is healthy."""
+
+    blind: bool = Field(description="there is no quorum or no fresh analysis, so nothing is healthy")
+    switches: int
+    healthy: int
+    faulty: list[str]
+    unobserved: list[str]
+    partial: list[str]
+    notices: list[Notice]
+
+
+class SwitchCoverage(BaseModel):
+    switch: str
+    tier: str
+    pod: str
+    coverage: State
+    reason: str
+    why: str
+    floor: float = Field(description="the least one-way loss that would be alerted in time; 1 if none would")
+
+
+class SwitchReport(SwitchCoverage):
+    alert: AlertEvent | None = Field(description="its last alert event, open or not")
+    notices: list[Notice]
+
+
+class Status(BaseModel):
+    api: str = Field(description="the node that answered")
+    ready: bool = Field(description="coverage is fresh, every prober and analyzer reports, and every switch is probed")
+    blind: bool
+    waiting_for: list[str] = Field(description="why it is not ready")
+    coverage: dict[State, int]
+    nodes: dict[str, dict[str, float]] = Field(description="each live node's counters since its `started_at`")
+
+
+class ProbeReport(BaseModel):
+    probe_id: str
+    outcome: Literal["answered", "host_timeout", "network_timeout", "insufficient_evidence"]
+    details: dict[str, object] = Field(description="its target, whether it was marked, and its hop path")
+
+
+class Problem(BaseModel):
+    detail: str
