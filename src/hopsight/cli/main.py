@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from hopsight.cli import roles
+from hopsight.cli import queries, roles
 from hopsight.inputs import BadInput
 
 app = typer.Typer(
@@ -14,6 +14,7 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+app.add_typer(queries.app)
 app.add_typer(roles.app)
 
 

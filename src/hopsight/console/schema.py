@@ -45,7 +45,7 @@ class SwitchCoverage(BaseModel):
 
 
 class SwitchReport(SwitchCoverage):
-    alert: AlertEvent | None = Field(description="its last alert event, open or not")
+    alerts: list[AlertEvent] = Field(description="the events of its last alert, open or not")
     notices: list[Notice]
 
 

@@ -1,0 +1,35 @@
+PYTHON ?= python3
+BIN := .venv/bin
+# The requirements files pin every package, so pip has nothing to resolve.
+INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-deps
+
+.PHONY: setup runtime demo lint test
+
+setup: runtime .venv/dev-installed
+
+runtime: .venv/installed $(BIN)/etcd
+
+demo: runtime
+	@$(BIN)/hopsight demo
+
+lint: .venv/dev-installed
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+test: setup lint
+	$(BIN)/pytest
+
+.venv/installed: requirements.txt pyproject.toml
+	test -x $(BIN)/pip || sh scripts/toolchain.sh venv $(PYTHON)
+	$(INSTALL) --no-compile -r requirements.txt -e .
+	touch $@
+
+.venv/dev-installed: requirements-dev.txt .venv/installed
+	$(INSTALL) --no-compile -r requirements-dev.txt
+	touch $@
+
+$(BIN)/etcd: | .venv/installed
+	sh scripts/toolchain.sh etcd
+	ln -sf ../../.tools/etcd $@

@@ -1,0 +1,109 @@
+"""The API's answers as text for a terminal."""
+
+import time
+
+from pydantic import BaseModel
+from rich.console import Console
+from rich.text import Text
+
+from hopsight.console.schema import CoverageReport, ProbeReport, Status, SwitchReport
+from hopsight.console.wording import describe_event
+from hopsight.records import AlertEvent, Notice
+
+EVIDENCE_SHOWN = 5
+_STYLES = {
+    "firing": "bold red",
+    "acknowledged": "yellow",
+    "resolved": "green",
+    "healthy": "green",
+    "partial": "yellow",
+    "unobserved": "magenta",
+    "faulty": "bold red",
+    "notice": "cyan",
+    "ready": "green",
+    "not ready": "bold red",
+}
+
+_terminal = Console(highlight=False, soft_wrap=True)
+
+
+def say(*parts: str | Text) -> None:
+    """Names and notes come from outside, so nothing is read as markup."""
+    _terminal.print(Text.assemble(*parts))
+
+
+def show_json(answer: BaseModel) -> None:
+    print(answer.model_dump_json(), flush=True)
+
+
+def show_event(event: AlertEvent) -> None:
+    say(_clock(event.at), _state(event.state, 14), describe_event(event))
+
+
+def show_notice(notice: Notice) -> None:
+    say(_clock(time.time()), _state("notice", 14), notice.text)
+
+
+def show_evidence(event: AlertEvent) -> None:
+    if loss := event.loss:
+        say(f"  {loss.lost} of {loss.of} marked probes; the true rate is from {loss.low:.3%} to {loss.high:.3%}")
+    for probe in event.evidence[:EVIDENCE_SHOWN]:
+        inside = probe.next == probe.last_seen
+        place = f"inside {probe.next}" if inside else f"between {probe.last_seen or '?'} and {probe.next or '?'}"
+        say(f"  probe {probe.probe_id}: {place}, on the way {'out' if probe.leg == 'probe' else 'back'}")
+    if len(event.evidence) > EVIDENCE_SHOWN:
+        say(f"  and {len(event.evidence) - EVIDENCE_SHOWN} more probes")
+    for cause in event.ruled_out:
+        say(f"  ruled out: {cause}")
+
+
+def show_blind_spots(open_events: int, coverage: CoverageReport) -> None:
+    """An empty list of alerts is good news only for the switches that are watched."""
+    for notice in coverage.notices:
+        show_notice(notice)
+    if not open_events:
+        say("No open alerts.")
+    if coverage.blind:
+        say(Text("hopsight is blind: no switch is being watched. See `hopsight status`.", "bold red"))
+    elif coverage.unobserved or coverage.partial:
+        counts = f"{len(coverage.unobserved)} are unobserved and {len(coverage.partial)} only partly watched"
+        say(f"Of {coverage.switches} switches, {counts}.")
+
+
+def show_switch(report: SwitchReport) -> None:
+    say(f"{report.switch} ({report.tier}) is ", _state(report.coverage), f": {report.why}.")
+    if report.floor < 1:
+        say(f"One-way loss of {report.floor * 100:.2g}% or more would be alerted in time.")
+    for notice in report.notices:
+        show_notice(notice)
+    for event in report.alerts:
+        show_event(event)
+        if event.state == "firing":
+            show_evidence(event)
+
+
+def show_probe(report: ProbeReport) -> None:
+    say(f"probe {report.probe_id}: {report.outcome}")
+    for name, value in report.details.items():
+        if isinstance(value, list):
+            value = " > ".join("?" if hop is None else str(hop) for hop in value) or None
+        if value is not None:
+            say(f"  {name.replace('_', ' ')}: {value}")
+
+
+def show_status(status: Status) -> None:
+    say("hopsight is ", _state("ready" if status.ready else "not ready"), f", says {status.api}")
+    for obstacle in status.waiting_for:
+        say(f"  {obstacle}")
+    say("switches: ", Text(", ").join(Text.assemble(f"{n} ", _state(state)) for state, n in status.coverage.items()))
+    for node, counters in sorted(status.nodes.items()):
+        counts = (f"{value:,.0f} {name.replace('_', ' ')}" for name, value in counters.items() if name != "started_at")
+        say(f"{node}: {', '.join(counts)}")
+
+
+def _state(word: str, width: int = 0) -> Text:
+    return Text(word.ljust(width), _STYLES[word])
+
+
+def _clock(at: float) -> Text:
+    return Text(time.strftime("%H:%M:%S  ", time.localtime(at)), "dim")

@@ -1,0 +1,122 @@
+"""The on-call engineer's commands. Each asks the HTTP API, and prints text or JSON."""
+
+import getpass
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from hopsight.config import load_config
+from hopsight.inputs import BadInput
+
+if TYPE_CHECKING:
+    from hopsight.console.client import Client
+
+app = typer.Typer()
+
+PANEL = "On call"
+LOCAL_CONFIG = Path(".state/hopsight.yaml")  # where `up` and `demo` leave theirs
+
+Apis = Annotated[
+    list[str] | None, typer.Option("--api", envvar="HOPSIGHT_API", help="An API node's address; may be repeated.")
+]
+ConfigFile = Annotated[
+    Path, typer.Option("--config", envvar="HOPSIGHT_CONFIG", help="Without --api, ask this configuration's API nodes.")
+]
+AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, one object a line.")]
+SwitchName = Annotated[str, typer.Argument(metavar="SWITCH")]
+
+
+@contextmanager
+def _connect(apis: list[str] | None, config_file: Path) -> Iterator["Client"]:
+    """Exits 1 if no API node answers, and 2 if the question is refused."""
+    from hopsight.console.client import ApiUnavailable, Client, Refused
+
+    if not apis and config_file == LOCAL_CONFIG and not config_file.exists():
+        raise BadInput("no cluster was started here: run `hopsight up`, or give --api or --config")
+    with Client(apis or [api.http.reach for api in load_config(config_file).apis.values()]) as client:
+        try:
+            yield client
+        except Refused as error:
+            raise BadInput(str(error)) from error
+        except ApiUnavailable as error:
+            print(f"no API node can answer: {error}", file=sys.stderr)
+            raise typer.Exit(1) from error
+
+
+@app.command(rich_help_panel=PANEL)
+def alerts(
+    follow: Annotated[bool, typer.Option("--follow", "-f", help="Go on to print each event as it happens.")] = False,
+    apis: Apis = None,
+    config_file: ConfigFile = LOCAL_CONFIG,
+    as_json: AsJson = False,
+) -> None:
+    """List the open alerts, worst first."""
+    from hopsight.cli import display
+
+    show = display.show_json if as_json else display.show_event
+    with _connect(apis, config_file) as client:
+        page = client.alerts()
+        for event in page.events:
+            show(event)
+        if not as_json:
+            display.show_blind_spots(len(page.events), client.coverage())
+        if follow:
+            for event in client.follow_alerts(page.cursor):
+                show(event)
+
+
+@app.command(rich_help_panel=PANEL)
+def ack(
+    name: SwitchName,
+    by: Annotated[str | None, typer.Option(help="Who takes it; your login name by default.")] = None,
+    note: Annotated[str, typer.Option(help="For whoever reads the alert next.")] = "",
+    apis: Apis = None,
+    config_file: ConfigFile = LOCAL_CONFIG,
+    as_json: AsJson = False,
+) -> None:
+    """Acknowledge a switch's open alert."""
+    from hopsight.cli import display
+
+    with _connect(apis, config_file) as client:
+        event = client.ack(name, by or getpass.getuser(), note)
+    (display.show_json if as_json else display.show_event)(event)
+
+
+@app.command(rich_help_panel=PANEL)
+def switch(
+    name: SwitchName, apis: Apis = None, config_file: ConfigFile = LOCAL_CONFIG, as_json: AsJson = False
+) -> None:
+    """Show how well a switch is watched, and its last alert with the evidence."""
+    from hopsight.cli import display
+
+    with _connect(apis, config_file) as client:
+        (display.show_json if as_json else display.show_switch)(client.switch(name))
+
+
+@app.command(rich_help_panel=PANEL)
+def trace(
+    probe_id: Annotated[int, typer.Argument(min=0, help="As an alert's evidence lists it.")],
+    apis: Apis = None,
+    config_file: ConfigFile = LOCAL_CONFIG,
+    as_json: AsJson = False,
+) -> None:
+    """Show one probe's outcome and hop path."""
+    from hopsight.cli import display
+
+    with _connect(apis, config_file) as client:
+        (display.show_json if as_json else display.show_probe)(client.probe(probe_id))
+
+
+@app.command(rich_help_panel=PANEL)
+def status(apis: Apis = None, config_file: ConfigFile = LOCAL_CONFIG, as_json: AsJson = False) -> None:
+    """Show whether hopsight itself is working. Exits 1 if it is not ready."""
+    from hopsight.cli import display
+
+    with _connect(apis, config_file) as client:
+        report = client.status()
+    (display.show_json if as_json else display.show_status)(report)
+    raise typer.Exit(0 if report.ready else 1)

@@ -1,0 +1,88 @@
+"""What may be said about each switch right now. No I/O: it is handed the ledger's readings and the time."""
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import cast, get_args
+
+import numpy as np
+
+from hopsight.console.schema import CoverageReport, State, Status, SwitchCoverage
+from hopsight.records import Coverage, Reason
+from hopsight.topology.fabric import Fabric
+
+STALE_AFTER_S = 3.0
+STATES: tuple[State, ...] = get_args(State)
+_STATE_OF_REASON = np.array([STATES.index(cast(State, reason.coverage)) for reason in Reason])
+
+
+@dataclass(frozen=True)
+class Reading:
+    """The newest view in the ledger, as one read found it. Times are on this process's monotonic clock."""
+
+    coverage: Coverage | None = None
+    revision: int = 0
+    asked_at: float = -math.inf
+    written_after: float = -math.inf
+
+    def followed_by(self, views: Mapping[str, tuple[int, Coverage]], asked_at: float) -> "Reading":
+        """A new revision is known only to be younger than the last read, which after a pause may be long ago."""
+        revision, coverage = max(views.values(), key=lambda view: view[0], default=(0, None))
+        return Reading(coverage, revision, asked_at, self.asked_at if revision > self.revision else self.written_after)
+
+
+class Picture:
+    """A reading with the open alerts laid over it. While blind, the alerts last known to be open stay faulty."""
+
+    def __init__(self, fabric: Fabric, reading: Reading, alerting: Iterable[str], now: float) -> None:
+        view = reading.coverage
+        if view is None or len(view.reasons) != len(fabric) or now - reading.written_after > STALE_AFTER_S:
+            view = Coverage(np.full(len(fabric), Reason.blind, np.uint8), np.ones(len(fabric), np.float32))
+        self.blind = view is not reading.coverage
+        self.notices = view.notices
+        self._fabric, self._view = fabric, view
+        self._reasons = view.reasons.copy()
+        self._reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
+        self._states = _STATE_OF_REASON[self._reasons]
+
+    def report(self) -> CoverageReport:
+        return CoverageReport(
+            blind=self.blind,
+            switches=len(self._fabric),
+            healthy=self._counts()["healthy"],
+            faulty=self._named("faulty"),
+            unobserved=self._named("unobserved"),
+            partial=self._named("partial"),
+            notices=self.notices,
+        )
+
+    def switch(self, number: int) -> SwitchCoverage:
+        reason = Reason(self._reasons[number])
+        return SwitchCoverage(
+            switch=self._fabric.names[number],
+            tier=self._fabric.tiers[number],
+            pod=self._fabric.pods[number],
+            coverage=STATES[self._states[number]],
+            reason=reason.name,
+            why=reason.sentence,
+            floor=float(f"{self._view.floors[number]:.3g}"),
+        )
+
+    def status(self, api: str, expected_nodes: Iterable[str]) -> Status:
+        waiting_for = [f"{node} is not reporting" for node in expected_nodes if node not in self._view.nodes]
+        if unprobed := np.count_nonzero(self._view.reasons == Reason.not_probed):
+            waiting_for.append(f"{unprobed} switches are not being probed")
+        return Status(
+            api=api,
+            ready=not self.blind and not waiting_for,
+            blind=self.blind,
+            waiting_for=[Reason.blind.sentence] if self.blind else waiting_for,
+            coverage=self._counts(),
+            nodes=self._view.nodes,
+        )
+
+    def _counts(self) -> dict[State, int]:
+        return dict(zip(STATES, np.bincount(self._states, minlength=len(STATES)).tolist(), strict=True))
+
+    def _named(self, state: State) -> list[str]:
+        return [self._fabric.names[number] for number in np.flatnonzero(self._states == STATES.index(state)).tolist()]
