@@ -1,0 +1,91 @@
+"""The topology file of a scenario's fabric: all that the system is told about the lab."""
+
+import fnmatch
+import random
+import socket
+
+from hopsight.lab.scenario import Scenario, Shape
+from hopsight.topology.schema import Mirror, Switch, TopologyFile
+
+# Made-up addresses in 10.0.0.0/8. They are dense, so the lab's switches look them up in a plain array.
+FIRST_PROBER, FIRST_SWITCH, FIRST_RACK = 0x0A000001, 0x0A000101, 0x0A020000
+
+
+def topology_of(scenario: Scenario) -> TopologyFile:
+    shape, chance = scenario.fabric, random.Random(scenario.seed)
+    names = shape.switches()
+    probers = {f"prober-{number}": _dotted(FIRST_PROBER + number) for number in range(scenario.cluster.probers)}
+    racks = _racks(shape, [name for name in names if name.startswith("tor")], chance)
+    unmirrored = {name for glob in shape.unmirrored for name in fnmatch.filter(names, glob)}
+    switches = []
+    for number, name in enumerate(names):
+        tier, *place = name.split("-")
+        ports = _linked_switches(shape, tier, place[0], place[-1])
+        ports += probers if tier == "border" else [host for host, nics in racks.get(name, {}).items() for _ in nics]
+        chance.shuffle(ports)
+        switches.append(
+            Switch(
+                name=name,
+                address=_dotted(FIRST_SWITCH + number),
+                mac=mac_of(FIRST_SWITCH + number).to_bytes(6).hex(":"),
+                tier=tier,
+                pod=f"pod-{place[0]}" if tier in ("leaf", "tor") else "",
+                mirror=None if name in unmirrored else _mirror(shape, tier),
+                ports=ports,
+                chips=_deal_chips(ports, shape.spine_chips) if tier == "spine" and shape.spine_chips > 1 else [],
+            )
+        )
+    hosts = {host: nics for rack in racks.values() for host, nics in rack.items()}
+    return TopologyFile(switches=switches, hosts=hosts, probers=probers)
+
+
+def mac_of(address: int) -> int:
+    """A locally administered MAC for each address."""
+    return 0x0200 << 32 | address
+
+
+def _dotted(address: int) -> str:
+    return socket.inet_ntoa(address.to_bytes(4))
+
+
+def _racks(shape: Shape, tors: list[str], chance: random.Random) -> dict[str, dict[str, list[str]]]:
+    """Each ToR's hosts and their addresses. A rack has a subnet of its own."""
+    nics = shape.nics_per_host
+    subnet_size = 1 << (shape.hosts_per_tor[1] * nics + 1).bit_length()
+    return {
+        tor: {
+            f"{tor.replace('tor', 'host')}-{host}": [
+                _dotted(FIRST_RACK + rack * subnet_size + 1 + host * nics + nic) for nic in range(nics)
+            ]
+            for host in range(chance.randint(*shape.hosts_per_tor))
+        }
+        for rack, tor in enumerate(tors)
+    }
+
+
+def _linked_switches(shape: Shape, tier: str, first: str, last: str) -> list[str]:
+    """`first` and `last` are the numbers in the switch's name."""
+    planes, spines = range(shape.leaves_per_pod), range(shape.spines_per_plane)
+    if tier == "border":
+        return [f"spine-{plane}-{spine}" for plane in planes for spine in spines]
+    if tier == "spine":
+        return [f"border-{n}" for n in range(shape.borders)] + [f"leaf-{pod}-{first}" for pod in range(shape.pods)]
+    if tier == "leaf":
+        return [f"spine-{last}-{n}" for n in spines] + [f"tor-{first}-{n}" for n in range(shape.tors_per_pod)]
+    return [f"leaf-{first}-{plane}" for plane in planes]
+
+
+def _mirror(shape: Shape, tier: str) -> Mirror:
+    if not shape.mirror_egress or tier == "leaf":
+        return Mirror(erspan=shape.erspan, egress="none")
+    return Mirror(erspan=shape.erspan, egress="all" if tier == "spine" else "edge")
+
+
+def _deal_chips(ports: list[str], chips: int) -> list[int]:
+    """Leaf-facing ports go to the chips in turn, and so do border-facing ones."""
+    dealt, found = {True: 0, False: 0}, []
+    for peer in ports:
+        side = peer.startswith("leaf")
+        found.append(dealt[side] % chips)
+        dealt[side] += 1
+    return found

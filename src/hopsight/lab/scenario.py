@@ -1,0 +1,249 @@
+"""The scenario file: a fabric, its noise, and what happens when. Only the lab and the drill runner read it."""
+
+import fnmatch
+import itertools
+import math
+import re
+from pathlib import Path
+from typing import Annotated, Literal, Self
+
+from pydantic import AfterValidator, ConfigDict, Field, RootModel, field_validator, model_validator
+
+from hopsight.inputs import Strict, read_model, validate
+
+
+def _rising(pair: tuple[float, float]) -> tuple[float, float]:
+    if not 0 <= pair[0] <= pair[1]:
+        raise ValueError("expected [low, high] with 0 <= low <= high")
+    return pair
+
+
+Chance = Annotated[float, Field(ge=0, le=1)]
+Count = Annotated[int, Field(ge=1, le=4096)]
+Range = Annotated[tuple[float, float], AfterValidator(_rising)]
+
+
+class Shape(Strict):
+    """A Clos: prober - border - spine - leaf - ToR - host."""
+
+    pods: Count
+    tors_per_pod: Count
+    leaves_per_pod: Count
+    spines_per_plane: Count
+    borders: Count
+    hosts_per_tor: tuple[Count, Count] = Field(description="a uniform draw for each rack; one number for both ends")
+    nics_per_host: Count = 1
+    spine_chips: int = Field(1, ge=1, le=64)
+    erspan: Literal[1, 2, 3] = 3
+    mirror_egress: bool = True
+    unmirrored: list[str] = []
+
+    @field_validator("hosts_per_tor", mode="before")
+    @classmethod
+    def _one_number(cls, value: object) -> object:
+        return (value, value) if isinstance(value, int) else value
+
+    @field_validator("hosts_per_tor")
+    @classmethod
+    def _ordered(cls, value: tuple[int, int]) -> tuple[int, int]:
+        _rising(value)
+        return value
+
+    def grid(self) -> dict[str, tuple[int, ...]]:
+        """How far each number in a switch's name runs, tier by tier from the probers down."""
+        return {
+            "border": (self.borders,),
+            "spine": (self.leaves_per_pod, self.spines_per_plane),
+            "leaf": (self.pods, self.leaves_per_pod),
+            "tor": (self.pods, self.tors_per_pod),
+        }
+
+    def switches(self) -> list[str]:
+        return [
+            "-".join(map(str, (tier, *place)))
+            for tier, sizes in self.grid().items()
+            for place in itertools.product(*map(range, sizes))
+        ]
+
+    def has(self, name: str) -> bool:
+        """Whether a switch or host of that name can exist."""
+        tier, *place = name.split("-")
+        sizes = (self.grid() | {"host": (self.pods, self.tors_per_pod, self.hosts_per_tor[1])}).get(tier, ())
+        if not sizes or len(place) != len(sizes) or not all(re.fullmatch(r"0|[1-9][0-9]*", n) for n in place):
+            return False
+        return all(int(n) < size for n, size in zip(place, sizes, strict=True))
+
+    def matching(self, glob: str) -> list[str]:
+        """The switches that a name or a glob stands for."""
+        if self.has(glob):
+            return [] if glob.startswith("host") else [glob]
+        return fnmatch.filter(self.switches(), glob)
+
+
+class Machines(Strict):
+    probers: int = Field(2, ge=1, le=200)
+    analyzers: int = Field(3, ge=1, le=200)
+    stores: int = Field(3, ge=1)
+    apis: int = Field(2, ge=1)
+
+    def names(self) -> list[str]:
+        return [f"{role[:-1]}-{number}" for role, count in self.model_dump().items() for number in range(count)]
+
+
+class Noise(Strict):
+    loss: Chance = 0
+    mirror_loss: Chance = 0
+    mirror_delay_ms: Range = Field((0, 0), description="median and 99.9th percentile")
+    mirror_duplicate: Chance = 0
+    clock_skew_ms: float = Field(0, ge=0)
+    busy_hosts: float = Field(0, ge=0, lt=1)
+
+
+class Record(Strict):
+    sample: int = Field(1, ge=1)
+
+    @field_validator("sample")
+    @classmethod
+    def _prime(cls, sample: int) -> int:
+        if any(sample % divisor == 0 for divisor in range(2, math.isqrt(sample) + 1)):
+            raise ValueError("must be 1 or a prime")
+        return sample
+
+
+class Timed(Strict):
+    model_config = ConfigDict(populate_by_name=True, serialize_by_alias=True)
+
+    at: float = Field(ge=0)
+    lasts: float | None = Field(None, alias="for", gt=0, description="seconds; without it, until the drill ends")
+
+    def ends_at(self, duration: float) -> float:
+        return duration if self.lasts is None else min(duration, self.at + self.lasts)
+
+
+class SwitchFault(Timed):
+    kind: Literal["loss", "blackhole", "corruption", "switch_down"]
+    switch: str
+    rate: Chance = 1
+    keeps_checksum: bool = False
+    direction: Literal["any", "down", "up", "across"] = "any"
+    stage: Literal["ingress", "egress"] = "ingress"
+    chip: int | None = Field(None, ge=0)
+    peer: str | None = None
+    min_bytes: int = Field(0, ge=0, le=65535)
+    eats_mirror: bool = False
+    every: float | None = Field(None, gt=0)
+    active: float | None = Field(None, gt=0)
+    expect: Literal["alert", "either"] = "alert"
+    within: float = Field(10, gt=0)
+
+    @model_validator(mode="after")
+    def _complete(self) -> Self:
+        if self.kind != "switch_down" and "rate" not in self.model_fields_set:
+            raise ValueError(f"rate: {self.kind} needs one")
+        if (self.every is None) != (self.active is None):
+            raise ValueError("every: give both `every` and `active`, or neither")
+        return self
+
+
+class HostTrouble(Timed):
+    kind: Literal["host_stall", "host_down"]
+    rack: str | None = None
+    host: str | None = None
+    share: Chance = 1
+    delay_ms: Range = (0, 0)
+    drop: Chance = 0
+
+    @model_validator(mode="after")
+    def _one_place(self) -> Self:
+        if (self.rack is None) == (self.host is None):
+            raise ValueError("rack: give either `rack` or `host`")
+        return self
+
+
+class MirrorTrouble(Timed):
+    kind: Literal["mirror_loss", "mirror_delay", "mirror_off"]
+    switch: str
+    rate: Chance = 1
+    delay_ms: Range = (0, 0)
+
+    @model_validator(mode="after")
+    def _complete(self) -> Self:
+        needed = {"mirror_loss": "rate", "mirror_delay": "delay_ms"}.get(self.kind)
+        if needed and needed not in self.model_fields_set:
+            raise ValueError(f"{needed}: {self.kind} needs one")
+        return self
+
+
+class Garbage(Timed):
+    kind: Literal["garbage"]
+    per_second: float = Field(gt=0)
+
+
+class ProcessFailure(Timed):
+    """The drill runner carries these out, not the lab."""
+
+    kind: Literal["kill", "pause", "cut"]
+    process: str
+    disk: Literal["kept", "empty", "old"] = "kept"
+
+
+LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Garbage
+Event = Annotated[LabEvent | ProcessFailure, Field(discriminator="kind")]
+
+
+class Scenario(Strict):
+    name: str = "unnamed"
+    seed: int = Field(0, ge=0)
+    duration: float = Field(gt=0)
+    fabric: Shape
+    cluster: Machines = Machines()
+    probe_budget: float | None = Field(None, gt=0)
+    noise: Noise = Noise()
+    record: Record = Record()
+    events: list[Event] = []
+
+    @model_validator(mode="before")
+    @classmethod
+    def _null_means_default(cls, value: object) -> object:
+        return {key: item for key, item in value.items() if item is not None} if isinstance(value, dict) else value
+
+    @model_validator(mode="after")
+    def _names_exist(self) -> Self:
+        for glob in self.fabric.unmirrored:
+            if not self.fabric.matching(glob):
+                raise ValueError(f"fabric.unmirrored: no switch {glob}")
+        for index, event in enumerate(self.events):
+            if problem := self.problem_with(event):
+                raise ValueError(f"events.{index}.{problem}")
+            if event.at >= self.duration:
+                raise ValueError(f"events.{index}.at: the drill is over by then")
+        return self
+
+    def problem_with(self, event: Event) -> str | None:
+        """What an event names that this fabric or cluster does not have, as `field: problem`."""
+        shape, processes = self.fabric, self.cluster.names()
+        match event:
+            case SwitchFault() if not shape.has(event.switch) or event.switch.startswith("host"):
+                return f"switch: no switch {event.switch}"
+            case SwitchFault(peer=str(peer)) if not shape.has(peer) and peer not in processes[: self.cluster.probers]:
+                return f"peer: no switch, host or prober {peer}"
+            case SwitchFault(chip=int(chip)) if chip >= (shape.spine_chips if event.switch.startswith("spine") else 1):
+                return f"chip: {event.switch} has no chip {chip}"
+            case HostTrouble(rack=str(rack)) if not any(name.startswith("tor") for name in shape.matching(rack)):
+                return f"rack: no ToR {rack}"
+            case HostTrouble(host=str(host)) if not (host.startswith("host") and shape.has(host)):
+                return f"host: no host {host}"
+            case MirrorTrouble() if not shape.matching(event.switch):
+                return f"switch: no switch {event.switch}"
+            case ProcessFailure() if event.process not in (*processes, "store-leader", "all"):
+                return f"process: no process {event.process}"
+        return None
+
+
+def load_scenario(path: Path) -> Scenario:
+    return read_model(path, Scenario)
+
+
+def parse_event(fields: object, source: str) -> Event:
+    """One event by itself, with the fields that it would have in a scenario."""
+    return validate(fields, RootModel[Event], source).root
