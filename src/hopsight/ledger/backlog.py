@@ -1,0 +1,67 @@
+"""The seals that are still in etcd, in the order of their commits."""
+
+import threading
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+from hopsight.ledger import codec, keys
+from hopsight.ledger.etcd import Etcd, get, get_under, times_written
+from hopsight.records import Seal
+
+SEALS_PER_READ = 64
+
+
+class Trimmed(Exception):
+    """A seal went to the archive between the reading of its position and of its contents."""
+
+
+@dataclass(frozen=True)
+class Order:
+    """The batches at positions trimmed + 1 to last, as of a revision."""
+
+    trimmed: int = 0
+    batches: tuple[int, ...] = ()
+    revision: int = 0
+
+    @property
+    def last(self) -> int:
+        return self.trimmed + len(self.batches)
+
+
+class Backlog:
+    """Thread-safe.
+
+    A writer does not know its seal's position: choosing one would make all analyzers race for the same key.
+    Readers work it out. Seals are trimmed oldest first, so those in etcd are always the last ones counted.
+    """
+
+    def __init__(self, etcd: Etcd) -> None:
+        self._etcd = etcd
+        self._order = Order()
+        self._lock = threading.Lock()
+
+    def order(self) -> Order:
+        known = self._order
+        new, counter, floor = self._etcd.read(
+            get_under(keys.SEAL_ORDER, min_mod_revision=known.revision + 1), get(keys.SEAL_COUNTER), get(keys.TRIMMED)
+        )
+        trimmed = keys.number_held(floor)
+        batches = known.batches[trimmed - known.trimmed :] + tuple(
+            keys.number_in(entry.key) for entry in sorted(new, key=lambda entry: entry.mod_revision)
+        )
+        order = Order(trimmed, batches, counter[0].mod_revision if counter else 0)
+        if order.last != times_written(counter):
+            self._order = Order()
+            raise RuntimeError(f"the ledger counts {times_written(counter)} seals, but accounts for {order.last}")
+        with self._lock:
+            self._order = max(self._order, order, key=lambda candidate: (candidate.last, candidate.trimmed))
+        return order
+
+    def seals(self, batches: Sequence[int]) -> Iterator[Seal]:
+        """Raises Trimmed at the first that is not in etcd."""
+        for start in range(0, len(batches), SEALS_PER_READ):
+            gets = [get(keys.numbered(keys.SEAL, batch)) for batch in batches[start : start + SEALS_PER_READ]]
+            for stored in self._etcd.read(*gets):
+                if not stored:
+                    raise Trimmed
+                yield codec.decode_seal(stored[0].value)

@@ -1,0 +1,165 @@
+"""The ledger's rules: epochs, intents, one seal for each batch, and alerts in order.
+
+Each write is one transaction whose condition can be true only once, so a repeat or a straggler changes nothing.
+"""
+
+import math
+import threading
+import time
+
+import structlog
+
+from hopsight.config import Config
+from hopsight.ledger import codec, keys
+from hopsight.ledger.etcd import (
+    Etcd,
+    LedgerUnavailable,
+    delete,
+    found,
+    get,
+    get_under,
+    holds_less_than,
+    put,
+    times_written,
+    written,
+)
+from hopsight.ledger.room import Room, measure_room
+from hopsight.records import AlertEvent, Coverage, Intent, Seal, epoch_of
+
+__all__ = ["Ledger", "LedgerUnavailable"]
+
+ROOM_CHECK_S = 2.0
+ALERTS_PER_READ = 500
+
+log = structlog.get_logger()
+
+
+class Ledger:
+    """Blocking and thread-safe. Any method may raise LedgerUnavailable."""
+
+    def __init__(self, config: Config) -> None:
+        self.etcd = Etcd(config.etcd_endpoints)
+        self._archive = config.archive
+        self._refusal: str | None = None
+        self._room_checked_at = -math.inf
+        self._alerts_lock = threading.Lock()  # never held during a call
+        self._latest: dict[str, AlertEvent] = {}
+        self._latest_position: int | None = None  # how far into the alert feed `_latest` reaches
+        self._last_alert_position = 0  # only a guess: a wrong one costs a retry
+
+    def close(self) -> None:
+        self.etcd.close()
+
+    def new_epoch(self, prober: str) -> int:
+        """Never repeats, across all probers. The prober's previous epoch can commit no more intents."""
+        prober_key = keys.named(keys.PROBER, prober)
+        while True:
+            counter, previous = self.etcd.read(get(keys.EPOCH_COUNTER), get(prober_key))
+            epoch = times_written(counter) + 1
+            take = [
+                put(keys.EPOCH_COUNTER),
+                put(prober_key, keys.digits(epoch)),
+                put(keys.numbered(keys.FENCE, epoch), b"0"),  # sorts before every batch
+                delete(keys.numbered(keys.FENCE, keys.number_held(previous))),
+            ]
+            if self.etcd.txn([written(keys.EPOCH_COUNTER, epoch - 1)], take).succeeded:
+                return epoch
+
+    def commit_intent(self, intent: Intent) -> bool:
+        """False if the batch must not be sent: its epoch is fenced, a later batch came first, or there is no room."""
+        if self._is_full():
+            return False
+        fence, batch = keys.numbered(keys.FENCE, epoch_of(intent.batch)), keys.digits(intent.batch)
+        key, value = keys.numbered(keys.OPEN, intent.batch), codec.encode_intent(intent)
+        reply = self.etcd.txn([holds_less_than(fence, batch)], [put(fence, batch), put(key, value)], [get(key)])
+        return reply.succeeded or any(stored.value == value for stored in found(reply)[0])
+
+    def open_batches(self) -> list[int]:
+        (intents,) = self.etcd.read(get_under(keys.OPEN, keys_only=True))
+        return [keys.number_in(intent.key) for intent in intents]
+
+    def read_intent(self, batch: int) -> Intent | None:
+        """None once the batch is sealed."""
+        (stored,) = self.etcd.read(get(keys.numbered(keys.OPEN, batch)))
+        return codec.decode_intent(stored[0].value) if stored else None
+
+    def seal(self, seal: Seal) -> bool:
+        """Whether this seal is the batch's. Sealing uses up the intent, so the first writer wins for ever."""
+        batch, value = seal.intent.batch, codec.encode_seal(seal)
+        intent_key, key = keys.numbered(keys.OPEN, batch), keys.numbered(keys.SEAL, batch)
+        close = [
+            delete(intent_key),
+            put(key, value),
+            put(keys.numbered(keys.SEAL_ORDER, batch)),
+            put(keys.SEAL_COUNTER),
+        ]
+        reply = self.etcd.txn([written(intent_key, 1)], close, [get(key)])
+        return reply.succeeded or any(stored.value == value for stored in found(reply)[0])
+
+    def append_alert(self, event: AlertEvent) -> bool:
+        """False unless `event.seq` follows the switch's last."""
+        latest_key, value = keys.named(keys.LATEST_ALERT, event.switch), codec.encode_alert(event)
+        while True:
+            last = self._last_alert_position
+            reply = self.etcd.txn(
+                [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last)],
+                [put(latest_key, value), put(keys.numbered(keys.ALERT, last + 1), value), put(keys.ALERT_COUNTER)],
+                [get(latest_key), get(keys.ALERT_COUNTER)],
+            )
+            if reply.succeeded:
+                self._last_alert_position = last + 1
+                return True
+            latest, counter = found(reply)
+            self._last_alert_position = times_written(counter)
+            if times_written(latest) != event.seq - 1:
+                return any(stored.value == value for stored in latest)
+
+    def alerts_after(self, position: int, limit: int = ALERTS_PER_READ) -> list[AlertEvent]:
+        """The events at the next positions, in the order of their commits. The first ever is at 1."""
+        first, end = keys.numbered(keys.ALERT, position + 1), keys.numbered(keys.ALERT, position + 1 + limit)
+        (events,) = self.etcd.read(get(first, range_end=end))
+        return [codec.decode_alert(event.value) for event in events]
+
+    def latest_alerts(self) -> dict[str, AlertEvent]:
+        """The last event of each switch. After the first call, only what is new is read."""
+        known = self._latest_position
+        if known is None or len(events := self.alerts_after(known)) == ALERTS_PER_READ:
+            latest, counter = self.etcd.read(get_under(keys.LATEST_ALERT), get(keys.ALERT_COUNTER))
+            events, position = [codec.decode_alert(event.value) for event in latest], times_written(counter)
+        else:
+            position = known + len(events)
+        with self._alerts_lock:
+            if self._latest_position is None or position > self._latest_position:
+                self._latest.update((event.switch, event) for event in events)
+                self._latest_position = self._last_alert_position = position
+            return dict(self._latest)
+
+    def register(self, name: str, address: str) -> None:
+        self.etcd.write(put(keys.named(keys.MEMBER, name), address.encode()))
+
+    def members(self) -> dict[str, str]:
+        (members,) = self.etcd.read(get_under(keys.MEMBER))
+        return {keys.name_in(keys.MEMBER, member.key): member.value.decode() for member in members}
+
+    def publish_coverage(self, name: str, coverage: Coverage) -> None:
+        self.etcd.write(put(keys.named(keys.COVERAGE, name), codec.encode_coverage(coverage)))
+
+    def read_coverage(self) -> dict[str, tuple[int, Coverage]]:
+        """Each localizer's last view, with the revision at which it was published."""
+        (views,) = self.etcd.read(get_under(keys.COVERAGE))
+        return {
+            keys.name_in(keys.COVERAGE, view.key): (view.mod_revision, codec.decode_coverage(view.value))
+            for view in views
+        }
+
+    def room(self) -> Room:
+        """How full the ledger is, and if intents are being refused, why."""
+        return measure_room(self.etcd, self._archive)
+
+    def _is_full(self) -> bool:
+        if time.monotonic() - self._room_checked_at > ROOM_CHECK_S:
+            refusal = self.room().refusal
+            if refusal != self._refusal:
+                log.warning(refusal or "the ledger has room again, so probing resumes")
+            self._refusal, self._room_checked_at = refusal, time.monotonic()
+        return self._refusal is not None

@@ -1,0 +1,63 @@
+"""Records as the bytes that etcd holds: MessagePack or JSON, compressed. Equal records give equal bytes."""
+
+from typing import Any
+
+import msgpack
+import numpy as np
+import zstandard
+
+from hopsight.records import AlertEvent, Coverage, Intent, Notice, Outcome, Seal
+
+_ZSTD_LEVEL = 1
+
+
+def _pack(*fields: object) -> bytes:
+    # NumPy's scalars are the only values here that MessagePack does not know.
+    return zstandard.compress(msgpack.packb(fields, default=lambda scalar: scalar.item()), _ZSTD_LEVEL)
+
+
+def _unpack(data: bytes) -> list[Any]:
+    return msgpack.unpackb(zstandard.decompress(data))
+
+
+def encode_intent(intent: Intent) -> bytes:
+    return _pack(intent.batch, intent.count, intent.plan)
+
+
+def decode_intent(data: bytes) -> Intent:
+    return Intent(*_unpack(data))
+
+
+def encode_seal(seal: Seal) -> bytes:
+    # Gaps between exceptions are small, so with each byte of them in a plane of its own three planes are near empty.
+    gaps = np.diff(seal.exceptions.astype("<u4"), prepend=np.uint32(0))
+    planes = gaps.view(np.uint8).reshape(-1, 4).T.tobytes()
+    intent, outcomes = seal.intent, seal.outcomes.astype(np.uint8).tobytes()
+    return _pack(intent.batch, intent.count, intent.plan, int(seal.usual), planes, outcomes, seal.paths)
+
+
+def decode_seal(data: bytes) -> Seal:
+    batch, count, plan, usual, planes, outcomes, paths = _unpack(data)
+    gaps = np.frombuffer(planes, np.uint8).reshape(4, -1).T.copy().view("<u4")
+    exceptions = np.cumsum(gaps, dtype=np.uint32)
+    return Seal(Intent(batch, count, plan), Outcome(usual), exceptions, np.frombuffer(outcomes, np.uint8), paths)
+
+
+def encode_alert(event: AlertEvent) -> bytes:
+    return zstandard.compress(event.model_dump_json().encode(), _ZSTD_LEVEL)
+
+
+def decode_alert(data: bytes) -> AlertEvent:
+    return AlertEvent.model_validate_json(zstandard.decompress(data))
+
+
+def encode_coverage(coverage: Coverage) -> bytes:
+    reasons, floors = coverage.reasons.astype(np.uint8).tobytes(), coverage.floors.astype("<f4").tobytes()
+    return _pack(reasons, floors, [notice.model_dump() for notice in coverage.notices], coverage.nodes)
+
+
+def decode_coverage(data: bytes) -> Coverage:
+    reasons, floors, notices, nodes = _unpack(data)
+    return Coverage(
+        np.frombuffer(reasons, np.uint8), np.frombuffer(floors, "<f4"), [Notice(**notice) for notice in notices], nodes
+    )

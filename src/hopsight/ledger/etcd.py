@@ -1,0 +1,135 @@
+"""Calls to an etcd cluster that move on to the next member when one is dead, paused or cut off."""
+
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import grpc
+from aetcd.rpc import rpc_pb2
+
+# The generated module builds its classes at import, so a type checker cannot see them.
+rpc: Any = rpc_pb2
+Message = Any
+
+MAX_TXN_OPS = 128  # etcd's default, which a cluster that someone else runs may well have
+GIVE_UP_S = 2.0
+# A write that reached a paused leader is never refused, only unanswered, so the first waits are short.
+# Later ones are longer, so that a store that is merely slow still gets to answer.
+ATTEMPT_S = (0.2, 0.2, 0.2, 0.3, 0.3, 0.8)
+ELECTION_POLL_S = 0.025
+
+NEEDS_LEADER = (("hasleader", "true"),)  # a member without a leader refuses at once instead of queueing
+_CHANNEL_OPTIONS = [
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 500),
+    ("grpc.min_reconnect_backoff_ms", 1000),  # despite its name, the limit on one attempt to connect
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 3_000),
+    ("grpc.http2.max_pings_without_data", 0),
+]
+
+
+class LedgerUnavailable(Exception):
+    """No quorum answered in time. A write may or may not have applied."""
+
+
+class Member:
+    """The connection to one etcd node."""
+
+    def __init__(self, address: str) -> None:
+        self.address = address
+        self.channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        self._methods: dict[str, Any] = {}
+
+    def call(self, method: str, request: Message, timeout_s: float) -> Message:
+        """`method` is as in etcd's API, such as "KV/Txn". Raises grpc.RpcError."""
+        if method not in self._methods:
+            reply = getattr(rpc, type(request).__name__.replace("Request", "Response"))
+            self._methods[method] = self.channel.unary_unary(
+                f"/etcdserverpb.{method}", type(request).SerializeToString, reply.FromString
+            )
+        return self._methods[method](request, timeout=timeout_s, metadata=NEEDS_LEADER)
+
+
+class Etcd:
+    """Thread-safe. A request may be sent more than once, and arrive late, so each must be harmless to repeat."""
+
+    def __init__(self, addresses: Sequence[str]) -> None:
+        self.members = [Member(address) for address in addresses]
+        self._preferred = 0
+
+    def call(self, method: str, request: Message) -> Message:
+        give_up_at, index, timeouts, problem = time.monotonic() + GIVE_UP_S, self._preferred, 0, ""
+        while (left_s := give_up_at - time.monotonic()) > 0:
+            member = self.members[index]
+            try:
+                reply = member.call(method, request, min(left_s, ATTEMPT_S[min(timeouts, len(ATTEMPT_S) - 1)]))
+            except grpc.RpcError as error:
+                problem = f"{member.address}: {error.details()}"
+                index = self._preferred = (index + 1) % len(self.members)
+                if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                    timeouts += 1
+                else:
+                    time.sleep(ELECTION_POLL_S)
+            except ValueError as error:  # what grpc raises for a closed channel
+                raise LedgerUnavailable("the connection to the ledger was closed") from error
+            else:
+                self._preferred = index
+                return reply
+        raise LedgerUnavailable(f"no quorum of the ledger answered in {GIVE_UP_S:g} s; last, {problem}")
+
+    def txn(self, when: Sequence[Message], then: Sequence[Message], otherwise: Sequence[Message] = ()) -> Message:
+        return self.call("KV/Txn", rpc.TxnRequest(compare=when, success=then, failure=otherwise))
+
+    def read(self, *gets: Message) -> list[Sequence[Message]]:
+        """The key-values of each `get`, all at one revision, and no older than any confirmed write."""
+        return found(self.txn((), gets))
+
+    def write(self, *operations: Message) -> None:
+        self.txn((), operations)
+
+    def close(self) -> None:
+        for member in self.members:
+            member.channel.close()
+
+
+def found(txn_reply: Message) -> list[Sequence[Message]]:
+    return [response.response_range.kvs for response in txn_reply.responses]
+
+
+def end_of(prefix: bytes) -> bytes:
+    return prefix[:-1] + bytes([prefix[-1] + 1])
+
+
+def get(key: bytes, **options: Any) -> Message:
+    return rpc.RequestOp(request_range=rpc.RangeRequest(key=key, **options))
+
+
+def get_under(prefix: bytes, start: bytes | None = None, **options: Any) -> Message:
+    return get(start or prefix, range_end=end_of(prefix), **options)
+
+
+def put(key: bytes, value: bytes = b"") -> Message:
+    return rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=value))
+
+
+def delete(key: bytes) -> Message:
+    return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key))
+
+
+def written(key: bytes, times: int) -> Message:
+    """True if the key was put just so many times since it was created; 0 if it does not exist."""
+    return rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.EQUAL, version=times)
+
+
+def holds_less_than(key: bytes, value: bytes) -> Message:
+    """False if the key does not exist."""
+    return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.LESS, value=value)
+
+
+def times_written(key_values: Sequence[Message]) -> int:
+    return key_values[0].version if key_values else 0

@@ -1,0 +1,171 @@
+"""What the API reads: the feeds of alerts and of outcomes, and single probes, from etcd and the archive as one.
+
+A cursor is the position of the last thing read, and 0 is the start. Positions are the ledger's own and have no
+gaps, so a cursor means the same on every api node, whatever has failed or been trimmed since.
+"""
+
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import pyarrow as pa
+
+from hopsight.config import Config
+from hopsight.ledger import codec, keys
+from hopsight.ledger.archive import Archive, Segment
+from hopsight.ledger.backlog import Backlog, Order, Trimmed
+from hopsight.ledger.bell import Bell
+from hopsight.ledger.client import ALERTS_PER_READ, Ledger
+from hopsight.ledger.etcd import get, get_under, times_written
+from hopsight.ledger.outcomes import Selection
+from hopsight.records import AlertEvent, Seal, batch_of
+
+ALERT_RECHECK_S = 1.0  # in case no watch is working
+OUTCOME_POLL_S = 0.2
+PAGE_ROWS = 2_000_000
+PAGE_SEALS = 1024
+SEGMENTS_PER_READ = 2000
+EVERYTHING = Selection()
+
+
+class NotOpen(Exception):
+    """There is no such open alert to acknowledge."""
+
+
+class BadCursor(Exception):
+    """The cursor is beyond the feed's end, or what follows it is past its retention."""
+
+
+@dataclass(frozen=True)
+class AlertPage:
+    events: list[AlertEvent]  # at positions cursor - len(events) + 1 to cursor
+    cursor: int
+
+
+@dataclass(frozen=True)
+class OutcomePage:
+    table: pa.Table  # see Selection.table
+    cursor: int
+    more: bool  # whether the feed already went beyond this page
+
+
+class History:
+    """Blocking and thread-safe. Any method may raise LedgerUnavailable, also for trouble with the archive."""
+
+    def __init__(self, config: Config, ledger: Ledger) -> None:
+        self._ledger, self._etcd = ledger, ledger.etcd
+        self._archive = Archive(config.archive)
+        self._backlog = Backlog(ledger.etcd)
+        self._bell = Bell(ledger.etcd, keys.ALERT_COUNTER)
+
+    def close(self) -> None:
+        self._bell.close()
+
+    def alerts(self, cursor: int = 0, wait_s: float = 0, limit: int = ALERTS_PER_READ) -> AlertPage:
+        """The events after the cursor. If there is none yet, waits up to `wait_s` for one."""
+        give_up_at = time.monotonic() + wait_s
+        while True:
+            rung = self._bell.revision
+            events = self._ledger.alerts_after(cursor, limit)
+            left_s = give_up_at - time.monotonic()
+            if events or left_s <= 0:
+                return AlertPage(events, cursor + len(events))
+            self._bell.wait(rung, min(left_s, ALERT_RECHECK_S))
+
+    def alerts_end(self) -> int:
+        """The cursor from which only new events follow."""
+        return times_written(self._etcd.read(get(keys.ALERT_COUNTER))[0])
+
+    def acknowledge(self, switch: str, by: str, note: str | None = None, seq: int | None = None) -> AlertEvent:
+        """The durable `acknowledged` event. An alert is acknowledged once: a repeat returns the first.
+
+        With `seq`, that of the alert's `firing` event, a newer alert on the same switch is not taken for it.
+        """
+        while True:
+            (stored,) = self._etcd.read(get(keys.named(keys.LATEST_ALERT, switch)))
+            last = codec.decode_alert(stored[0].value) if stored else None
+            if last is None or last.state == "resolved":
+                raise NotOpen(f"{switch} has no open alert")
+            if seq is not None and seq not in (last.seq, last.seq - (last.state == "acknowledged")):
+                raise NotOpen(f"alert {seq} of {switch} is not the open one")
+            if last.state == "acknowledged":
+                return last
+            changes = {"seq": last.seq + 1, "state": "acknowledged", "at": time.time(), "by": by, "note": note}
+            event = last.model_copy(update=changes | {"evidence": []})
+            if self._ledger.append_alert(event):
+                return event
+
+    def outcomes(self, cursor: int = 0, selection: Selection = EVERYTHING, wait_s: float = 0) -> OutcomePage:
+        """A page of the outcomes after the cursor. If nothing was sealed since, waits up to `wait_s`."""
+        give_up_at = time.monotonic() + wait_s
+        while True:
+            order = self._backlog.order()
+            left_s = give_up_at - time.monotonic()
+            if not 0 <= cursor <= order.last:
+                raise BadCursor(f"cursor {cursor} is outside the feed, which ends at {order.last}")
+            if cursor == order.last and left_s > 0:
+                time.sleep(min(left_s, OUTCOME_POLL_S))
+                continue
+            try:
+                return self._page(cursor, order, selection)
+            except Trimmed:
+                continue
+
+    def outcomes_end(self) -> int:
+        """The cursor from which only new outcomes follow."""
+        return times_written(self._etcd.read(get(keys.SEAL_COUNTER))[0])
+
+    def find_seal(self, probe_id: int) -> Seal | None:
+        """None if the probe was never planned, has no outcome yet, or is past its retention."""
+        batch = batch_of(probe_id)
+        sealed, pending = self._etcd.read(
+            get(keys.numbered(keys.SEAL, batch)), get(keys.numbered(keys.OPEN, batch), keys_only=True)
+        )
+        if pending:
+            return None
+        seal = codec.decode_seal(sealed[0].value) if sealed else self._find_archived(batch)
+        return seal if seal and probe_id - batch < seal.intent.count else None
+
+    def _page(self, cursor: int, order: Order, selection: Selection) -> OutcomePage:
+        read = self._archived if cursor < order.trimmed else self._recent
+        seals, rows = [], 0
+        for position, seal in read(cursor, order, selection):
+            cursor = position
+            if seal is not None:
+                seals.append(seal)
+                rows += selection.most_rows(seal)
+            if rows >= PAGE_ROWS or len(seals) >= PAGE_SEALS:
+                break
+        return OutcomePage(selection.table(seals), cursor, cursor < order.last)
+
+    def _recent(self, cursor: int, order: Order, selection: Selection) -> Iterator[tuple[int, Seal | None]]:
+        """Each position after the cursor, with its seal if that is in the reader's partition."""
+        batches = order.batches[cursor - order.trimmed :]
+        seals = self._backlog.seals([batch for batch in batches if selection.wants(batch)])
+        for position, batch in enumerate(batches, cursor + 1):
+            yield position, next(seals) if selection.wants(batch) else None
+
+    def _archived(self, cursor: int, order: Order, selection: Selection) -> Iterator[tuple[int, Seal | None]]:
+        """As `_recent`, to the end of one file."""
+        (stored,) = self._etcd.read(get_under(keys.SEGMENT, keys.numbered(keys.SEGMENT, cursor + 1), limit=1))
+        segment = Segment.model_validate_json(stored[0].value) if stored else None
+        if segment is None or segment.first > cursor + 1:
+            if cursor:
+                raise BadCursor(f"what follows cursor {cursor} is past its retention; start again from 0")
+            yield (segment.first - 1 if segment else order.trimmed), None
+            return
+        for position, seal in enumerate(self._archive.seals(segment, cursor + 1), cursor + 1):
+            yield position, seal if selection.wants(seal.intent.batch) else None
+
+    def _find_archived(self, batch: int) -> Seal | None:
+        start = keys.SEGMENT
+        while True:
+            page = get_under(keys.SEGMENT, start, limit=SEGMENTS_PER_READ)
+            stored, trimmed = self._etcd.read(page, get(keys.TRIMMED))
+            for segment in (Segment.model_validate_json(entry.value) for entry in stored):
+                is_written = segment.first <= keys.number_held(trimmed)
+                if is_written and segment.may_hold(batch) and (seal := self._archive.find(segment, batch)):
+                    return seal
+            if len(stored) < SEGMENTS_PER_READ:
+                return None
+            start = stored[-1].key + b"\0"

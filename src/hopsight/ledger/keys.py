@@ -1,0 +1,54 @@
+"""Every key that hopsight keeps in etcd. A name that ends in a slash is a prefix.
+
+A counter has no value: its count is the number of times that it was put, which etcd keeps for every key.
+"""
+
+from collections.abc import Sequence
+
+from hopsight.ledger.etcd import Message
+
+EPOCH_COUNTER = b"hopsight/epochs"
+PROBER = b"hopsight/prober/"  # name -> its current epoch
+FENCE = b"hopsight/fence/"  # epoch -> its last committed batch; deleted when the prober takes a new epoch
+OPEN = b"hopsight/open/"  # batch -> Intent, until it is sealed
+
+SEAL_COUNTER = b"hopsight/seals"  # the position of the last seal: positions count from 1, without gaps
+SEAL = b"hopsight/seal/"  # batch -> Seal, until it is trimmed
+SEAL_ORDER = b"hopsight/order/"  # batch -> nothing; its revision orders the seals, and is cheap to scan
+TRIMMED = b"hopsight/trimmed"  # the position up to which seals are only in the archive
+SEGMENT = b"hopsight/segment/"  # last position -> Segment, the archive's table of contents
+LAST_SEGMENT = b"hopsight/last-segment"  # a copy of the newest Segment
+
+ALERT_COUNTER = b"hopsight/alerts"
+ALERT = b"hopsight/alert/"  # position -> AlertEvent, kept for ever
+LATEST_ALERT = b"hopsight/latest/"  # switch -> its last AlertEvent; put once for each `seq`
+
+MEMBER = b"hopsight/member/"  # name -> mailbox address
+COVERAGE = b"hopsight/coverage/"  # localizer -> Coverage
+DISK_FULL = b"hopsight/disk-full"  # a sentence, while a store is short of disk
+
+
+def digits(number: int) -> bytes:
+    """Sorts as the number does, and can be read in etcdctl."""
+    return b"%020d" % number
+
+
+def numbered(prefix: bytes, number: int) -> bytes:
+    return prefix + digits(number)
+
+
+def named(prefix: bytes, name: str) -> bytes:
+    return prefix + name.encode()
+
+
+def number_in(key: bytes) -> int:
+    return int(key.rpartition(b"/")[2])
+
+
+def name_in(prefix: bytes, key: bytes) -> str:
+    return key.removeprefix(prefix).decode()
+
+
+def number_held(key_values: Sequence[Message]) -> int:
+    """The value of a key that holds `digits`; 0 if it does not exist."""
+    return int(key_values[0].value) if key_values else 0

@@ -1,0 +1,77 @@
+"""Seals as the tables of the outcome feed."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+
+from hopsight.records import INDEX_BITS, Outcome, Seal, epoch_of
+
+_OUTCOME_NAMES = pa.array([outcome.name for outcome in Outcome])
+
+
+@dataclass(frozen=True)
+class Selection:
+    """What one reader of the feed wants. Partitions 0 to `partitions` - 1 hold every outcome once between them."""
+
+    partition: int = 0
+    partitions: int = 1
+    sample: int = 1  # only probes whose ID is a multiple of this
+    ranges: bool = False  # a row for each run of equal outcomes, instead of for each probe
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.partition < self.partitions:
+            raise ValueError("partition: must be at least 0 and less than `partitions`")
+        if not 1 <= self.sample < 2**32:
+            raise ValueError("sample: must be at least 1 and less than 2**32")
+        if self.ranges and self.sample != 1:
+            raise ValueError("sample: ranges cannot be sampled")
+
+    def wants(self, batch: int) -> bool:
+        return ((batch >> INDEX_BITS) + epoch_of(batch)) % self.partitions == self.partition
+
+    def most_rows(self, seal: Seal) -> int:
+        return 2 * len(seal.exceptions) + 1 if self.ranges else seal.intent.count // self.sample + 1
+
+    def table(self, seals: Sequence[Seal]) -> pa.Table:
+        """Columns `probe_id` and `outcome`; with `ranges`, `probe_id` is the first of `count` in a row."""
+        types: dict[str, type] = {"probe_id": np.uint64, "outcome": np.int8}
+        if self.ranges:
+            types["count"] = np.uint32
+        parts = [_runs(seal) if self.ranges else _sampled(seal, self.sample) for seal in seals]
+        columns = {
+            name: np.concatenate([np.empty(0, dtype), *(part[index] for part in parts)], dtype=dtype, casting="unsafe")
+            for index, (name, dtype) in enumerate(types.items())
+        }
+        return pa.table(columns | {"outcome": pa.DictionaryArray.from_arrays(columns["outcome"], _OUTCOME_NAMES)})
+
+
+def outcome_of(seal: Seal, probe_id: int) -> Outcome:
+    index = probe_id - seal.intent.batch
+    at = int(np.searchsorted(seal.exceptions, index))
+    return Outcome(seal.outcomes[at]) if at < len(seal.exceptions) and seal.exceptions[at] == index else seal.usual
+
+
+def _sampled(seal: Seal, sample: int) -> tuple[np.ndarray, ...]:
+    """Works on the sampled probes and the exceptions, never on the rest."""
+    first = -seal.intent.batch % sample
+    probe_ids = np.arange(first, seal.intent.count, sample, dtype=np.uint64) + np.uint64(seal.intent.batch)
+    outcomes = np.full(len(probe_ids), seal.usual, np.uint8)
+    rows, remainders = np.divmod(seal.exceptions, np.uint32(sample))
+    in_sample = remainders == first
+    outcomes[rows[in_sample]] = seal.outcomes[in_sample]
+    return probe_ids, outcomes
+
+
+def _runs(seal: Seal) -> tuple[np.ndarray, ...]:
+    # Each exception is a run of one, with a run of the usual outcome, perhaps empty, on either side.
+    starts = np.zeros(2 * len(seal.exceptions) + 1, np.int64)
+    starts[1::2], starts[2::2] = seal.exceptions, seal.exceptions + 1
+    outcomes = np.full(len(starts), seal.usual, np.int8)
+    outcomes[1::2] = seal.outcomes
+    filled = np.diff(starts, append=seal.intent.count) > 0
+    starts, outcomes = starts[filled], outcomes[filled]
+    changed = np.diff(outcomes, prepend=-1) != 0
+    starts, outcomes = starts[changed], outcomes[changed]
+    return starts.astype(np.uint64) + np.uint64(seal.intent.batch), outcomes, np.diff(starts, append=seal.intent.count)
