@@ -1,0 +1,124 @@
+"""A whole cluster and its lab on this machine's loopback. Several can run at once."""
+
+import secrets
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any, Self
+
+import yaml
+
+from hopsight.config import load_config
+from hopsight.console.client import ApiUnavailable, Client
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.network.control import Lab
+from hopsight.lab.ports import Ports
+from hopsight.lab.relay import Relay
+from hopsight.lab.scenario import Scenario
+from hopsight.supervisor import Supervisor
+
+CONFIG, TOPOLOGY, SECRET = "hopsight.yaml", "topology.json", "secret"
+READY_TIMEOUT_S = 240.0  # a first start may have to compile
+POLL_S = 0.1
+
+# For each section of the configuration: a node's TCP services, and its UDP ports.
+PORTS = {
+    "probers": (("mailbox",), ("replies", "gateway")),
+    "analyzers": (("mailbox", "localizer"), ("capture", "health")),
+    "stores": (("client", "peer", "guard"), ()),
+    "apis": (("http",), ()),
+}
+
+
+class NotReady(Exception):
+    """The cluster did not come up. The message says what it was waiting for."""
+
+
+class Cluster:
+    """Entering starts the lab and every node; `wait_until_ready` says when they are of use.
+
+    The folder gets the configuration, the topology, the nodes' disks and the lab's control socket.
+    """
+
+    def __init__(self, scenario: Scenario, folder: Path, log_dir: Path | None = None) -> None:
+        self.scenario, self.folder = scenario, folder.resolve()
+        self.config_path = self.folder / CONFIG
+        self._ports, self._running = Ports(), ExitStack()
+        self._relayed: list[tuple[str, int, int]] = []
+        self._write_files()
+        self.config = load_config(self.config_path)
+        self.addresses = [api.http.reach for api in self.config.apis.values()]
+        self.lab = Lab(scenario, self.config, self.folder)
+        self.nodes = Supervisor(self.config_path, log_dir or self.folder / "logs")
+        self.client = Client(self.addresses)
+        self._relay = Relay(self.nodes.process_groups)
+
+    def __enter__(self) -> Self:
+        with ExitStack() as started:
+            for close in (self._ports.close, self._relay.close, self.client.close, self.lab.stop, self.nodes.kill):
+                started.callback(close)
+            for route in self._relayed:
+                self._relay.forward(*route)
+            # The ledger forms while the lab loads. Probes sent before the lab listens would be lost for no reason.
+            self.nodes.start(*self.config.stores, *self.config.apis, *self.config.analyzers)
+            self.lab.start()
+            self.nodes.start()
+            self._running = started.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._running.close()
+
+    def wait_until_ready(
+        self, waiting: Callable[[str], None] = lambda _: None, timeout_s: float = READY_TIMEOUT_S
+    ) -> None:
+        """Tells `waiting` what is still missing."""
+        deadline = time.monotonic() + timeout_s
+        while True:
+            if crashed := self.nodes.crashed():
+                last_line = crashed[0].read_text(errors="replace").strip().rpartition("\n")[2]
+                raise NotReady(f"{crashed[0]}: the process ended: {last_line}")
+            try:
+                status = self.client.status()
+                if status.ready:
+                    return
+                missing = "; ".join(status.waiting_for)
+            except ApiUnavailable:
+                missing = "the API"
+            if time.monotonic() > deadline:
+                raise NotReady(f"not ready after {timeout_s:.0f} s, waiting for: {missing}")
+            waiting(missing)
+            time.sleep(POLL_S)
+
+    def cut(self, node: str) -> None:
+        """Only in a scenario that has a `cut`: otherwise the nodes call each other directly."""
+        self.lab.cut(node)
+        self._relay.cut(node)
+
+    def reconnect(self, node: str) -> None:
+        self._relay.heal(node)
+        self.lab.reconnect(node)
+
+    def _write_files(self) -> None:
+        self.folder.mkdir(parents=True, exist_ok=True)
+        (self.folder / TOPOLOGY).write_text(topology_of(self.scenario).model_dump_json())
+        (self.folder / SECRET).touch(mode=0o600)
+        (self.folder / SECRET).write_text(secrets.token_hex(32))
+        config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET}
+        if self.scenario.probe_budget:
+            config["probing"] = {"budget": self.scenario.probe_budget}
+        for node in self.scenario.cluster.names():
+            section = node.partition("-")[0] + "s"
+            services, udp = PORTS[section]
+            ports = {name: self._service(node) for name in services} | {name: self._ports.take() for name in udp}
+            config.setdefault(section, {})[node] = ports
+        self.config_path.write_text(yaml.safe_dump(config, sort_keys=False))
+
+    def _service(self, node: str) -> int | dict[str, int]:
+        listen = self._ports.take()
+        if not any(event.kind == "cut" for event in self.scenario.events):
+            return listen
+        advertise = self._ports.take()
+        self._relayed.append((node, advertise, listen))
+        return {"listen": listen, "advertise": advertise}

@@ -1,0 +1,112 @@
+"""The TCP network between the nodes of a local cluster, in a form that can be cut without privileges."""
+
+import socket
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from weakref import WeakSet
+
+import psutil
+
+from hopsight.supervisor import group_members
+
+LOOPBACK = "127.0.0.1"
+CHUNK_BYTES = 1 << 18
+
+
+@dataclass(eq=False)
+class _Call:
+    """One TCP connection."""
+
+    ports: tuple[int, int]  # the caller's, and the advertised one
+    ends: set[str]  # the node that was called; and the caller, once it is known to be a node that was cut
+
+
+class Relay:
+    """Forwards each advertised port to the port on which the node listens.
+
+    A cut holds bytes back in both directions and closes nothing, which is how a dead link looks to TCP. All nodes
+    call from one address, so a caller is told by which process owns its socket.
+    """
+
+    def __init__(self, process_groups: Callable[[], dict[int, str]]) -> None:
+        self._process_groups = process_groups
+        self._listeners: list[socket.socket] = []
+        self._calls: WeakSet[_Call] = WeakSet()
+        self._cut: set[str] = set()
+        self._changed = threading.Condition()
+
+    def forward(self, node: str, advertised_port: int, port: int) -> None:
+        listener = socket.create_server((LOOPBACK, advertised_port), backlog=512)
+        self._listeners.append(listener)
+        threading.Thread(target=self._accept, args=(listener, node, port), daemon=True).start()
+
+    def cut(self, node: str) -> None:
+        self._cut.add(node)
+        self._mark_calls_from(node)
+
+    def heal(self, node: str) -> None:
+        with self._changed:
+            self._cut.discard(node)
+            self._changed.notify_all()
+
+    def close(self) -> None:
+        for node in list(self._cut):
+            self.heal(node)
+        for listener in self._listeners:
+            listener.shutdown(socket.SHUT_RDWR)
+            listener.close()
+
+    def _accept(self, listener: socket.socket, node: str, port: int) -> None:
+        with suppress(OSError):
+            while True:
+                caller, (_, source_port) = listener.accept()
+                call = _Call((source_port, listener.getsockname()[1]), {node})
+                threading.Thread(target=self._connect, args=(call, caller, port), daemon=True).start()
+
+    def _connect(self, call: _Call, caller: socket.socket, port: int) -> None:
+        with self._changed:
+            self._calls.add(call)
+        with caller, suppress(OSError):
+            for node in self._cut - call.ends:
+                self._mark_calls_from(node)
+            if self._wait_while_cut(call):
+                return  # across a real cut it would never have opened, so nothing sent on it may arrive later
+            with socket.create_connection((LOOPBACK, port)) as callee:
+                back = threading.Thread(target=self._carry, args=(call, callee, caller), daemon=True)
+                back.start()
+                self._carry(call, caller, callee)
+                back.join()
+
+    def _carry(self, call: _Call, source: socket.socket, sink: socket.socket) -> None:
+        chunk, ending = memoryview(bytearray(CHUNK_BYTES)), socket.SHUT_RDWR
+        with suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while size := source.recv_into(chunk):
+                self._wait_while_cut(call)
+                sink.sendall(chunk[:size])
+            ending = socket.SHUT_WR
+        self._wait_while_cut(call)
+        with suppress(OSError):
+            sink.shutdown(ending)
+
+    def _wait_while_cut(self, call: _Call) -> bool:
+        """Whether it had to wait."""
+        if self._cut.isdisjoint(call.ends):
+            return False
+        with self._changed:
+            return self._changed.wait_for(lambda: self._cut.isdisjoint(call.ends))
+
+    def _mark_calls_from(self, node: str) -> None:
+        groups = {group for group, name in self._process_groups().items() if name == node}
+        owned: set[tuple[int, int]] = set()
+        for members in group_members(groups).values():
+            for process in members:
+                with suppress(psutil.Error):
+                    sockets = process.net_connections("tcp")
+                    owned.update((s.laddr.port, s.raddr.port) for s in sockets if s.laddr and s.raddr)
+        with self._changed:
+            for call in self._calls:
+                if call.ports in owned:
+                    call.ends.add(node)
