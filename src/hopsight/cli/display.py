@@ -93,7 +93,7 @@ def show_probe(report: ProbeReport) -> None:
 
 def show_status(status: Status) -> None:
     say("hopsight is ", _state("ready" if status.ready else "not ready"), f", says {status.api}")
-    for obstacle in status.waiting_for:
+    for obstacle in (*status.waiting_for, *status.troubles):
         say(f"  {obstacle}")
     say("switches: ", Text(", ").join(Text.assemble(f"{n} ", _state(state)) for state, n in status.coverage.items()))
     for node, counters in sorted(status.nodes.items()):

@@ -22,6 +22,8 @@ def main() -> None:
     # Set before NumPy loads. Nothing here multiplies matrices, and an idle pool costs a spinning thread a core.
     for pool in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
         os.environ.setdefault(pool, "1")
+    # `make setup` puts etcd beside the interpreter, and nobody should have to activate the environment.
+    os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), *os.get_exec_path()])
     try:
         app(prog_name="hopsight")
     except BadInput as error:

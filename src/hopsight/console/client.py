@@ -10,7 +10,7 @@ from urllib.parse import quote
 import httpx
 import pyarrow as pa
 
-from hopsight.console import runs
+from hopsight.console import arrow
 from hopsight.console.schema import (
     Acknowledgement,
     AlertPage,
@@ -27,6 +27,8 @@ POLL_S, PATIENCE_S = 0.5, 0.5
 BULK_PATIENCE_S = 1.0
 MAX_PATIENCE_S = 8.0
 RETRY_PAUSE_S = 0.1
+# Seals never stop coming, so a follower that did not rest would cost the API a request for each.
+OUTCOME_REST_S = 0.4
 
 
 class ApiUnavailable(Exception):
@@ -53,7 +55,7 @@ class Client:
     def __init__(self, addresses: Iterable[str]) -> None:
         self._urls = [address.rstrip("/") if "://" in address else f"http://{address}" for address in addresses]
         self._preferred = 0
-        self._failed_rounds = 0
+        self._stretched_s: dict[str, float] = {}  # by path: the patience for the next try
         self._http = httpx.Client(trust_env=False)
 
     def __enter__(self) -> Self:
@@ -98,10 +100,11 @@ class Client:
     def outcome_page(
         self, cursor: str = "", wait_s: float = 0, sample: int = 1, partition: int = 0, partitions: int = 1
     ) -> OutcomePage:
-        query = {"cursor": cursor, "wait_s": wait_s, "sample": sample, "partition": partition, "partitions": partitions}
+        selection = {"sample": sample, "partition": partition, "partitions": partitions, "ranges": sample == 1}
+        query = {"cursor": cursor, "wait_s": wait_s, **selection}
         reply = self._ask("GET", "/feeds/outcomes", BULK_PATIENCE_S, wait_s, params=query)
-        caught_up = reply.headers[runs.CAUGHT_UP_HEADER] == "true"
-        return OutcomePage(runs.decode(reply.content), reply.headers[runs.CURSOR_HEADER], caught_up)
+        caught_up = reply.headers[arrow.CAUGHT_UP_HEADER] == "true"
+        return OutcomePage(arrow.decode(reply.content), reply.headers[arrow.CURSOR_HEADER], caught_up)
 
     def follow_alerts(self, cursor: str = "", stop: threading.Event | None = None) -> Iterator[AlertEvent]:
         """Every event after the cursor, once each, through any outage, until `stop` is set."""
@@ -116,7 +119,7 @@ class Client:
         partition: int = 0,
         partitions: int = 1,
     ) -> Iterator[OutcomePage]:
-        return _follow(lambda at: self.outcome_page(at, POLL_S, sample, partition, partitions), cursor, stop)
+        return _follow(lambda at: self.outcome_page(at, 0, sample, partition, partitions), cursor, stop, OUTCOME_REST_S)
 
     def read_alerts(self, cursor: str = "") -> Iterator[AlertEvent]:
         """Every event after the cursor, up to the feed's present end."""
@@ -141,13 +144,12 @@ class Client:
         good: Callable[[httpx.Response], bool] = lambda _: True,
         **request: Any,
     ) -> httpx.Response:
-        # When every node timed out they may only be slow, and asking as briefly again would never succeed.
-        timeout_s = wait_s + min(patience_s * 2**self._failed_rounds, MAX_PATIENCE_S)
+        patience_s = self._stretched_s.pop(path, patience_s)
         first, second_best, problems, timeouts = self._preferred, None, [], 0
         for turn in range(len(self._urls)):
             node = (first + turn) % len(self._urls)
             try:
-                reply = self._http.request(method, self._urls[node] + path, timeout=timeout_s, **request)
+                reply = self._http.request(method, self._urls[node] + path, timeout=wait_s + patience_s, **request)
             except httpx.TransportError as error:
                 timeouts += isinstance(error, httpx.TimeoutException)
                 problems.append(f"{self._urls[node]}: {error}")
@@ -157,14 +159,14 @@ class Client:
             elif reply.is_client_error:
                 raise Refused(_detail(reply))
             elif good(reply):
-                self._preferred, self._failed_rounds = node, 0
+                self._preferred = node
                 return reply
             else:
                 second_best = reply
         if second_best is not None:
             return second_best
-        if timeouts:
-            self._failed_rounds = min(self._failed_rounds + 1, 4)
+        if timeouts:  # the nodes may only be slow, and asking as briefly again would never succeed
+            self._stretched_s[path] = min(2 * patience_s, MAX_PATIENCE_S)
         raise ApiUnavailable("; ".join(problems))
 
 
@@ -175,7 +177,9 @@ def _detail(reply: httpx.Response) -> str:
         return reply.reason_phrase
 
 
-def _follow(fetch: Callable[[str], Page], cursor: str, stop: threading.Event | None) -> Iterator[Page]:
+def _follow(
+    fetch: Callable[[str], Page], cursor: str, stop: threading.Event | None, rest_s: float = 0
+) -> Iterator[Page]:
     while stop is None or not stop.is_set():
         try:
             page = fetch(cursor)
@@ -185,6 +189,8 @@ def _follow(fetch: Callable[[str], Page], cursor: str, stop: threading.Event | N
         if page.cursor != cursor:
             cursor = page.cursor
             yield page
+        if page.caught_up:
+            time.sleep(rest_s)
 
 
 def _read(fetch: Callable[[str], Page], cursor: str, give_up_s: float = 30) -> Iterator[Page]:

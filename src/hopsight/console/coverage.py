@@ -68,7 +68,7 @@ class Picture:
             floor=float(f"{self._view.floors[number]:.3g}"),
         )
 
-    def status(self, api: str, expected_nodes: Iterable[str]) -> Status:
+    def status(self, api: str, expected_nodes: Iterable[str], troubles: list[str]) -> Status:
         waiting_for = [f"{node} is not reporting" for node in expected_nodes if node not in self._view.nodes]
         if unprobed := np.count_nonzero(self._view.reasons == Reason.not_probed):
             waiting_for.append(f"{unprobed} switches are not being probed")
@@ -77,6 +77,7 @@ class Picture:
             ready=not self.blind and not waiting_for,
             blind=self.blind,
             waiting_for=[Reason.blind.sentence] if self.blind else waiting_for,
+            troubles=troubles,
             coverage=self._counts(),
             nodes=self._view.nodes,
         )

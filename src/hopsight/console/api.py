@@ -1,0 +1,192 @@
+"""The HTTP API. Any node gives the same answers, and a cursor from one is good at all.
+
+A route that reads the ledger is a plain function, which runs in a thread. One that reads only memory is async.
+"""
+
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from typing import Annotated, Any
+
+import anyio.to_thread
+from fastapi import APIRouter, Depends, FastAPI, HTTPException, Path, Query, Request, Response
+from fastapi.responses import JSONResponse
+
+from hopsight.config import Config
+from hopsight.console import arrow
+from hopsight.console.lookout import Lookout
+from hopsight.console.schema import (
+    Acknowledgement,
+    AlertPage,
+    CoverageReport,
+    ProbeReport,
+    Problem,
+    Status,
+    SwitchCoverage,
+    SwitchReport,
+)
+from hopsight.ledger.archiver import Archiver
+from hopsight.ledger.client import ALERTS_PER_READ, LedgerUnavailable
+from hopsight.ledger.history import BadCursor, History, NotOpen
+from hopsight.ledger.outcomes import Selection, outcome_of
+from hopsight.records import AlertEvent
+from hopsight.topology.fabric import Fabric
+
+MAX_WAIT_S = 10
+MAX_THREADS = 256  # each long poll holds one
+_STATUS_CODES = {LedgerUnavailable: 503, NotOpen: 409, BadCursor: 410}
+_MEANINGS = {
+    400: "The sample or the partition makes no sense.",
+    404: "There is no such switch, or the probe has no outcome yet or is past its retention.",
+    409: "There is no such open alert.",
+    410: "The cursor is beyond the feed's end or past its retention.",
+    503: "This node cannot reach the ledger or the archive. Try another; every request is safe to repeat.",
+}
+
+
+@dataclass(frozen=True)
+class ApiNode:
+    name: str
+    config: Config
+    fabric: Fabric
+    history: History
+    lookout: Lookout
+    archiver: Archiver
+
+
+async def _node(request: Request) -> ApiNode:
+    return request.app.state.node
+
+
+Node = Annotated[ApiNode, Depends(_node)]
+Cursor = Annotated[str, Query(pattern=r"^[0-9]{0,15}$", description="from the last page; empty for the start")]
+WaitS = Annotated[float, Query(ge=0, le=MAX_WAIT_S, description="how long to wait if nothing follows the cursor")]
+
+router = APIRouter()
+
+
+def create_app(node: ApiNode) -> FastAPI:
+    app = FastAPI(
+        title="hopsight",
+        summary="Which switch is dropping packets, on what evidence, and what cannot be seen.",
+        version="1",
+        docs_url=None,  # both pages would load their scripts from the internet
+        redoc_url=None,
+        lifespan=_lifespan,
+        exception_handlers=dict.fromkeys(_STATUS_CODES, _explain),
+    )
+    app.state.node = node
+    app.include_router(router)
+    return app
+
+
+@asynccontextmanager
+async def _lifespan(_: FastAPI) -> AsyncIterator[None]:
+    anyio.to_thread.current_default_thread_limiter().total_tokens = MAX_THREADS
+    yield
+
+
+async def _explain(_: Request, error: Exception) -> Response:
+    code = next(code for kind, code in _STATUS_CODES.items() if isinstance(error, kind))
+    return JSONResponse({"detail": str(error)}, code)
+
+
+def _problems(*codes: int) -> dict[int | str, dict[str, Any]]:
+    return {code: {"model": Problem, "description": _MEANINGS[code]} for code in codes}
+
+
+def _number_of(switch: str, fabric: Fabric) -> int:
+    if switch not in fabric.number:
+        raise HTTPException(404, f"the topology has no switch {switch}")
+    return fabric.number[switch]
+
+
+@router.get("/status")
+async def status(node: Node) -> Status:
+    """Whether hopsight itself is working."""
+    troubles = [trouble for trouble in (node.lookout.trouble, node.archiver.trouble) if trouble]
+    return node.lookout.picture().status(node.name, [*node.config.probers, *node.config.analyzers], troubles)
+
+
+@router.get("/coverage")
+async def coverage(node: Node) -> CoverageReport:
+    """The switches that are not healthy. Nothing is healthy on an analysis more than 3 s old."""
+    return node.lookout.picture().report()
+
+
+@router.get("/switches")
+def switches(node: Node) -> list[SwitchCoverage]:
+    """Each switch's coverage, with its reason and floor."""
+    picture = node.lookout.picture()
+    return [picture.switch(number) for number in range(len(node.fabric))]
+
+
+@router.get("/switches/{switch:path}", responses=_problems(404))
+async def one_switch(node: Node, switch: str) -> SwitchReport:
+    """One switch's coverage, notices and last alert."""
+    picture = node.lookout.picture()
+    return SwitchReport(
+        **picture.switch(_number_of(switch, node.fabric)).model_dump(),
+        alerts=node.lookout.board.last.get(switch, []),
+        notices=[notice for notice in picture.notices if notice.switch == switch],
+    )
+
+
+@router.get("/alerts", responses=_problems(503))
+def open_alerts(node: Node) -> AlertPage:
+    """The events of the open alerts, worst first, and the cursor from which the feed continues them."""
+    board = node.lookout.current_board()
+    return AlertPage(events=board.worst_first(), cursor=str(board.cursor), caught_up=True)
+
+
+@router.post("/alerts/{switch:path}/ack", responses=_problems(404, 409, 503))
+def acknowledge(node: Node, switch: str, ack: Acknowledgement) -> AlertEvent:
+    """Answers once the acknowledgement is durable. An alert is acknowledged once: a repeat returns the first."""
+    _number_of(switch, node.fabric)
+    return node.history.acknowledge(switch, ack.by, ack.note or None, ack.seq)
+
+
+@router.get("/probes/{probe_id}", responses=_problems(404, 503))
+def probe(node: Node, probe_id: Annotated[int, Path(ge=0, lt=2**64)]) -> ProbeReport:
+    """One probe's outcome and path."""
+    from hopsight.analyzer.paths import describe_probe  # loads the planner, which no other route needs
+
+    seal = node.history.find_seal(probe_id)
+    if seal is None:
+        raise HTTPException(404, f"probe {probe_id} was never planned, has no outcome yet, or is past its retention")
+    outcome, details = outcome_of(seal, probe_id).name, describe_probe(node.fabric, seal, probe_id)
+    return ProbeReport.model_validate({"probe_id": str(probe_id), "outcome": outcome, "details": details})
+
+
+@router.get("/feeds/alerts", responses=_problems(503))
+def alert_feed(node: Node, cursor: Cursor = "", wait_s: WaitS = 0) -> AlertPage:
+    """Alert events in the order of their commits, each once. A waiting request returns at the next commit."""
+    page = node.history.alerts(int(cursor or 0), wait_s)
+    return AlertPage(events=page.events, cursor=str(page.cursor), caught_up=len(page.events) < ALERTS_PER_READ)
+
+
+@router.get(
+    "/feeds/outcomes",
+    response_class=Response,
+    responses={200: {"content": {arrow.MEDIA_TYPE: {}}}} | _problems(400, 410, 503),
+)
+def outcome_feed(
+    node: Node,
+    cursor: Cursor = "",
+    wait_s: WaitS = 0,
+    sample: Annotated[int, Query(description="only probes whose ID is a multiple of this")] = 1,
+    partition: int = 0,
+    partitions: Annotated[int, Query(description="the partitions hold every outcome once between them")] = 1,
+    ranges: Annotated[bool, Query(description="a row for each `count` probes in a row with one outcome")] = False,
+) -> Response:
+    """Each probe's outcome once, as an Arrow stream of `probe_id` and `outcome`.
+
+    The header `Hopsight-Cursor` resumes after the page, and `Hopsight-Caught-Up` says if the feed held nothing more.
+    """
+    try:
+        selection = Selection(partition, partitions, sample, ranges)
+    except ValueError as error:
+        raise HTTPException(400, str(error)) from error
+    page = node.history.outcomes(int(cursor or 0), selection, wait_s)
+    headers = {arrow.CURSOR_HEADER: str(page.cursor), arrow.CAUGHT_UP_HEADER: "false" if page.more else "true"}
+    return Response(arrow.encode(page.table), headers=headers, media_type=arrow.MEDIA_TYPE)
