@@ -149,11 +149,11 @@ def acknowledge(node: Node, switch: str, ack: Acknowledgement) -> AlertEvent:
 @router.get("/probes/{probe_id}", responses=_problems(404, 503))
 def probe(node: Node, probe_id: Annotated[int, Path(ge=0, lt=2**64)]) -> ProbeReport:
     """One probe's outcome and path."""
-    from hopsight.analyzer.paths import describe_probe  # loads the planner, which no other route needs
-
     seal = node.history.find_seal(probe_id)
     if seal is None:
         raise HTTPException(404, f"probe {probe_id} was never planned, has no outcome yet, or is past its retention")
+    from hopsight.analyzer.paths import describe_probe  # loads the planner, which no other route needs
+
     outcome, details = outcome_of(seal, probe_id).name, describe_probe(node.fabric, seal, probe_id)
     return ProbeReport.model_validate({"probe_id": str(probe_id), "outcome": outcome, "details": details})
 
