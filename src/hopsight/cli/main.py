@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from hopsight.cli import queries, roles
+from hopsight.cli import queries, roles, stores
 from hopsight.inputs import BadInput
 
 app = typer.Typer(
@@ -16,6 +16,7 @@ app = typer.Typer(
 )
 app.add_typer(queries.app)
 app.add_typer(roles.app)
+app.add_typer(stores.app)
 
 
 def main() -> None:

@@ -1,0 +1,25 @@
+"""The operator's command for the ledger's stores."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hopsight.config import load_config
+
+app = typer.Typer()
+
+
+@app.command(rich_help_panel="Roles")
+def give_up_store(
+    name: Annotated[str, typer.Argument(help="The store whose disk is lost for good.")],
+    config_file: Annotated[Path, typer.Option("--config", envvar="HOPSIGHT_CONFIG", help="The configuration.")],
+) -> None:
+    """Let the other stores form a quorum without waiting for this one. Run it on one of their machines.
+
+    Whatever only the lost stores held is gone. A new machine under the same name joins by itself.
+    """
+    from hopsight.ledger.store.gone import give_up
+
+    told = give_up(load_config(config_file), name)
+    typer.echo(f"{', '.join(told)} will not wait for {name} until it serves again")

@@ -1,0 +1,5 @@
+"""One etcd node that hopsight runs, and the guard that decides when and how it may start."""
+
+from hopsight.ledger.store.guard import run
+
+__all__ = ["run"]

@@ -1,0 +1,32 @@
+"""An operator's word that a store's disk is gone for good, kept on the disks of the stores that are left."""
+
+from pathlib import Path
+
+from hopsight.config import Config
+from hopsight.inputs import BadInput
+from hopsight.ledger.disk import sync
+
+_PREFIX = "gone."
+
+
+def give_up(config: Config, lost: str) -> list[str]:
+    """Tells the stores on this machine, and returns their names. One is enough: guards tell each other."""
+    if lost not in config.stores:
+        raise BadInput(f"stores: there is no {lost}")
+    told = [name for name in config.stores if name != lost and (config.state_dir / name).is_dir()]
+    if not told:
+        raise BadInput(f"{config.state_dir}: state_dir: no other store keeps its disk on this machine")
+    for name in told:
+        (config.state_dir / name / f"{_PREFIX}{lost}").touch()
+        sync(config.state_dir / name)
+    return told
+
+
+def given_up_in(folder: Path) -> list[str]:
+    return sorted(mark.name.removeprefix(_PREFIX) for mark in folder.glob(f"{_PREFIX}*"))
+
+
+def take_back(folder: Path, name: str) -> None:
+    """For a store that serves again: its new disk matters."""
+    (folder / f"{_PREFIX}{name}").unlink(missing_ok=True)
+    sync(folder)
