@@ -1,0 +1,148 @@
+"""Three guarded stores, as real processes."""
+
+import shutil
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+
+import grpc
+import numpy as np
+import pytest
+import yaml
+
+from hopsight.config import load_config
+from hopsight.lab.ports import Ports
+from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.ledger.etcd import Member, Message, rpc
+from hopsight.ledger.history import History
+from hopsight.ledger.outcomes import Selection
+from hopsight.ledger.store.reports import ask
+from hopsight.records import AlertEvent, Intent, Outcome, Seal, batch_id
+from hopsight.supervisor import ProcessGroup, Supervisor
+
+PATIENCE_S = 30
+WITHOUT_GUARD = """
+import pathlib, signal, sys
+from hopsight.config import load_config
+from hopsight.ledger.store.node import Node, peer_urls
+config = load_config(pathlib.Path(sys.argv[1]))
+Node(config, sys.argv[2]).start(peer_urls(config))
+signal.pause()
+"""
+
+
+class Stores:
+    names = ("store-0", "store-1", "store-2")
+
+    def __init__(self, folder: Path, stack: ExitStack, **archive: object) -> None:
+        port = stack.enter_context(closing(Ports())).take
+        settings = {
+            "topology": "unused",
+            "secret_file": "unused",
+            "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
+            "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
+            "apis": {"api-0": {"http": 1}},
+            "stores": {name: {"client": port(), "peer": port(), "guard": port()} for name in self.names},
+            "archive": {"min_free_mb": 0} | archive,
+        }
+        self.config_file = folder / "hopsight.yaml"
+        self.config_file.write_text(yaml.safe_dump(settings))
+        self.config, self._stack = load_config(self.config_file), stack
+        stack.callback(shutil.rmtree, self.config.state_dir, ignore_errors=True)  # each holds 128 MB of log files
+        self.supervisor = stack.enter_context(Supervisor(self.config_file, folder / "logs"))
+        self.supervisor.start(*self.names)
+        self.await_serving()
+        self.ledger = self.connect()
+
+    def connect(self) -> Ledger:
+        return self._stack.enter_context(closing(Ledger(self.config)))
+
+    def history(self) -> History:
+        """As a new api node would have it."""
+        return self._stack.enter_context(closing(History(self.config, self.connect())))
+
+    def start_without_guard(self, name: str) -> None:
+        command = [sys.executable, "-c", WITHOUT_GUARD, str(self.config_file), name]
+        self._stack.callback(ProcessGroup(command, self.config_file.with_name(f"{name}.log")).kill)
+
+    def state(self, name: str) -> str | None:
+        report = ask(self.config.stores[name].guard.reach)
+        return report.state if report else None
+
+    def await_serving(self, *names: str) -> None:
+        self.eventually(lambda: all(self.state(name) == "serving" for name in names or self.names))
+
+    def status(self, name: str) -> Message:
+        return Member(self.config.stores[name].client.reach).call("Maintenance/Status", rpc.StatusRequest(), 0.5)
+
+    def leader(self) -> str:
+        def leads(name: str) -> bool:
+            status = self.status(name)
+            return status.leader == status.header.member_id
+
+        return self.eventually(lambda: next(filter(leads, self.names), None))
+
+    def copy_disk(self, name: str) -> Path:
+        self.supervisor.pause(name)
+        copy = shutil.copytree(
+            self.config.state_dir / name, self.config.state_dir / f"old-{name}", ignore=shutil.ignore_patterns("*.tmp")
+        )
+        self.supervisor.resume(name)
+        return copy
+
+    def replace_disk(self, name: str, copy: Path | None) -> None:
+        shutil.rmtree(self.config.state_dir / name)
+        if copy:
+            copy.rename(self.config.state_dir / name)
+
+    def open_batches(self, how_many: int, prober: str = "prober-0", probes: int = 50) -> list[Seal]:
+        """Commits intents under a new epoch, and returns a seal for each."""
+        epoch, seals = self.eventually(lambda: self.ledger.new_epoch(prober)), []
+        for number in range(how_many):
+            intent = Intent(batch_id(epoch, number), probes, b"plan")
+            assert self.ledger.commit_intent(intent)
+            lost, outcome = np.array([number % probes], np.uint32), np.array([Outcome.network_timeout], np.uint8)
+            seals.append(Seal(intent, Outcome.answered, lost, outcome, b"paths"))
+        return seals
+
+    def seal_batches(self, how_many: int) -> list[int]:
+        seals = self.open_batches(how_many)
+        assert all(self.ledger.seal(seal) for seal in seals)
+        return [seal.intent.batch for seal in seals]
+
+    def feed(self, cursor: int = 0, history: History | None = None, **selection: int) -> tuple[list[int], int]:
+        """The batches in the outcome feed after the cursor, and the cursor at its end."""
+        history, batches, more = history or self.history(), [], True
+        while more:
+            page = history.outcomes(cursor, Selection(sample=batch_id(0, 1), **selection))
+            batches += page.table["probe_id"].to_pylist()
+            cursor, more = page.cursor, page.more
+        return batches, cursor
+
+    @staticmethod
+    def alert(switch: str, seq: int, state: str = "firing") -> AlertEvent:
+        return AlertEvent(switch=switch, seq=seq, state=state, kind="loss", at=time.time())
+
+    @staticmethod
+    def eventually(attempt: Callable):
+        give_up_at = time.monotonic() + PATIENCE_S
+        while time.monotonic() < give_up_at:
+            with suppress(LedgerUnavailable, grpc.RpcError):
+                if result := attempt():
+                    return result
+            time.sleep(0.02)
+        raise TimeoutError
+
+
+@pytest.fixture
+def start_stores(tmp_path: Path) -> Iterator[Callable[..., Stores]]:
+    """Takes the `archive` section's settings."""
+    with ExitStack() as stack:
+        yield lambda **archive: Stores(tmp_path, stack, **archive)
+
+
+@pytest.fixture
+def stores(start_stores: Callable[..., Stores]) -> Stores:
+    return start_stores()

@@ -1,0 +1,96 @@
+import dataclasses
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from hopsight.ledger.archiver import Archiver
+from hopsight.ledger.client import LedgerUnavailable
+from hopsight.ledger.history import NotOpen
+from hopsight.records import Coverage, Intent, Notice, Outcome, batch_id
+
+pytestmark = pytest.mark.cluster
+
+
+def test_epochs_never_repeat_and_fence_their_predecessor(stores):
+    ledger = stores.ledger
+    with ThreadPoolExecutor(4) as pool:
+        assert sorted(pool.map(ledger.new_epoch, map(str, range(20)))) == list(range(1, 21))
+    old, new = ledger.new_epoch("prober-0"), ledger.new_epoch("prober-0")
+    assert not ledger.commit_intent(Intent(batch_id(old, 0), 1, b""))
+    intent = Intent(batch_id(new, 5), 1, b"plan")
+    assert ledger.commit_intent(intent)
+    assert ledger.commit_intent(intent), "a repeat learns that the first attempt applied"
+    assert not ledger.commit_intent(Intent(batch_id(new, 4), 1, b"")), "a straggler is refused"
+    assert ledger.open_batches() == [intent.batch]
+    assert ledger.read_intent(intent.batch) == intent
+
+
+def test_a_batch_is_sealed_once_whatever_arrives_late(stores):
+    ledger, (first,) = stores.ledger, stores.open_batches(1)
+    second = dataclasses.replace(first, usual=Outcome.insufficient_evidence)
+    assert ledger.seal(first)
+    assert ledger.seal(first), "a repeat learns that the first attempt applied"
+    for _ in ("in etcd", "trimmed"):
+        assert not ledger.commit_intent(first.intent)
+        assert not ledger.seal(second)
+        assert ledger.read_intent(first.intent.batch) is None
+        assert stores.feed() == ([first.intent.batch], 1)
+        assert stores.history().find_seal(first.intent.batch).usual == Outcome.answered
+        Archiver(stores.config, ledger).archive_next()
+
+
+def test_racing_writers_keep_each_switchs_alerts_in_order(stores):
+    def write(ledger) -> int:
+        return sum(ledger.append_alert(stores.alert(switch, seq)) for seq in range(1, 6) for switch in "abc")
+
+    assert stores.ledger.latest_alerts() == {}
+    with ThreadPoolExecutor(3) as pool:
+        assert sum(pool.map(write, [stores.connect() for _ in range(3)])) == 15
+    assert not stores.ledger.append_alert(stores.alert("a", 7))
+    events = stores.history().alerts().events
+    for switch in "abc":
+        assert [event.seq for event in events if event.switch == switch] == [1, 2, 3, 4, 5]
+    assert stores.ledger.latest_alerts() == stores.connect().latest_alerts() == {e.switch: e for e in events}
+
+
+def test_only_an_open_alert_is_acknowledged_and_only_once(stores):
+    history = stores.history()
+    with pytest.raises(NotOpen):
+        history.acknowledge("tor", "ada")
+    stores.ledger.append_alert(stores.alert("tor", 1))
+    event = history.acknowledge("tor", "ada", "on it", seq=1)
+    assert (event.seq, event.state, event.by, event.note) == (2, "acknowledged", "ada", "on it")
+    assert history.acknowledge("tor", "bob", seq=1) == event
+    stores.ledger.append_alert(stores.alert("tor", 3, "resolved"))
+    with pytest.raises(NotOpen):
+        history.acknowledge("tor", "ada")
+    stores.ledger.append_alert(stores.alert("tor", 4))
+    with pytest.raises(NotOpen):
+        history.acknowledge("tor", "ada", seq=1)
+
+
+def test_a_waiting_reader_is_woken_by_an_alert(stores):
+    history, started = stores.history(), time.monotonic()
+    threading.Timer(0.3, stores.ledger.append_alert, [stores.alert("tor", 1)]).start()
+    assert history.alerts(0, wait_s=5).cursor == 1
+    assert time.monotonic() - started < 0.9, "the first unprompted read is at 1 s"
+
+
+def test_members_and_coverage_read_back(stores):
+    stores.ledger.register("analyzer-0", "127.0.0.1:9")
+    assert stores.ledger.members() == {"analyzer-0": "127.0.0.1:9"}
+    notices, nodes = [Notice(kind="hosts_silent", switch="tor", text="…")], {"a": {"copies": np.int64(3)}}
+    stores.ledger.publish_coverage("a", Coverage(np.array([1], np.uint8), np.array([0.5], np.float32), notices, nodes))
+    _, read = stores.ledger.read_coverage()["a"]
+    assert (read.reasons.tolist(), read.floors.tolist(), read.notices, read.nodes) == ([1], [0.5], notices, nodes)
+
+
+def test_without_a_quorum_nothing_is_answered(stores):
+    stores.supervisor.pause(*stores.names[1:])
+    started = time.monotonic()
+    with pytest.raises(LedgerUnavailable):
+        stores.ledger.members()
+    assert time.monotonic() - started < 2.5
