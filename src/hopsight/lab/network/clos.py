@@ -20,7 +20,7 @@ def topology_of(scenario: Scenario) -> TopologyFile:
     switches = []
     for number, name in enumerate(names):
         tier, *place = name.split("-")
-        ports = _linked_switches(shape, tier, place[0], place[-1])
+        ports = linked_switches(shape, tier, place[0], place[-1])
         ports += probers if tier == "border" else [host for host, nics in racks.get(name, {}).items() for _ in nics]
         chance.shuffle(ports)
         switches.append(
@@ -63,7 +63,7 @@ def _racks(shape: Shape, tors: list[str], chance: random.Random) -> dict[str, di
     }
 
 
-def _linked_switches(shape: Shape, tier: str, first: str, last: str) -> list[str]:
+def linked_switches(shape: Shape, tier: str, first: str, last: str) -> list[str]:
     """`first` and `last` are the numbers in the switch's name."""
     planes, spines = range(shape.leaves_per_pod), range(shape.spines_per_plane)
     if tier == "border":

@@ -1,0 +1,22 @@
+"""Promise 3: host overload never produces a switch alert."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from hopsight.lab.drill.checks.downtime import Spans
+from hopsight.lab.drill.checks.evidence import false_alerts
+from hopsight.lab.drill.checks.limits import AFTERMATH_S
+from hopsight.lab.drill.record import Fate, Record, find
+
+
+def check(record: Record) -> Iterator[str]:
+    for alert in false_alerts(record):
+        if Spans.of(record.host_trouble).near(alert.seen_at, after_s=AFTERMATH_S):
+            yield f"{alert} blames a healthy switch while hosts are overloaded or silent"
+    for alert in record.firing:
+        listed = np.array([int(item.probe_id) for item in alert.evidence], np.uint64)
+        rows, on_wire = find(listed, record.wire.probe_id)
+        by_hosts = np.count_nonzero(np.isin(record.wire.fate[rows[on_wire]], (Fate.late, Fate.host_dropped)))
+        if by_hosts > max(1, len(listed) / 10):
+            yield f"{alert} rests on {by_hosts} probes that hosts delayed or dropped"

@@ -1,0 +1,95 @@
+"""The drill was real, second half: everything in the scenario happened, on time, and shows on the wire."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+
+import numpy as np
+
+from hopsight.lab.drill.checks.downtime import Downtime
+from hopsight.lab.drill.checks.limits import fewest, most
+from hopsight.lab.drill.checks.load import census_per_nic
+from hopsight.lab.drill.record import NULL, Episode, Fate, Fault, Leg, Record
+from hopsight.lab.drill.layout import tier_of
+
+SLACK_S = 1
+RESTART_SLACK_S = 5
+LATE_MS = 1000
+
+
+def check(record: Record) -> Iterator[str]:
+    downtime, wire = Downtime(record), record.wire
+    yield from _on_time(record)
+    harmed, sampled_at = np.flatnonzero(wire.harmed), wire.sent_at[record.wire_sampled]
+    sent_before = np.cumsum(np.bincount(sampled_at.clip(0).astype(int), minlength=1)) * record.sample
+    for fault in record.faults:
+        rows = harmed[wire.event[harmed] == fault.index]
+        yield from _in_its_place(record, fault, rows)
+        sent = np.ptp(np.interp([fault.start - 2, fault.end], np.arange(len(sent_before)), sent_before, left=0))
+        yield from _at_its_rate(record, downtime, fault, len(rows), sent)
+    yield from _hosts_suffered(record, downtime)
+    # A probe crosses 8 switches on its way to a host and back; a tour, or one that is lost, more or fewer.
+    drops, per_switch = np.sum(wire.event[harmed] == NULL), record.scenario.noise.loss * record.run.probes_sent
+    if not fewest(2 * per_switch) <= drops <= most(32 * per_switch):
+        yield f"background loss dropped {drops} probes, where about {8 * per_switch:.0f} were due"
+
+
+def _on_time(record: Record) -> Iterator[str]:
+    duration = record.scenario.duration
+    if abs(record.run.ended_at - record.run.started_at - duration) > SLACK_S:
+        yield f"the drill did not last {duration:g} s"
+    if [episode.index for episode in record.episodes] != list(range(len(record.scenario.events))):
+        yield "not every event was carried out once"
+    for episode in record.episodes:
+        overrun_s = episode.end - episode.spec.ends_at(duration)
+        slack_s = RESTART_SLACK_S if episode.nodes else SLACK_S
+        if abs(episode.start - episode.spec.at) > SLACK_S or not -SLACK_S <= overrun_s <= slack_s:
+            yield f"{episode} ran from {episode.start:.1f} s to {episode.end:.1f} s, not when planned"
+
+
+def _in_its_place(record: Record, fault: Fault, rows: np.ndarray) -> Iterator[str]:
+    wire, sent_at = record.wire, record.wire.sent_at[rows]
+    right = wire.switch[rows] == record.layout.number[fault.spec.switch]
+    right &= (wire.fate[rows] == Fate.switch_dropped) != (fault.spec.kind == "corruption")
+    # A stalled host's reply can meet a fault that began long after the probe was sent.
+    right &= (sent_at <= fault.end + SLACK_S) & ((sent_at >= fault.start - SLACK_S) | (wire.leg[rows] == Leg.reply))
+    if not right.all():
+        yield f"{fault} harmed {np.sum(~right)} probes at another switch, at another time or in another way"
+
+
+def _at_its_rate(record: Record, downtime: Downtime, fault: Fault, harmed: int, sent: float) -> Iterator[str]:
+    """A broad fault meets a fair part of its switch's census at least. The lab's count of matches says more."""
+    spec, tier = fault.spec, tier_of(fault.spec.switch)
+    low, high = 0.0, math.inf
+    payloadless = spec.kind == "corruption" and spec.direction == "up"
+    if not (payloadless or spec.direction == "across" or spec.peer or spec.min_bytes or spec.chip is not None):
+        nics = record.layout.smallest_rack_nics if tier == "tor" else record.run.nics / len(record.layout.tiers[tier])
+        duty = spec.active / spec.every if spec.every and spec.active else 1
+        seconds = duty * downtime.fewer_probes.seconds_clear(fault.start, fault.end)
+        low = spec.rate * census_per_nic(record) * nics * seconds / 4
+    if spec.kind in ("loss", "corruption"):
+        low, high = max(low, 0.9 * spec.rate * fault.matched), spec.rate * min(fault.matched, 4 * sent)
+    if not max(fewest(low), record.must_alert(fault)) <= harmed <= most(high, deviations=5):
+        yield f"{fault} harmed {harmed} probes, which does not fit its rate"
+
+
+def _hosts_suffered(record: Record, downtime: Downtime) -> Iterator[str]:
+    wire, scenario = record.wire, record.scenario
+    failed = record.wire_sampled & ((wire.fate == Fate.late) | (wire.fate == Fate.host_dropped))
+    by_event, rows_per_nic_s = Counter(wire.event[failed].tolist()), census_per_nic(record) / record.sample
+    for episode in record.host_trouble:
+        spec = episode.spec
+        nics = len(episode.switches) * (record.layout.smallest_rack_nics if spec.rack else scenario.fabric.nics_per_host)
+        rows = rows_per_nic_s * int(nics * spec.share) * downtime.fewer_probes.seconds_clear(episode.start, episode.end)
+        if by_event[episode.index] < fewest(rows * _chance_of_timeout(episode) / 4):
+            yield f"{episode} delayed or dropped only {by_event[episode.index]} probes"
+    if by_event[NULL] < fewest(scenario.noise.busy_hosts * rows_per_nic_s * record.run.nics * scenario.duration / 20):
+        yield f"busy hosts delayed only {by_event[NULL]} probes"
+
+
+def _chance_of_timeout(episode: Episode) -> float:
+    if episode.spec.kind == "host_down":
+        return 1
+    low_ms, high_ms = episode.spec.delay_ms
+    prompt = float(np.clip((LATE_MS - low_ms) / (high_ms - low_ms), 0, 1)) if high_ms > low_ms else high_ms <= LATE_MS
+    return 1 - (1 - episode.spec.drop) * prompt

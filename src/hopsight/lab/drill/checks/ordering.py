@@ -1,0 +1,41 @@
+"""Promise 5: each switch's alert events come in order, and none that was seen or acknowledged is ever lost."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import replace
+
+from hopsight.lab.drill.record import Alert, Record
+
+MAY_FOLLOW = {
+    None: {"firing"},
+    "firing": {"acknowledged", "resolved"},
+    "acknowledged": {"resolved"},
+    "resolved": {"firing"},
+}
+
+
+def check(record: Record) -> Iterator[str]:
+    yield from _in_order(record.alerts, "first")
+    yield from _in_order(record.final_alerts, "second")
+    kept = {alert.key: alert for alert in record.final_alerts}
+    for alert in record.alerts:
+        if alert.key not in kept:
+            yield f"{alert} was lost in the restart"
+        elif replace(kept[alert.key], seen_at=alert.seen_at) != alert:
+            yield f"{alert} changed in the restart"
+    for switch, seq in record.acks:
+        if (switch, seq) not in kept or kept[switch, seq].state != "acknowledged":
+            yield f"the confirmed acknowledgement {switch} #{seq} was lost"
+    fired = {alert.switch for alert in record.firing if alert.seen_at < record.scenario.duration}
+    for switch in sorted(fired - {switch for switch, _ in record.acks}):
+        yield f"the alert on {switch} could not be acknowledged"
+
+
+def _in_order(alerts: list[Alert], reading: str) -> Iterator[str]:
+    """The feed has a cursor, so even an unchanged repeat is out of order."""
+    last: dict[str, tuple[int, str | None]] = defaultdict(lambda: (0, None))
+    for alert in alerts:
+        seq, state = last[alert.switch]
+        if alert.seq != seq + 1 or alert.state not in MAY_FOLLOW[state]:
+            yield f"in the {reading} reading, {alert} is `{alert.state}` and follows #{seq}, `{state}`"
+        last[alert.switch] = alert.seq, alert.state

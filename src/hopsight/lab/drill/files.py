@@ -1,0 +1,19 @@
+"""The files of a record's folder. docs/drills.md describes them."""
+
+SCENARIO = "scenario.yaml"
+RUN = "run.json"
+EVENTS = "events.jsonl"
+WIRE = "wire.parquet"
+OUTCOMES = "outcomes.parquet"
+FINAL_OUTCOMES = "outcomes-final.parquet"
+ALERTS = "alerts.jsonl"
+FINAL_ALERTS = "alerts-final.jsonl"
+ACKS = "acks.jsonl"
+COVERAGE = "coverage.jsonl"
+COUNTERS = "counters.jsonl"
+VERDICT = "verdict.json"
+SECOND_OPINION = "judge.txt"
+LOGS = "logs"
+
+ALL = (SCENARIO, RUN, EVENTS, WIRE, OUTCOMES, FINAL_OUTCOMES, ALERTS, FINAL_ALERTS, ACKS, COVERAGE, COUNTERS)
+OPINIONS = (VERDICT, SECOND_OPINION)

@@ -1,0 +1,39 @@
+"""A scenario's switches by name, and which are next to which."""
+
+from collections.abc import Iterable
+
+from hopsight.lab.network.clos import linked_switches
+from hopsight.lab.scenario import Event, HostTrouble, MirrorTrouble, Shape, SwitchFault
+
+
+def tier_of(switch: str) -> str:
+    return switch.partition("-")[0]
+
+
+class Layout:
+    def __init__(self, shape: Shape) -> None:
+        self._shape = shape
+        self.switches = shape.switches()
+        self.number = {name: number for number, name in enumerate(self.switches)}
+        self.tiers = {tier: [name for name in self.switches if tier_of(name) == tier] for tier in shape.grid()}
+        self.unmirrored = frozenset(name for glob in shape.unmirrored for name in shape.matching(glob))
+        self.smallest_rack_nics = shape.hosts_per_tor[0] * shape.nics_per_host
+
+    def neighbours(self, switch: str) -> list[str]:
+        tier, *place = switch.split("-")
+        return linked_switches(self._shape, tier, place[0], place[-1])
+
+    def around(self, switches: Iterable[str]) -> frozenset[str]:
+        """These switches and their neighbours."""
+        return frozenset(near for switch in switches for near in (switch, *self.neighbours(switch)))
+
+    def place_of(self, event: Event) -> frozenset[str]:
+        """The switches at which an event happens; for host trouble, the ToRs."""
+        match event:
+            case SwitchFault() | MirrorTrouble():
+                return frozenset(self._shape.matching(event.switch))
+            case HostTrouble(rack=str(rack)):
+                return frozenset(name for name in self._shape.matching(rack) if tier_of(name) == "tor")
+            case HostTrouble(host=str(host)):
+                return frozenset([host.replace("host", "tor").rpartition("-")[0]])
+        return frozenset()

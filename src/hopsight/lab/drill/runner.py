@@ -1,0 +1,145 @@
+"""Carries a scenario out on a real cluster, and writes its record."""
+
+import json
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import asdict
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+import psutil
+import yaml
+
+from hopsight.lab.cluster import Cluster
+from hopsight.lab.drill import files
+from hopsight.lab.drill.checks.limits import OUTCOME_S, RECOVERY_S
+from hopsight.lab.drill.failures import Failures
+from hopsight.lab.drill.reading import read_rows
+from hopsight.lab.drill.record import Run
+from hopsight.lab.drill.watchers import Watchers, read_again
+from hopsight.lab.scenario import ProcessFailure, Scenario
+from hopsight.supervisor import cpu_seconds, peak_rss_mb
+
+TAIL_S = 12.5
+TICK_S = 0.5
+
+Progress = Callable[[str, float], None]  # what is going on, and the drill's clock
+
+
+def length_s(scenario: Scenario) -> float:
+    """From second 0 to the end of the first reading. After a late failure, the last outcomes may rightly be slow."""
+    failures = [event for event in scenario.events if isinstance(event, ProcessFailure)]
+    recovered_at = max((failure.ends_at(scenario.duration) + RECOVERY_S for failure in failures), default=0)
+    return max(scenario.duration + TAIL_S, recovered_at + OUTCOME_S)
+
+
+def run_drill(scenario_file: Path, scenario: Scenario, out: Path, progress: Progress) -> None:
+    """`scenario` is that of the file, but maybe with another seed."""
+    given = scenario_file.read_text()
+    if (fields := yaml.safe_load(given)).get("seed", 0) != scenario.seed:
+        given = yaml.safe_dump(fields | {"seed": scenario.seed}, sort_keys=False, default_flow_style=None, width=200)
+    out.mkdir(parents=True, exist_ok=True)
+    for stale in (*(out / name for name in files.ALL + files.OPINIONS), *(out / files.LOGS).glob("*.log")):
+        stale.unlink(missing_ok=True)
+    (out / files.SCENARIO).write_text(given)
+    with TemporaryDirectory(prefix="cluster-", dir=out) as folder:
+        _Drill(Cluster(scenario, Path(folder), out / files.LOGS), out, progress).run()
+
+
+class _Drill:
+    def __init__(self, cluster: Cluster, out: Path, progress: Progress) -> None:
+        self._cluster, self._scenario, self._out, self._progress = cluster, cluster.scenario, out, progress
+        self._failures = Failures(cluster)
+        self._zero = 0.0  # on the monotonic clock
+        self._abandoned = threading.Event()
+        self._crashes: list[str] = []
+
+    def run(self) -> None:
+        cluster, sample, launched_at = self._cluster, self._scenario.record.sample, time.time()
+        with closing(self._failures), ThreadPoolExecutor(len(self._scenario.events) + 2) as pool, cluster:
+            try:
+                with Watchers(cluster.addresses, self._out, sample):
+                    cluster.wait_until_ready(lambda missing: self._progress(f"waiting for {missing}", 0))
+                    ready_after_s = time.time() - launched_at
+                    self._failures.save_old_disks()
+                    cpu_s = self._play(pool)
+                    wire = pool.submit(cluster.lab.write_wire, self._out / files.WIRE)
+                    peaks_mb = cluster.nodes.peak_rss_mb() | {"lab": peak_rss_mb(self._lab_processes())}
+                    self._watch_until(length_s(self._scenario), "waiting for late outcomes and alerts")
+            finally:
+                self._abandoned.set()
+            self._progress("killing every node, and reading everything again", length_s(self._scenario))
+            cluster.nodes.restart()
+            read_again(cluster.client, self._out, sample)
+            recording = wire.result()
+            run = Run(
+                **asdict(recording),
+                copies_received=_copies_received(self._out / files.COUNTERS, recording.started_at, recording.ended_at),
+                cpu_seconds=cpu_s,
+                peak_rss_mb=peaks_mb,
+                ready_after_s=ready_after_s,
+                crashes=self._crashes + [log.name for log in cluster.nodes.crashed()],
+                lab=asdict(cluster.lab.counters()),
+            )
+        (self._out / files.RUN).write_text(run.model_dump_json(indent=2))
+
+    def _play(self, pool: ThreadPoolExecutor) -> dict[str, float]:
+        """Second 0 to `duration`. Each event has a thread, so a slow one delays no other. Returns the CPU used."""
+        lab, duration = self._cluster.lab, self._scenario.duration
+        before_s = self._cpu_seconds()
+        started_at = lab.start_recording()
+        self._zero = time.monotonic() - (time.time() - started_at)
+        events = [pool.submit(self._carry_out, index) for index in range(len(self._scenario.events))]
+        self._watch_until(duration, "running")
+        lab.stop_recording()
+        used_s = {role: total_s - before_s[role] for role, total_s in self._cpu_seconds().items()}
+        (self._out / files.EVENTS).write_text("".join(json.dumps(event.result()) + "\n" for event in events))
+        return used_s
+
+    def _carry_out(self, index: int) -> dict[str, Any]:
+        event, lab = self._scenario.events[index], self._cluster.lab
+        ends_at = event.ends_at(self._scenario.duration)
+        self._sleep_until(event.at)
+        if not isinstance(event, ProcessFailure):
+            lab.begin(index)
+            self._sleep_until(ends_at)
+            return asdict(lab.end(index))
+        nodes = self._failures.victims(event)
+        started_at = time.time()
+        self._failures.strike(event, nodes)
+        self._sleep_until(ends_at)
+        self._failures.relent(event, nodes)
+        return {"index": index, "started_at": started_at, "ended_at": time.time(), "nodes": nodes}
+
+    def _sleep_until(self, second: float) -> None:
+        if self._abandoned.wait(self._zero + second - time.monotonic()):
+            raise InterruptedError
+
+    def _watch_until(self, second: float, activity: str) -> None:
+        while (now := time.monotonic() - self._zero) < second:
+            self._progress(activity, now)
+            self._crashes += [log.name for log in self._cluster.nodes.revive()]
+            self._sleep_until(min(second, now + TICK_S))
+
+    def _cpu_seconds(self) -> dict[str, float]:
+        return self._cluster.nodes.cpu_seconds() | {"lab": cpu_seconds(self._lab_processes())}
+
+    def _lab_processes(self) -> list[psutil.Process]:
+        return [psutil.Process(pid) for pid in self._cluster.lab.pids if psutil.pid_exists(pid)]
+
+
+def _copies_received(counters_file: Path, started_at: float, ended_at: float) -> int:
+    """Each life of each analyzer counts from 0, and is last heard of shortly before it is killed."""
+    first: dict[tuple[str, float], float] = {}
+    last: dict[tuple[str, float], float] = {}
+    for row in read_rows(counters_file):
+        counts = {(name, n["started_at"]): n["copies_received"] for name, n in row["nodes"].items() if "copies_received" in n}
+        if row["seen_at"] <= started_at:
+            first |= counts
+        if row["seen_at"] <= ended_at:
+            last |= counts
+    return round(sum(last.values()) - sum(first.values()))
