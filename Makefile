@@ -4,7 +4,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH)
 # The requirements files pin every package, so pip has nothing to resolve.
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-deps
 
-.PHONY: setup runtime demo lint test
+.PHONY: setup runtime demo lint test bench chaos
 
 setup: runtime .venv/dev-installed
 
@@ -21,6 +21,12 @@ lint: .venv/dev-installed
 
 test: setup lint
 	$(BIN)/pytest
+
+bench: runtime
+	@$(BIN)/hopsight drill drills/bench.yaml --out out/bench
+
+chaos: runtime
+	@$(BIN)/hopsight chaos
 
 .venv/installed: requirements.txt pyproject.toml
 	test -x $(BIN)/pip || sh scripts/toolchain.sh venv $(PYTHON)

@@ -1,4 +1,4 @@
-"""Drills: one, many, or random process failures. They exit 0 if every promise held, 1 if not, 2 if they could not run."""
+"""Drills: one, many, or drawn at random. They exit 0 if every promise held, 1 if not, 2 if they could not run."""
 
 import math
 import signal
@@ -41,10 +41,16 @@ def drill(
     scenario = load_scenario(scenario_file)
     scenario.seed = scenario.seed if seed is None else seed
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    columns = [progress.BarColumn(), "{task.completed:3.0f} of {task.total:.0f} s", progress.TextColumn("{task.description}", markup=False)]
+    columns: list[str | progress.ProgressColumn] = [
+        progress.BarColumn(),
+        "{task.completed:3.0f} of {task.total:.0f} s",
+        progress.TextColumn("{task.description}", markup=False),
+    ]
     console = Console(stderr=True)
     try:
-        with progress.Progress(*columns, console=console, transient=True, refresh_per_second=2, disable=not console.is_terminal) as bar:
+        with progress.Progress(
+            *columns, console=console, transient=True, refresh_per_second=2, disable=not console.is_terminal
+        ) as bar:
             task = bar.add_task("starting", total=length_s(scenario))
             run_drill(scenario_file, scenario, out, lambda doing, at: bar.update(task, description=doing, completed=at))
     except (NotReady, LabError, OSError) as error:

@@ -5,6 +5,7 @@ import subprocess
 import threading
 import time
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
@@ -58,12 +59,13 @@ class Failures:
                 self._swap_disk(node, event.disk == "old")
 
     def relent(self, event: ProcessFailure, nodes: list[str]) -> None:
-        undo = {"kill": self._nodes.start, "pause": self._nodes.resume, "cut": self._cluster.reconnect}[event.kind]
+        undo: dict[str, Callable[[str], None]]
+        undo = {"kill": self._nodes.start, "pause": self._nodes.resume, "cut": self._cluster.reconnect}
         with self._lock:
             self._active.subtract((event.kind, node) for node in nodes)
             for node in nodes:
                 if not self._active[event.kind, node]:
-                    undo(node)
+                    undo[event.kind](node)
                 if self._active["pause", node]:
                     self._nodes.pause(node)
 

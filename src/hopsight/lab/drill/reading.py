@@ -14,7 +14,19 @@ import pyarrow.parquet as pq
 from hopsight.inputs import read_model
 from hopsight.lab.drill import files
 from hopsight.lab.drill.layout import Layout
-from hopsight.lab.drill.record import NULL, Alert, Episode, Fate, Leg, Outcomes, Reading, Record, Run, SeenOutcomes, Wire
+from hopsight.lab.drill.record import (
+    NULL,
+    Alert,
+    Episode,
+    Fate,
+    Leg,
+    Outcomes,
+    Reading,
+    Record,
+    Run,
+    SeenOutcomes,
+    Wire,
+)
 from hopsight.lab.scenario import load_scenario
 from hopsight.records import Evidence, Outcome
 

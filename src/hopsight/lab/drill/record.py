@@ -129,7 +129,9 @@ class Episode(Generic[Spec]):
     @property
     def ends(self) -> frozenset[str]:
         """Its switches, and the far end if it is a bad link."""
-        return self.switches | {self.spec.peer} if isinstance(self.spec, SwitchFault) and self.spec.peer else self.switches
+        return (
+            self.switches | {self.spec.peer} if isinstance(self.spec, SwitchFault) and self.spec.peer else self.switches
+        )
 
     def __str__(self) -> str:
         return f"event {self.index} ({self.spec.kind} on {min(self.switches or self.nodes, default='the lab')})"

@@ -137,7 +137,9 @@ def _copies_received(counters_file: Path, started_at: float, ended_at: float) ->
     first: dict[tuple[str, float], float] = {}
     last: dict[tuple[str, float], float] = {}
     for row in read_rows(counters_file):
-        counts = {(name, n["started_at"]): n["copies_received"] for name, n in row["nodes"].items() if "copies_received" in n}
+        counts = {
+            (name, n["started_at"]): n["copies_received"] for name, n in row["nodes"].items() if "copies_received" in n
+        }
         if row["seen_at"] <= started_at:
             first |= counts
         if row["seen_at"] <= ended_at:

@@ -21,6 +21,7 @@ from hopsight.lab.drill import files
 from hopsight.records import AlertEvent
 
 READING_EVERY_S = 1.0
+COME_BACK_S = 90.0
 ROW_GROUP = 1 << 20
 OUTCOME_COLUMNS = {"probe_id": pa.uint64(), "outcome": pa.dictionary(pa.int8(), pa.string())}
 
@@ -55,6 +56,12 @@ class Watchers:
 
 def read_again(client: Client, folder: Path, sample: int) -> None:
     """The second reading. Whatever the API cannot give is missing from the files, and so counts as lost."""
+    deadline = time.monotonic() + COME_BACK_S
+    while time.monotonic() < deadline:
+        with suppress(ApiUnavailable):
+            client.alert_page()
+            break
+        time.sleep(RETRY_PAUSE_S)
     with (folder / files.FINAL_ALERTS).open("w") as log, suppress(ApiUnavailable):
         for event in client.read_alerts():
             _append(log, _alert_row(event))

@@ -9,8 +9,8 @@ import numpy as np
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.limits import AFTERMATH_S, NOTICE_S, RESOLVE_S
 from hopsight.lab.drill.checks.load import census_per_nic, probe_rates
-from hopsight.lab.drill.record import Episode, Record
 from hopsight.lab.drill.layout import tier_of
+from hopsight.lab.drill.record import Episode, Record
 from hopsight.lab.scenario import HostTrouble, MirrorTrouble, SwitchFault
 
 LONGEST_GAP_S = 3
@@ -46,7 +46,9 @@ def _never_wrongly_healthy(record: Record, downtime: Downtime) -> Iterator[str]:
         for silence in record.mirrors_off:
             if downtime.deadline(silence.start, NOTICE_S) <= now <= silence.end:
                 unseen |= silence.switches
-        open_now = {s for s in healthy & alerted if all(record.is_open(s, now + d) for d in (-ALERT_LAG_S, ALERT_LAG_S))}
+        open_now = {
+            s for s in healthy & alerted if all(record.is_open(s, now + d) for d in (-ALERT_LAG_S, ALERT_LAG_S))
+        }
         for wrong, why in (
             (unseen - reading.unobserved - (reading.faulty & alerted), "has no mirror but is not called unobserved"),
             (healthy & record.layout.unmirrored, "has no mirror but is called healthy"),

@@ -30,7 +30,7 @@ def times_to_alert(record: Record) -> list[tuple[Fault, float]]:
 def _resolves(record: Record, fault: Fault, due: float) -> Iterator[str]:
     if not record.coverage or due > record.coverage[-1].seen_at:
         return
-    obscuring = [*record.faults, *record.mirror_trouble, *record.of_kind("host_down")]
+    obscuring = record.of_kind("host_down") + record.faults + record.mirror_trouble
     excused = {switch for other in obscuring if fault.end < other.end and other.start < due for switch in other.ends}
     for switch in sorted({alert.switch for alert in record.firing if blames(alert, fault)} - excused):
         if record.is_open(switch, due):

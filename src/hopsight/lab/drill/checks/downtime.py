@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -61,7 +62,7 @@ class Downtime:
     def _at_least(self, count: int, role: str) -> Spans:
         moments = sorted({moment for failure in self._failures for moment in (failure.start, failure.end)})
         found = []
-        for start, end in zip(moments, moments[1:], strict=False):
+        for start, end in pairwise(moments):
             failed = {node for f in self._failures if f.start <= start < f.end for node in f.nodes}
             if sum(node.startswith(role) for node in failed) >= count:
                 found.append((start, end))

@@ -9,8 +9,8 @@ import numpy as np
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.limits import fewest, most
 from hopsight.lab.drill.checks.load import census_per_nic
-from hopsight.lab.drill.record import NULL, Episode, Fate, Fault, Leg, Record
 from hopsight.lab.drill.layout import tier_of
+from hopsight.lab.drill.record import NULL, Episode, Fate, Fault, Leg, Record
 
 SLACK_S = 1
 RESTART_SLACK_S = 5
@@ -79,7 +79,9 @@ def _hosts_suffered(record: Record, downtime: Downtime) -> Iterator[str]:
     by_event, rows_per_nic_s = Counter(wire.event[failed].tolist()), census_per_nic(record) / record.sample
     for episode in record.host_trouble:
         spec = episode.spec
-        nics = len(episode.switches) * (record.layout.smallest_rack_nics if spec.rack else scenario.fabric.nics_per_host)
+        nics = len(episode.switches) * (
+            record.layout.smallest_rack_nics if spec.rack else scenario.fabric.nics_per_host
+        )
         rows = rows_per_nic_s * int(nics * spec.share) * downtime.fewer_probes.seconds_clear(episode.start, episode.end)
         if by_event[episode.index] < fewest(rows * _chance_of_timeout(episode) / 4):
             yield f"{episode} delayed or dropped only {by_event[episode.index]} probes"

@@ -7,8 +7,8 @@ import numpy as np
 
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.limits import CENSUS_PER_NIC, fewest
-from hopsight.lab.drill.record import NULL, Record
 from hopsight.lab.drill.layout import tier_of
+from hopsight.lab.drill.record import NULL, Record
 
 WINDOW_S = 5
 INGRESS_COPIES = 2  # at each tier: one of the probe, one of its reply

@@ -77,7 +77,12 @@ def _true(record: Record, said: np.ndarray, marked: bool) -> Iterator[str]:
     count = np.count_nonzero
     for probes, truth, outcome, allowed in (
         (host_ate | switch_ate, "got no reply", Outcome.answered, 0),
-        (plainly_switch, "a switch lost", Outcome.host_timeout, most((slip + noise.busy_hosts) * count(plainly_switch))),
+        (
+            plainly_switch,
+            "a switch lost",
+            Outcome.host_timeout,
+            most((slip + noise.busy_hosts) * count(plainly_switch)),
+        ),
         (host_ate | late, "a host failed", Outcome.network_timeout, most(slip * count(host_ate | late))),
         (prompt, "were answered", Outcome.network_timeout, most(1e-5 * count(prompt))),
         (prompt, "were answered", Outcome.host_timeout, most(1e-5 * count(prompt) + 0.02 * count(late))),
@@ -92,7 +97,9 @@ def _looks_like_the_host(record: Record) -> np.ndarray:
     rows = np.flatnonzero(wire.harmed & (wire.nic != NULL))
     event, reply = wire.event[rows], wire.leg[rows] == Leg.reply
     at_tor = np.isin(wire.switch[rows], [record.layout.number[tor] for tor in record.layout.tiers["tor"]])
-    no_copy = np.isin(event, [fault.index for fault in record.faults if fault.spec.eats_mirror or fault.spec.kind == "switch_down"])
+    no_copy = np.isin(
+        event, [fault.index for fault in record.faults if fault.spec.eats_mirror or fault.spec.kind == "switch_down"]
+    )
     last_hop = (event == NULL) | (reply & no_copy)
     if not record.scenario.fabric.mirror_egress:
         last_hop |= ~reply & ~no_copy

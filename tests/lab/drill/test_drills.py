@@ -1,0 +1,32 @@
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from hopsight.lab.drill import files
+from hopsight.lab.scenario import load_scenario
+
+DRILLS = Path(__file__).parents[3] / "drills"
+
+
+def drill(*arguments: object) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "hopsight", "drill", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+@pytest.mark.cluster
+def test_the_first_drill_keeps_every_promise(tmp_path):
+    finished = drill(DRILLS / "first.yaml", "--out", tmp_path, "--seed", 5)
+    assert finished.returncode == 0, finished.stdout + finished.stderr
+    assert "2 of 2 faults alerted, 0 false" in finished.stdout.splitlines()[-1]
+    assert "crashed" not in finished.stdout
+    assert {path.name for path in tmp_path.iterdir()} == {*files.ALL, files.VERDICT, files.LOGS}
+    assert load_scenario(tmp_path / files.SCENARIO).seed == 5
+
+
+def test_a_bad_scenario_gets_one_line_and_exit_code_2(tmp_path):
+    scenario = tmp_path / "bad.yaml"
+    scenario.write_text((DRILLS / "first.yaml").read_text().replace("leaf-1-0", "leaf-9-0"))
+    finished = drill(scenario, "--out", tmp_path / "out")
+    assert (finished.returncode, finished.stderr) == (2, f"{scenario}: events.2.switch: no switch leaf-9-0\n")

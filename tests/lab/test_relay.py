@@ -1,0 +1,79 @@
+"""A caller in a process of its own, and this process as the callee and as a bystander."""
+
+import socket
+import socketserver
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import closing
+
+import pytest
+
+from hopsight.lab.ports import Ports
+from hopsight.lab.relay import LOOPBACK, Relay
+from hopsight.supervisor import ProcessGroup
+
+pytestmark = pytest.mark.cluster
+
+COUNTING_CALLER = """
+import itertools, socket, sys, time
+line = socket.create_connection(("127.0.0.1", int(sys.argv[1])))
+for number in itertools.count():
+    line.sendall(b"%d\\n" % number)
+    time.sleep(0.01)
+"""
+
+
+class Callee(socketserver.ThreadingTCPServer):
+    daemon_threads = True
+
+    def __init__(self) -> None:
+        super().__init__((LOOPBACK, 0), socketserver.BaseRequestHandler)
+        self.heard: list[bytes] = []
+
+    def finish_request(self, request, client_address):
+        for line in request.makefile("rb"):
+            self.heard.append(line.strip())
+
+    def hears(self, wanted: bytes, within_s: float = 5) -> bool:
+        deadline = time.monotonic() + within_s
+        while wanted not in self.heard and time.monotonic() < deadline:
+            time.sleep(0.01)
+        return wanted in self.heard
+
+
+@pytest.fixture
+def network(tmp_path) -> Iterator[tuple[Relay, Callee, int]]:
+    groups: dict[int, str] = {}
+    with closing(Ports()) as ports, closing(Relay(lambda: groups)) as relay, Callee() as callee:
+        threading.Thread(target=callee.serve_forever, daemon=True).start()
+        relay.forward("callee", advertised := ports.take(), callee.server_address[1])
+        caller = ProcessGroup([sys.executable, "-c", COUNTING_CALLER, str(advertised)], tmp_path / "caller.log")
+        groups[caller.id] = "caller"
+        assert callee.hears(b"0")
+        yield relay, callee, advertised
+        caller.kill()
+        callee.shutdown()
+
+
+@pytest.mark.parametrize("node", ["caller", "callee"])
+def test_a_cut_holds_bytes_back_and_loses_none(network, node):
+    relay, callee, advertised = network
+    relay.cut(node)
+    time.sleep(0.2)
+    count = len(callee.heard)
+    with socket.create_connection((LOOPBACK, advertised)) as bystander:
+        bystander.sendall(b"bystander\n")
+    assert not callee.hears(b"%d" % count, within_s=0.5)
+    relay.heal(node)
+    assert callee.hears(b"%d" % (count + 60))
+    assert (b"bystander" in callee.heard) == (node == "caller")
+    numbers = [int(line) for line in callee.heard if line.isdigit()]
+    assert numbers == list(range(len(numbers)))
+
+
+def test_clusters_never_share_a_port():
+    with closing(Ports()) as one, closing(Ports()) as other:
+        taken = [ports.take() for ports in (one, other) for _ in range(4000)]
+    assert len(set(taken)) == len(taken)
