@@ -7,11 +7,13 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
-import httpx
+import grpc
 
 from hopsight.lab.cluster import Cluster
 from hopsight.lab.scenario import ProcessFailure
+from hopsight.ledger.etcd import Member, rpc
 
 ASK_STORE_S = 0.25
 FIND_LEADER_S = 0.5  # an event must start within a second of its time, even during an election
@@ -25,10 +27,6 @@ class Failures:
         self._old_disks = cluster.folder / "old-disks"
         self._active: Counter[tuple[str, str]] = Counter()  # by kind and node
         self._lock = threading.Lock()
-        self._http = httpx.Client(timeout=ASK_STORE_S, trust_env=False, verify=False)
-
-    def close(self) -> None:
-        self._http.close()
 
     def save_old_disks(self) -> None:
         """Each node is frozen while its disk is copied, so the copy is one that a crash could have left."""
@@ -93,9 +91,9 @@ class Failures:
 
     def _claim_to_lead(self, store: str) -> tuple[bool, int]:
         """Whether it believes that it leads, and in which term."""
-        url = f"http://{self._cluster.config.stores[store].client.listen}/v3/maintenance/status"
         try:
-            status = self._http.post(url, json={}).json()
-            return status.get("leader") == status["header"]["member_id"], int(status["raftTerm"])
-        except (httpx.HTTPError, ValueError, KeyError):
+            with closing(Member(str(self._cluster.config.stores[store].client.listen))) as member:
+                status = member.call("Maintenance/Status", rpc.StatusRequest(), ASK_STORE_S)
+        except grpc.RpcError:
             return False, 0
+        return status.leader == status.header.member_id, status.raftTerm

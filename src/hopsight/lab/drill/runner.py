@@ -5,7 +5,6 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 from dataclasses import asdict
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -60,7 +59,7 @@ class _Drill:
 
     def run(self) -> None:
         cluster, sample, launched_at = self._cluster, self._scenario.record.sample, time.time()
-        with closing(self._failures), ThreadPoolExecutor(len(self._scenario.events) + 2) as pool, cluster:
+        with ThreadPoolExecutor(len(self._scenario.events) + 2) as pool, cluster:
             try:
                 with Watchers(cluster.addresses, self._out, sample):
                     cluster.wait_until_ready(lambda missing: self._progress(f"waiting for {missing}", 0))
