@@ -7,7 +7,6 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 
 import grpc
 
@@ -91,8 +90,9 @@ class Failures:
 
     def _claim_to_lead(self, store: str) -> tuple[bool, int]:
         """Whether it believes that it leads, and in which term."""
+        member = Member(str(self._cluster.config.stores[store].client.listen))
         try:
-            with closing(Member(str(self._cluster.config.stores[store].client.listen))) as member:
+            with member.channel:
                 status = member.call("Maintenance/Status", rpc.StatusRequest(), ASK_STORE_S)
         except grpc.RpcError:
             return False, 0
