@@ -40,7 +40,7 @@ class Selection:
         if self.ranges:
             types["count"] = np.uint32
         parts = [_runs(seal) if self.ranges else _sampled(seal, self.sample) for seal in seals]
-        columns = {
+        columns: dict[str, np.ndarray] = {
             name: np.concatenate([np.empty(0, dtype), *(part[index] for part in parts)], dtype=dtype, casting="unsafe")
             for index, (name, dtype) in enumerate(types.items())
         }

@@ -44,7 +44,6 @@ class Guard:
         self._membership = Membership(config, name)
         self._report = Report(state="starting")
         self._failed_starts = 0
-        self._log = log.bind(store=name)
 
     def run(self) -> None:
         serve_reports(str(self._config.stores[self._name].guard.listen), self._current_report)
@@ -83,11 +82,11 @@ class Guard:
             if (through := self._membership.find_quorum()) and self._join(through):
                 return None
             if time.monotonic() > complain_at and complaint != (complaint := _why_waiting(reports)):
-                self._log.warning(complaint)
+                log.warning(complaint)
             time.sleep(BUSY_POLL_S)
 
     def _start_on(self, decided: Round) -> None:
-        self._log.info("starting etcd", how=decided.kind, starters=decided.starters, log_end=self._report.log_end)
+        log.info("starting etcd", how=decided.kind, starters=decided.starters, log_end=self._report.log_end)
         self._report = Report(state="starting", round=decided)
         if decided.kind == "found":
             self._node.wipe()
@@ -99,10 +98,10 @@ class Guard:
         try:
             members = self._membership.replace_self(through)
         except grpc.RpcError as error:
-            self._log.info("could not join yet", reason=error.details())
+            log.info("could not join yet", reason=error.details())
             self._report_stopped()
             return False
-        self._log.info("starting etcd", how="as a new learner")
+        log.info("starting etcd", how="as a new learner")
         self._node.wipe()
         self._node.start(members, joining=True)
         return True
@@ -115,7 +114,7 @@ class Guard:
             is_serving = status is not None and not status.isLearner
             if status is None:
                 if time.monotonic() - led_at > LEADERLESS_S and rules.must_stop(self._gather(), self._report.round):
-                    self._log.warning("no quorum: stopping etcd so that the stores can compare their logs")
+                    log.warning("no quorum: stopping etcd so that the stores can compare their logs")
                     return
             elif status.isLearner:
                 # etcd answers only once it has applied its own announcement, which follows all that it missed.
@@ -129,7 +128,7 @@ class Guard:
                     upkept_at = led_at
             time.sleep(CALM_POLL_S if is_serving else BUSY_POLL_S)
         self._failed_starts += self._report.state != "serving"
-        self._log.error("etcd has exited")
+        log.error("etcd has exited")
         time.sleep(min(self._failed_starts * BUSY_POLL_S, CALM_POLL_S))
 
     def _status(self) -> Message | None:
@@ -144,7 +143,7 @@ class Guard:
             if self._node.is_learner:
                 self._node.mark_promoted()
             self._report, self._failed_starts = Report(state="serving", round=self._report.round), 0
-            self._log.info("serving")
+            log.info("serving")
 
     def _upkeep(self, status: Message) -> None:
         reports = self._gather()

@@ -1,0 +1,116 @@
+import subprocess
+import sys
+import time
+
+import pytest
+
+from hopsight.ledger.client import LedgerUnavailable
+from hopsight.ledger.store.node import Node
+from hopsight.ledger.store.wal import log_end
+
+pytestmark = pytest.mark.cluster
+
+
+class DataLost(AssertionError):
+    pass
+
+
+@pytest.mark.parametrize("guard", ["on", pytest.param("off", marks=pytest.mark.xfail(raises=DataLost, strict=True))])
+def test_an_old_disk_and_a_lagging_store_cannot_outvote_a_dead_leader(stores, guard):
+    start = stores.supervisor.start if guard == "on" else stores.start_without_guard
+    leader = stores.leader()
+    forgetful, lagging = (name for name in stores.names if name != leader)
+    old_disk = stores.copy_disk(forgetful)
+    stores.supervisor.kill(lagging)
+    confirmed = stores.seal_batches(200)
+    assert stores.ledger.append_alert(stores.alert("tor", 1))
+    acknowledgement = stores.history().acknowledge("tor", "ada")
+
+    stores.supervisor.kill(forgetful, leader)
+    stores.replace_disk(forgetful, old_disk)
+    start(forgetful)
+    start(lagging)
+    if guard == "on":
+        stores.eventually(lambda: stores.state(forgetful) == stores.state(lagging) == "waiting")
+        with pytest.raises(LedgerUnavailable):
+            stores.ledger.members()
+    else:
+        stores.eventually(lambda: stores.ledger.new_epoch("prober-1"))
+    start(leader)
+
+    batches, _ = stores.eventually(stores.feed)
+    if batches != confirmed or acknowledgement not in stores.history().alerts().events:
+        raise DataLost(f"{len(batches)} of {len(confirmed)} batches are left")
+
+
+def test_a_store_left_running_alone_takes_part_in_the_recovery(stores):
+    leader = stores.leader()
+    forgetful = next(name for name in stores.names if name != leader)
+    confirmed = stores.seal_batches(20)
+    stores.supervisor.kill(forgetful, leader)
+    stores.replace_disk(forgetful, None)
+    stores.supervisor.start(forgetful, leader)
+    stores.await_serving()
+    assert stores.eventually(stores.feed)[0] == confirmed
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty", "old"])
+def test_a_leader_returns_as_a_new_member_that_holds_everything(stores, disk):
+    leader = stores.leader()
+    old_identity, old_disk = stores.status(leader).header.member_id, stores.copy_disk(leader)
+    confirmed = stores.seal_batches(20)
+    stores.supervisor.kill(leader)
+    confirmed += stores.seal_batches(20)
+    if disk != "kept":
+        stores.replace_disk(leader, old_disk if disk == "old" else None)
+    stores.supervisor.start(leader)
+    stores.await_serving()
+    assert stores.status(leader).header.member_id != old_identity
+    stores.supervisor.kill(next(name for name in stores.names if name != leader))
+    assert stores.eventually(stores.feed)[0] == confirmed
+
+
+def test_a_paused_leader_delays_a_write_but_does_not_fail_it(stores):
+    (seal,) = stores.open_batches(1)
+    leader = stores.leader()
+    stores.supervisor.pause(leader)
+    assert stores.ledger.seal(seal)
+    stores.supervisor.resume(leader)
+    assert stores.feed() == ([seal.intent.batch], 1)
+
+
+def test_everything_killed_at_once_comes_back_also_during_a_recovery(stores):
+    confirmed = []
+    for into_recovery_s in (0, 0, 0.2, 0.5):
+        confirmed += stores.seal_batches(10)
+        time.sleep(into_recovery_s)
+        stores.supervisor.kill()
+        stores.supervisor.start(*stores.names)
+        assert stores.eventually(stores.feed)[0] == confirmed
+    stores.await_serving()
+
+
+@pytest.mark.parametrize("how_many", [1, 2])
+def test_lost_stores_are_waited_for_until_the_operator_gives_them_up(stores, how_many):
+    confirmed = stores.seal_batches(5)
+    lost, left = stores.names[:how_many], stores.names[how_many:]
+    time.sleep(0.5)  # a last disk keeps only what it knows to be committed
+    stores.seal_batches(1)
+    stores.supervisor.kill()
+    stores.supervisor.start(*left)
+    stores.eventually(lambda: all(stores.state(name) == "waiting" for name in left))
+    for name in lost:
+        stores.replace_disk(name, None)
+        command = ["-m", "hopsight", "give-up-store", name, "--config", str(stores.config_file)]
+        subprocess.run([sys.executable, *command], check=True)
+    assert stores.eventually(stores.feed)[0][:5] == confirmed
+    stores.supervisor.start(*lost)
+    stores.await_serving()
+
+
+def test_the_logs_end_is_read_from_disk_as_etcd_reports_it(stores):
+    stores.seal_batches(100)
+    leader = stores.leader()
+    status = stores.status(leader)
+    stores.supervisor.kill()
+    assert log_end(Node(stores.config, leader).data_dir) == (status.raftTerm, status.raftIndex)
