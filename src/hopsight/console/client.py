@@ -1,5 +1,6 @@
 """The HTTP API's client. It moves to the next API node when one is dead, paused or cut off from the ledger."""
 
+import queue
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -22,9 +23,9 @@ from hopsight.console.schema import (
 )
 from hopsight.records import AlertEvent
 
-# A paused node looks like a quiet one until a poll overstays, so these two bound how late it can make an alert.
-POLL_S, PATIENCE_S = 0.5, 0.5
-BULK_PATIENCE_S = 1.0
+ALERT_POLL_S, STOP_CHECK_S = 5.0, 0.25
+# How long past its due time an answer may be, before the next node is asked.
+PATIENCE_S, BULK_PATIENCE_S = 0.5, 1.0
 MAX_PATIENCE_S = 8.0
 RETRY_PAUSE_S = 0.1
 # Seals never stop coming, so a follower that did not rest would cost the API a request for each.
@@ -108,8 +109,18 @@ class Client:
 
     def follow_alerts(self, cursor: str = "", stop: threading.Event | None = None) -> Iterator[AlertEvent]:
         """Every event after the cursor, once each, through any outage, until `stop` is set."""
-        for page in _follow(lambda at: self.alert_page(at, POLL_S), cursor, stop):
-            yield from page.events
+        race = _AlertRace(self._urls, cursor)
+        try:
+            while stop is None or not stop.is_set():
+                try:
+                    page = race.pages.get(timeout=STOP_CHECK_S)
+                except queue.Empty:
+                    continue
+                if isinstance(page, Refused):
+                    raise page
+                yield from page.events
+        finally:
+            race.over.set()
 
     def follow_outcomes(
         self,
@@ -119,7 +130,19 @@ class Client:
         partition: int = 0,
         partitions: int = 1,
     ) -> Iterator[OutcomePage]:
-        return _follow(lambda at: self.outcome_page(at, 0, sample, partition, partitions), cursor, stop, OUTCOME_REST_S)
+        """Every outcome after the cursor, once each, through any outage, until `stop` is set."""
+        stop = stop or threading.Event()
+        while not stop.is_set():
+            try:
+                page = self.outcome_page(cursor, 0, sample, partition, partitions)
+            except ApiUnavailable:
+                stop.wait(RETRY_PAUSE_S)
+                continue
+            if page.cursor != cursor:
+                cursor = page.cursor
+                yield page
+            if page.caught_up:
+                stop.wait(OUTCOME_REST_S)
 
     def read_alerts(self, cursor: str = "") -> Iterator[AlertEvent]:
         """Every event after the cursor, up to the feed's present end."""
@@ -177,20 +200,33 @@ def _detail(reply: httpx.Response) -> str:
         return reply.reason_phrase
 
 
-def _follow(
-    fetch: Callable[[str], Page], cursor: str, stop: threading.Event | None, rest_s: float = 0
-) -> Iterator[Page]:
-    while stop is None or not stop.is_set():
-        try:
-            page = fetch(cursor)
-        except ApiUnavailable:
-            time.sleep(RETRY_PAUSE_S)
-            continue
-        if page.cursor != cursor:
-            cursor = page.cursor
-            yield page
-        if page.caught_up:
-            time.sleep(rest_s)
+class _AlertRace:
+    """Keeps a poll waiting at every node. A paused node looks like a quiet one, so waiting at one would be late."""
+
+    def __init__(self, urls: list[str], cursor: str) -> None:
+        self.pages: queue.SimpleQueue[AlertPage | Refused] = queue.SimpleQueue()
+        self.over = threading.Event()
+        self._cursor, self._lock = cursor, threading.Lock()
+        for url in urls:
+            threading.Thread(target=self._poll, args=(url,), name="alert-poll", daemon=True).start()
+
+    def _poll(self, url: str) -> None:
+        with Client([url]) as node:
+            while not self.over.is_set():
+                try:
+                    self._offer(cursor := self._cursor, node.alert_page(cursor, ALERT_POLL_S))
+                except ApiUnavailable:
+                    self.over.wait(RETRY_PAUSE_S)
+                except Refused as refusal:
+                    self.pages.put(refusal)
+                    return
+
+    def _offer(self, asked_from: str, page: AlertPage) -> None:
+        """Only the first answer for a cursor counts. A node that lost asks again from the winner's end."""
+        with self._lock:
+            if asked_from == self._cursor:
+                self._cursor = page.cursor
+                self.pages.put(page)
 
 
 def _read(fetch: Callable[[str], Page], cursor: str, give_up_s: float = 30) -> Iterator[Page]:
