@@ -4,6 +4,7 @@ import time
 
 from pydantic import BaseModel
 from rich.console import Console
+from rich.status import Status as Spinner
 from rich.text import Text
 
 from hopsight.console.schema import CoverageReport, ProbeReport, Status, SwitchReport
@@ -20,6 +21,7 @@ _STYLES = {
     "unobserved": "magenta",
     "faulty": "bold red",
     "notice": "cyan",
+    "in the lab": "bold",
     "ready": "green",
     "not ready": "bold red",
 }
@@ -30,6 +32,16 @@ _terminal = Console(highlight=False, soft_wrap=True)
 def say(*parts: str | Text) -> None:
     """Names and notes come from outside, so nothing is read as markup."""
     _terminal.print(Text.assemble(*parts))
+
+
+def waiting(what: str) -> Spinner:
+    if not _terminal.is_terminal:
+        say(what)
+    return _terminal.status(what, refresh_per_second=4)
+
+
+def show_step(text: str) -> None:
+    say(_clock(time.time()), _state("in the lab", 14), text)
 
 
 def show_json(answer: BaseModel) -> None:

@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from hopsight.cli import drill, queries, roles, stores
+from hopsight.cli import drill, local, queries, roles, stores
 from hopsight.inputs import BadInput
 
 app = typer.Typer(
@@ -15,6 +15,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 app.add_typer(queries.app)
+app.add_typer(local.app)
 app.add_typer(drill.app)
 app.add_typer(roles.app)
 app.add_typer(stores.app)

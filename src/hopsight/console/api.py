@@ -14,7 +14,7 @@ from fastapi.responses import JSONResponse
 
 from hopsight.config import Config
 from hopsight.console import arrow
-from hopsight.console.lookout import Lookout
+from hopsight.console.tracker import Tracker
 from hopsight.console.schema import (
     Acknowledgement,
     AlertPage,
@@ -50,7 +50,7 @@ class ApiNode:
     config: Config
     fabric: Fabric
     history: History
-    lookout: Lookout
+    tracker: Tracker
     archiver: Archiver
 
 
@@ -104,30 +104,30 @@ def _number_of(switch: str, fabric: Fabric) -> int:
 @router.get("/status")
 async def status(node: Node) -> Status:
     """Whether hopsight itself is working."""
-    troubles = [trouble for trouble in (node.lookout.trouble, node.archiver.trouble) if trouble]
-    return node.lookout.picture().status(node.name, [*node.config.probers, *node.config.analyzers], troubles)
+    troubles = [trouble for trouble in (node.tracker.trouble, node.archiver.trouble) if trouble]
+    return node.tracker.picture().status(node.name, [*node.config.probers, *node.config.analyzers], troubles)
 
 
 @router.get("/coverage")
 async def coverage(node: Node) -> CoverageReport:
     """The switches that are not healthy. Nothing is healthy on an analysis more than 3 s old."""
-    return node.lookout.picture().report()
+    return node.tracker.picture().report()
 
 
 @router.get("/switches")
 def switches(node: Node) -> list[SwitchCoverage]:
     """Each switch's coverage, with its reason and floor."""
-    picture = node.lookout.picture()
+    picture = node.tracker.picture()
     return [picture.switch(number) for number in range(len(node.fabric))]
 
 
 @router.get("/switches/{switch:path}", responses=_problems(404))
 async def one_switch(node: Node, switch: str) -> SwitchReport:
     """One switch's coverage, notices and last alert."""
-    picture = node.lookout.picture()
+    picture = node.tracker.picture()
     return SwitchReport(
         **picture.switch(_number_of(switch, node.fabric)).model_dump(),
-        alerts=node.lookout.board.last.get(switch, []),
+        alerts=node.tracker.board.last.get(switch, []),
         notices=[notice for notice in picture.notices if notice.switch == switch],
     )
 
@@ -135,7 +135,7 @@ async def one_switch(node: Node, switch: str) -> SwitchReport:
 @router.get("/alerts", responses=_problems(503))
 def open_alerts(node: Node) -> AlertPage:
     """The events of the open alerts, worst first, and the cursor from which the feed continues them."""
-    board = node.lookout.current_board()
+    board = node.tracker.current_board()
     return AlertPage(events=board.worst_first(), cursor=str(board.cursor), caught_up=True)
 
 

@@ -1,17 +1,31 @@
 """An api node: the HTTP API and an archiver, over one connection to the ledger."""
 
 import gc
+import socket
+from collections.abc import Callable
 from contextlib import ExitStack, closing
 
 import uvicorn
 
 from hopsight.config import Config, split_address
 from hopsight.console.api import ApiNode, create_app
-from hopsight.console.lookout import Lookout
+from hopsight.console.tracker import Tracker
 from hopsight.ledger import archiver
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.history import History
 from hopsight.topology.load import load_fabric
+
+
+class _Server(uvicorn.Server):
+    """Lets go of the ledger first, so that waiting polls end with a 503 instead of holding up the exit."""
+
+    def __init__(self, settings: uvicorn.Config, leave_ledger: Callable[[], None]) -> None:
+        super().__init__(settings)
+        self._leave_ledger = leave_ledger
+
+    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
+        self._leave_ledger()
+        await super().shutdown(sockets)
 
 
 def run(config: Config, name: str) -> None:
@@ -21,17 +35,18 @@ def run(config: Config, name: str) -> None:
     with ExitStack() as stack:
         ledger = stack.enter_context(closing(Ledger(config)))
         history = stack.enter_context(closing(History(config, ledger)))
-        node = ApiNode(name, config, fabric, history, Lookout(fabric, ledger, history), archiver.start(config, ledger))
+        node = ApiNode(name, config, fabric, history, Tracker(fabric, ledger, history), archiver.start(config, ledger))
         stack.callback(node.archiver.stop)
-        stack.callback(node.lookout.stop)
-        node.lookout.start()
+        stack.callback(node.tracker.stop)
+        node.tracker.start()
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
-        uvicorn.run(
+        settings = uvicorn.Config(
             create_app(node),
             host=host,
             port=port,
             log_level="warning",
             access_log=False,
             timeout_keep_alive=60,
-            timeout_graceful_shutdown=1,
+            timeout_graceful_shutdown=2,
         )
+        _Server(settings, stack.close).run()

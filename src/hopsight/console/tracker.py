@@ -44,7 +44,7 @@ class Board:
         return [event for switch in sorted(self.open, key=rank) for event in self.last[switch]]
 
 
-class Lookout:
+class Tracker:
     """One thread writes `board` and the reading, each as a whole new value, so readers need no lock."""
 
     def __init__(self, fabric: Fabric, ledger: Ledger, history: History) -> None:
@@ -56,7 +56,7 @@ class Lookout:
         self._stopped = threading.Event()
 
     def start(self) -> None:
-        threading.Thread(target=self._run, name="lookout", daemon=True).start()
+        threading.Thread(target=self._run, name="tracker", daemon=True).start()
 
     def stop(self) -> None:
         self._stopped.set()

@@ -1,0 +1,70 @@
+"""Commands that run a whole cluster on this machine, until Ctrl-C."""
+
+import signal
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hopsight.inputs import BadInput
+
+app = typer.Typer()
+
+PANEL = "On this machine"
+
+
+@app.command(rich_help_panel=PANEL)
+def demo(once: Annotated[bool, typer.Option("--once", help="End at the alert; exit 1 if none comes.")] = False) -> None:
+    """Start a small cluster, surge a rack, break a switch, and show the alert as it arrives."""
+    from hopsight.cli import sandbox
+
+    _end_on_signals()
+    with sandbox.running(sandbox.SMALL_FABRIC) as cluster:
+        alerted = sandbox.play_demo(cluster)
+        if once:
+            raise typer.Exit(0 if alerted else 1)
+        sandbox.narrate(cluster.nodes, cluster.client)
+
+
+@app.command(rich_help_panel=PANEL)
+def up(
+    config_file: Annotated[
+        Path | None, typer.Option("--config", help="Run this configuration's nodes, with no lab.")
+    ] = None,
+    scenario_file: Annotated[
+        Path | None, typer.Option("--scenario", help="Take the lab's fabric and noise from this, but not its events.")
+    ] = None,
+) -> None:
+    """Start every node, by default beside a small lab, and print alerts as they happen."""
+    from hopsight.cli import sandbox
+    from hopsight.config import load_config
+    from hopsight.console.client import Client
+    from hopsight.lab.scenario import load_scenario
+    from hopsight.supervisor import Supervisor
+
+    if config_file and scenario_file:
+        raise BadInput("give either --config or --scenario")
+    _end_on_signals()
+    if config_file:
+        config = load_config(config_file)
+        addresses = [api.http.reach for api in config.apis.values()]
+        with Supervisor(config_file, config.state_dir / "logs") as nodes, Client(addresses) as client:
+            nodes.start()
+            sandbox.narrate(nodes, client)
+    else:
+        with sandbox.running(load_scenario(scenario_file) if scenario_file else sandbox.SMALL_FABRIC) as cluster:
+            sandbox.narrate(cluster.nodes, cluster.client)
+
+
+@app.command("compile", rich_help_panel=PANEL)
+def compile_() -> None:
+    """Compile the hot loops now, so that no node has to when it starts."""
+    from hopsight.cli.kernels import compile_all
+
+    compile_all()
+
+
+def _end_on_signals() -> None:
+    for stop in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(stop, lambda *_: sys.exit(0))

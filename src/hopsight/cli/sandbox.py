@@ -1,0 +1,124 @@
+"""A throwaway cluster with its lab, and the story that the demo tells on it."""
+
+import fcntl
+import os
+import shutil
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from hopsight.cli import display
+from hopsight.cli.kernels import compile_all
+from hopsight.cli.queries import LOCAL_CONFIG
+from hopsight.console.client import ApiUnavailable, Client
+from hopsight.lab.cluster import Cluster, NotReady
+from hopsight.lab.network.control import LabError
+from hopsight.lab.scenario import HostTrouble, Noise, Scenario, Shape, SwitchFault
+from hopsight.records import Notice
+from hopsight.supervisor import Supervisor
+
+SMALL_FABRIC = Scenario(
+    duration=1,  # only a drill reads it
+    fabric=Shape(
+        pods=2, tors_per_pod=4, leaves_per_pod=2, spines_per_plane=2, borders=2, hosts_per_tor=(20, 20), spine_chips=4
+    ),
+    noise=Noise(loss=2e-6, mirror_loss=0.01, mirror_delay_ms=(5, 800), clock_skew_ms=200, busy_hosts=0.01),
+)
+SURGE = HostTrouble.model_validate(
+    {"at": 0, "for": 30, "kind": "host_stall", "rack": "tor-1-2", "delay_ms": [200, 6000], "drop": 0.2}
+)
+FAULT = SwitchFault.model_validate(
+    {"at": 0, "for": 30, "kind": "loss", "switch": "tor-0-1", "rate": 0.001, "direction": "down", "stage": "egress"}
+)
+HEAD_START_S = 2.0
+ROUND_S = 1.0
+
+
+@contextmanager
+def running(scenario: Scenario) -> Iterator[Cluster]:
+    """Ready for use. Exits 2 if it does not come up."""
+    try:
+        with display.waiting("compiling the hot loops; only the first time is slow"):
+            compile_all()
+        with _claim_folder() as folder, Cluster(scenario, folder) as cluster:
+            with display.waiting("starting the lab and the cluster") as progress:
+                cluster.wait_until_ready(lambda missing: progress.update(f"waiting: {missing}"))
+            hopsight = os.path.relpath(Path(sys.executable).with_name("hopsight"))
+            options = "" if folder == LOCAL_CONFIG.parent else f" --config {cluster.config_path}"
+            display.say(f"{len(cluster.nodes.roles)} nodes are watching {cluster.client.coverage().switches} switches.")
+            display.say(f"  API:    http://{cluster.addresses[0]}")
+            display.say(f"  logs:   {folder / 'logs'}")
+            display.say(f"  status: {hopsight} status{options}")
+            yield cluster
+    except (NotReady, LabError) as error:
+        print(error, file=sys.stderr)
+        sys.exit(2)
+
+
+def play_demo(cluster: Cluster) -> bool:
+    """Whether the broken switch was the first to be named."""
+    cluster.lab.inject(SURGE)
+    display.show_step(f"the CPUs of every server under {SURGE.rack} surge. That is no network fault.")
+    time.sleep(HEAD_START_S)
+    cluster.lab.inject(FAULT)
+    broken_at, out_of_patience = time.monotonic(), threading.Event()
+    display.show_step(f"{FAULT.switch} starts to drop {FAULT.rate:.1%} of packets one way, for {FAULT.lasts:g} s.")
+    timer = threading.Timer(FAULT.lasts or 0, out_of_patience.set)
+    timer.daemon = True
+    timer.start()
+    alert = next(cluster.client.follow_alerts(stop=out_of_patience), None)
+    if alert is None:
+        display.say("No alert came.")
+        return False
+    display.show_event(alert)
+    display.show_evidence(alert)
+    display.say(f"  The alert came {time.monotonic() - broken_at:.1f} s after the fault began.")
+    return alert.switch == FAULT.switch
+
+
+def narrate(nodes: Supervisor, client: Client) -> None:
+    """Prints each new alert event and notice for ever, and starts crashed processes again."""
+    display.say("Ctrl-C stops everything.")
+    cursor = ""
+    noticed: set[tuple[str, str]] = set()
+    while True:
+        for log in nodes.revive():
+            display.say(f"A process crashed and was started again: see {log}")
+        try:
+            cursor = cursor or client.alerts().cursor
+            page = client.alert_page(cursor, ROUND_S)
+        except ApiUnavailable:
+            time.sleep(ROUND_S)
+            continue
+        cursor = page.cursor
+        for event in page.events:
+            display.show_event(event)
+        with suppress(ApiUnavailable):
+            notices: dict[tuple[str, str], Notice] = {(notice.kind, notice.switch): notice for notice in client.coverage().notices}
+            for key in sorted(notices.keys() - noticed):
+                display.show_notice(notices[key])
+            noticed = set(notices)
+
+
+@contextmanager
+def _claim_folder() -> Iterator[Path]:
+    """The folder in which the other commands look, emptied; or a temporary one while another cluster has that."""
+    folder = LOCAL_CONFIG.parent
+    folder.mkdir(exist_ok=True)
+    with (folder / "lock").open("w") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            with TemporaryDirectory(prefix="cluster-", dir=folder) as spare:
+                yield Path(spare)
+            return
+        for leftover in ("state", "archive", "logs"):
+            shutil.rmtree(folder / leftover, ignore_errors=True)
+        try:
+            yield folder
+        finally:
+            LOCAL_CONFIG.unlink(missing_ok=True)
