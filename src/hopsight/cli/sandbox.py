@@ -98,7 +98,9 @@ def narrate(nodes: Supervisor, client: Client) -> None:
         for event in page.events:
             display.show_event(event)
         with suppress(ApiUnavailable):
-            notices: dict[tuple[str, str], Notice] = {(notice.kind, notice.switch): notice for notice in client.coverage().notices}
+            notices: dict[tuple[str, str], Notice] = {
+                (notice.kind, notice.switch): notice for notice in client.coverage().notices
+            }
             for key in sorted(notices.keys() - noticed):
                 display.show_notice(notices[key])
             noticed = set(notices)

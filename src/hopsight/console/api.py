@@ -14,7 +14,6 @@ from fastapi.responses import JSONResponse
 
 from hopsight.config import Config
 from hopsight.console import arrow
-from hopsight.console.tracker import Tracker
 from hopsight.console.schema import (
     Acknowledgement,
     AlertPage,
@@ -25,6 +24,7 @@ from hopsight.console.schema import (
     SwitchCoverage,
     SwitchReport,
 )
+from hopsight.console.tracker import Tracker
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import ALERTS_PER_READ, LedgerUnavailable
 from hopsight.ledger.history import BadCursor, History, NotOpen
