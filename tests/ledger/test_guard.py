@@ -90,6 +90,15 @@ def test_everything_killed_at_once_comes_back_also_during_a_recovery(stores):
     stores.await_serving()
 
 
+def test_everything_killed_with_a_promotion_as_the_last_write_comes_back(stores):
+    confirmed = stores.seal_batches(5)
+    stores.supervisor.restart("store-2")
+    stores.await_serving()
+    time.sleep(0.3)  # for the promotion to reach every log
+    stores.supervisor.restart()
+    assert stores.eventually(stores.feed)[0] == confirmed
+
+
 @pytest.mark.parametrize("how_many", [1, 2])
 def test_lost_stores_are_waited_for_until_the_operator_gives_them_up(stores, how_many):
     confirmed = stores.seal_batches(5)

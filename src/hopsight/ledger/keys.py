@@ -26,6 +26,7 @@ LATEST_ALERT = b"hopsight/latest/"  # switch -> its last AlertEvent; put once fo
 MEMBER = b"hopsight/member/"  # name -> mailbox address
 COVERAGE = b"hopsight/coverage/"  # localizer -> Coverage
 DISK_FULL = b"hopsight/disk-full"  # a sentence, while a store is short of disk
+NOTHING = b"hopsight/nothing"  # never put: deleting it adds an entry to the log and changes no data
 
 
 def digits(number: int) -> bytes:

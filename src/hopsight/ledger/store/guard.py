@@ -12,6 +12,7 @@ import grpc
 import structlog
 
 from hopsight.config import Config
+from hopsight.ledger import keys
 from hopsight.ledger.etcd import Member, Message, rpc
 from hopsight.ledger.store import gone, rules, upkeep
 from hopsight.ledger.store.membership import Membership
@@ -141,6 +142,12 @@ class Guard:
     def _note_serving(self) -> None:
         if self._report.state != "serving":
             if self._node.is_learner:
+                # etcd saves how much of its log is committed only along with a later entry. Without one, it would
+                # restart as a learner, and a bare majority that counted on its vote would never elect a leader.
+                try:
+                    self._own.call("KV/DeleteRange", rpc.DeleteRangeRequest(key=keys.NOTHING), STATUS_S)
+                except grpc.RpcError:
+                    return
                 self._node.mark_promoted()
             self._report, self._failed_starts = Report(state="serving", round=self._report.round), 0
             log.info("serving")
