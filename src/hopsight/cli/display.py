@@ -95,12 +95,18 @@ def show_switch(report: SwitchReport) -> None:
 
 
 def show_probe(report: ProbeReport) -> None:
-    say(f"probe {report.probe_id}: {report.outcome}")
-    for name, value in report.details.items():
-        if isinstance(value, list):
-            value = " > ".join("?" if hop is None else str(hop) for hop in value) or None
-        if value is not None:
-            say(f"  {name.replace('_', ' ')}: {value}")
+    say(f"probe {report.probe_id} ({'marked' if report.marked else 'unmarked'}): {report.outcome}")
+    if report.prober:
+        target = f"{report.target} ({report.target_address})" if report.target else "itself"
+        say(f"  from {report.prober}, port {report.source_port}, to {target}, with {report.payload_bytes} bytes")
+    if report.route:
+        say(f"  steered through {' > '.join(report.route)}")
+    for hop in report.hops:
+        copies = " and ".join(side for side, seen in (("entering", hop.ingress), ("leaving", hop.egress)) if seen)
+        sighting = (f"seen {copies}" if copies else "no copy") + (", payload changed" if hop.changed else "")
+        say(f"  {'out ' if hop.leg == 'probe' else 'back'}  {hop.switch or '?':<16} {sighting}")
+    if not report.hops:
+        say("  Its hops were not kept: only those of lost, marked probes are.")
 
 
 def show_status(status: Status) -> None:

@@ -53,6 +53,7 @@ def running(scenario: Scenario) -> Iterator[Cluster]:
             display.say(f"  API:    http://{cluster.addresses[0]}")
             display.say(f"  logs:   {folder / 'logs'}")
             display.say(f"  status: {hopsight} status{options}")
+            display.say(f"  faults: {hopsight} lab inject loss switch=leaf-0-0 rate=0.01 --for 20 --folder {folder}")
             yield cluster
     except (NotReady, LabError) as error:
         print(error, file=sys.stderr)

@@ -155,7 +155,7 @@ def probe(node: Node, probe_id: Annotated[int, Path(ge=0, lt=2**64)]) -> ProbeRe
     from hopsight.analyzer.paths import describe_probe  # loads the planner, which no other route needs
 
     outcome, details = outcome_of(seal, probe_id).name, describe_probe(node.fabric, seal, probe_id)
-    return ProbeReport.model_validate({"probe_id": str(probe_id), "outcome": outcome, "details": details})
+    return ProbeReport.model_validate({"probe_id": str(probe_id), "outcome": outcome, **details})
 
 
 @router.get("/feeds/alerts", responses=_problems(503))

@@ -59,10 +59,25 @@ class Status(BaseModel):
     nodes: dict[str, dict[str, float]] = Field(description="each live node's counters since its `started_at`")
 
 
+class Hop(BaseModel):
+    switch: str | None
+    leg: Literal["probe", "reply"]
+    ingress: bool = Field(description="whether a copy showed it entering")
+    egress: bool
+    changed: bool = Field(description="a copy showed its payload changed")
+
+
 class ProbeReport(BaseModel):
     probe_id: str
     outcome: Literal["answered", "host_timeout", "network_timeout", "insufficient_evidence"]
-    details: dict[str, object] = Field(description="its target, whether it was marked, and its hop path")
+    marked: bool
+    prober: str | None = None
+    target: str | None = Field(None, description="the host; null for a tour, which visits none")
+    target_address: str | None = None
+    source_port: int | None = None
+    payload_bytes: int | None = None
+    route: list[str] = Field([], description="the switches that it was steered through by IP-in-IP")
+    hops: list[Hop] = Field(description="kept only for marked probes that were lost, up to a cap for each batch")
 
 
 class Problem(BaseModel):
