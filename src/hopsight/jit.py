@@ -11,7 +11,8 @@ PACKAGE = Path(__file__).parent
 
 def _cache_folder() -> str:
     """Numba checks only a function's own file, so a change to code that others inline moves the whole cache."""
-    shared = sorted([*PACKAGE.glob("wire/*.py"), PACKAGE / "topology" / "fabric.py", Path(__file__)])
+    inlined = ("wire/*.py", "topology/fabric.py", "lab/network/dataplane/*.py", "jit.py")
+    shared = sorted(path for pattern in inlined for path in PACKAGE.glob(pattern))
     stamp = hashlib.sha256(b"".join(path.read_bytes() for path in shared))
     stamp.update(str(numba.config.BOUNDSCHECK).encode())
     home = PACKAGE / "__pycache__" if os.access(PACKAGE, os.W_OK) else Path.home() / ".cache" / "hopsight"
@@ -26,3 +27,6 @@ kernel = numba.njit(cache=True, nogil=True, error_model="numpy")
 # A loop, or a step of one, that allocates nothing. Without reference counts, passing an array costs nothing.
 hot = numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)
 step = numba.njit(nogil=True, error_model="numpy", _nrt=False, forceinline=True)
+
+# A step that Python never calls. With many arrays for arguments, a way in from Python takes longest to compile.
+inner = numba.njit(error_model="numpy", _nrt=False, forceinline=True, no_cpython_wrapper=True, no_cfunc_wrapper=True)

@@ -1,0 +1,82 @@
+"""`hopsight lab`: breaking things in a running lab."""
+
+import dataclasses
+import json
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+import yaml
+
+from hopsight.inputs import BadInput
+
+if TYPE_CHECKING:
+    from hopsight.lab.network.control import LabClient
+
+app = typer.Typer(help="Break things in the stand-in network, while it runs.", no_args_is_help=True)
+
+Folder = Annotated[Path, typer.Option(envvar="HOPSIGHT_LAB", help="The folder that the lab was started in.")]
+HERE = Path()
+
+
+@contextmanager
+def _lab(folder: Path) -> Iterator["LabClient"]:
+    from hopsight.lab.network.control import LabClient, LabError
+
+    try:
+        yield LabClient(folder)
+    except LabError as error:
+        raise BadInput(str(error)) from error
+
+
+def _field(text: str) -> tuple[str, object]:
+    name, equals, value = text.partition("=")
+    if not equals:
+        raise BadInput(f"{text}: expected FIELD=VALUE")
+    try:
+        return name, yaml.safe_load(value)
+    except yaml.YAMLError:
+        return name, value  # a glob, say
+
+
+@app.command()
+def inject(
+    kind: Annotated[str, typer.Argument(help="Any kind of a scenario's events that is not a process failure.")],
+    fields: Annotated[list[str], typer.Argument(help="Its fields as in a scenario, each as FIELD=VALUE.")],
+    seconds: Annotated[float | None, typer.Option("--for", help="End it after this long.")] = None,
+    folder: Folder = HERE,
+) -> None:
+    """Start an event now, such as: loss switch=tor-0-1 rate=0.001 direction=down --for 20"""
+    from hopsight.lab.scenario import ProcessFailure, parse_event
+
+    event = parse_event({"at": 0, "for": seconds, "kind": kind} | dict(map(_field, fields)), "event")
+    if isinstance(event, ProcessFailure):
+        raise BadInput(f"event: kind: only a drill carries out `{kind}`")
+    with _lab(folder) as lab:
+        print(f"event {lab.inject(event)} has begun")
+
+
+@app.command()
+def end(index: int, folder: Folder = HERE) -> None:
+    """End an event."""
+    with _lab(folder) as lab:
+        report = lab.end(index)
+    print(f"event {index} has ended, after {report.ended_at - report.started_at:.1f} s")
+
+
+@app.command()
+def events(folder: Folder = HERE) -> None:
+    """List the events that are under way."""
+    with _lab(folder) as lab:
+        for index, fields in lab.active().items():
+            shown = (f"{name}={value}" for name, value in fields.items() if name not in ("at", "kind") and value)
+            print(index, fields["kind"], *shown)
+
+
+@app.command()
+def counters(folder: Folder = HERE) -> None:
+    """Print what the lab has carried, and what it has lost through its own fault, as JSON."""
+    with _lab(folder) as lab:
+        print(json.dumps(dataclasses.asdict(lab.counters()), indent=2))

@@ -1,0 +1,41 @@
+"""The data plane's random draws."""
+
+import math
+
+from hopsight.jit import inner
+from hopsight.wire.octets import mix
+
+GOLDEN_STEP = 0x61C8864680B583EB
+NEVER = 1 << 62
+
+
+@inner
+def roll(net):
+    """63 random bits."""
+    current = net.current[0]
+    current.dice = (current.dice + GOLDEN_STEP) & (NEVER - 1)
+    return mix(current.dice)
+
+
+@inner
+def fraction(bits):
+    """63 random bits as a number from 0 up to, but never, 1."""
+    return (bits >> 10) * 2.0**-53
+
+
+@inner
+def happens(net, chance):
+    return fraction(roll(net)) < chance
+
+
+@inner
+def between(net, low, high):
+    return low + (high - low) * fraction(roll(net))
+
+
+@inner
+def tries_until(net, chance):
+    """One draw in place of one for each try, for things that hardly ever happen."""
+    if chance <= 0:
+        return NEVER
+    return 1 + int(min(math.log1p(-fraction(roll(net))) / math.log1p(-chance), 1e18))

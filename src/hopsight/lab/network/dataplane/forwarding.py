@@ -1,0 +1,238 @@
+"""A packet's way through the fabric, hop by hop, and the loops that the rest of the lab calls."""
+
+import math
+
+from hopsight.jit import hot, inner
+from hopsight.lab.network.dataplane.dice import tries_until
+from hopsight.lab.network.dataplane.faults import corrupt, strike
+from hopsight.lab.network.dataplane.headers import (
+    IP_BYTES,
+    IP_IN_IP,
+    TCP,
+    TCP_BYTES,
+    dscp,
+    flow_hash,
+    is_sound,
+    lower_ttl,
+    payload_start,
+    protocol,
+    tcp_checksum_holds,
+)
+from hopsight.lab.network.dataplane.hosts import RESET_BYTES, answer, become_reply
+from hopsight.lab.network.dataplane.mirror import mirror, send_copies
+from hopsight.lab.network.dataplane.routing import destination, next_hop
+from hopsight.lab.network.dataplane.tables import (
+    ANSWERED,
+    CORRUPTED_ANSWERED,
+    CORRUPTED_DROPPED,
+    CORRUPTION,
+    HOST_DROPPED,
+    LATE,
+    MAX_PACKET_BYTES,
+    NIC,
+    NONE,
+    PROBE_LEG,
+    PROBER,
+    SWITCH_DROPPED,
+)
+from hopsight.lab.network.dataplane.truth import blame, is_recorded, settle
+from hopsight.lab.network.dataplane.waiting import TICK_S, let_go, next_time, schedule, store, take_due
+from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE
+from hopsight.wire.octets import copy_bytes, get64
+
+PROBE_ID_BYTES = 8
+LATE_AFTER_S, SLOW_WAIT_S = 1.0, 0.02
+
+
+@inner
+def _forget_stored(net):
+    """The packet has changed or gone, so later copies cannot share the bytes of the earlier ones."""
+    current = net.current[0]
+    if current.stored:
+        let_go(net, current.stored)
+        current.stored = 0
+
+
+@inner
+def _is_mirrored(net, here):
+    return dscp(net.frame, net.current[0].start) == net.settings[0].dscp and net.nodes[here].erspan != 0
+
+
+@inner
+def _copies_leaving(net, here, ahead):
+    egress, tier = net.nodes[here].egress, net.nodes[ahead].tier
+    return egress == EGRESS_ALL or (egress == EGRESS_EDGE and (tier == NIC or tier == PROBER))  # noqa: SIM109
+
+
+@inner
+def _cross(net, here, behind, ahead, leaving_at, now):
+    """Takes the packet through a switch. False, with its fate noted, if it does not come out."""
+    current = net.current[0]
+    fault = (
+        strike(net, here, behind, behind if ahead == NONE else ahead, leaving_at, now)
+        if net.nodes[here].events
+        else NONE
+    )
+    dropped = fault != NONE and net.events[fault].kind != CORRUPTION
+    if _is_mirrored(net, here) and not (dropped and net.events[fault].eats_mirror):
+        mirror(net, here, behind, False, now)
+    if dropped:
+        blame(net, SWITCH_DROPPED, here, fault)
+        return False
+    if fault != NONE:
+        _forget_stored(net)
+        corrupt(net, net.events[fault].keeps_checksum)
+        holds = tcp_checksum_holds(net.frame, current.innermost, current.end)
+        blame(net, CORRUPTED_ANSWERED if holds else CORRUPTED_DROPPED, here, fault)
+    current.hops_until_loss -= 1
+    if current.hops_until_loss == 0:
+        current.hops_until_loss = tries_until(net, net.settings[0].loss)
+        blame(net, SWITCH_DROPPED, here, NONE)
+        return False
+    current.start = leaving_at
+    if ahead == NONE or not lower_ttl(net.frame, leaving_at):
+        net.tally[0].undeliverable += 1
+        blame(net, SWITCH_DROPPED, here, NONE)
+        return False
+    if _is_mirrored(net, here) and _copies_leaving(net, here, ahead):
+        mirror(net, here, ahead, True, now)
+    return True
+
+
+@inner
+def _hand_over(net, prober, now):
+    """The packet has reached a prober's port."""
+    current, probe, outbox = net.current[0], net.probe[0], net.to_probers
+    size, (filled, trains) = current.end - current.start, outbox.used
+    if probe.fate == ANSWERED and now - probe.sent_at >= LATE_AFTER_S:
+        probe.fate = LATE
+    if filled + size > len(outbox.data) or trains == len(outbox.trains):
+        net.tally[0].out_of_memory += 1
+        return
+    last = outbox.trains[max(trains - 1, 0)]
+    if trains and last["size"] == size and last.arrived_at == now and outbox.receivers[trains - 1] == prober:
+        last["count"] += 1
+    else:
+        train = outbox.trains[trains]
+        train.offset, train["size"], train["count"], train.arrived_at = filled, size, 1, now
+        outbox.receivers[trains], outbox.used[1] = prober, trains + 1
+    copy_bytes(outbox.data, filled, net.frame, current.start, size)
+    outbox.used[0] = filled + size
+
+
+@inner
+def _hold(net, until):
+    """A stalled host keeps its reset. False if there is no room for it."""
+    place = store(net, RESET_BYTES)
+    entry = schedule(net.reply_wheel, until) if place else 0
+    if entry:
+        net.held_replies[entry], net.held_probes[entry] = place, net.probe[0]
+        return True
+    if place:
+        let_go(net, place)
+    net.tally[0].out_of_memory += 1
+    blame(net, HOST_DROPPED, NONE, NONE)
+    return False
+
+
+@inner
+def _route_of(net, at):
+    """Where a header leads and how it hashes. Every switch would read the same, so it is read once."""
+    if not is_sound(net.frame, at, net.current[0].end):
+        return NONE, 0
+    return destination(net, at), flow_hash(net.frame, at)
+
+
+@inner
+def _travel(net, sender, now):
+    """Takes the packet in the frame from a prober or a NIC as far as it gets, and its reset too."""
+    current, here, behind = net.current[0], sender, NONE
+    goal, flow = _route_of(net, 0)
+    while True:
+        tier = net.nodes[here].tier
+        if tier == NIC:
+            if behind != NONE:
+                _forget_stored(net)
+                leaves_at = answer(net, here, now)
+                if leaves_at > now:
+                    if leaves_at < math.inf and _hold(net, leaves_at):
+                        return
+                    break
+                goal, flow = destination(net, 0), flow_hash(net.frame, 0)
+            ahead = net.nodes[here].switch
+        elif tier == PROBER:
+            if behind != NONE:
+                _hand_over(net, here - net.settings[0].first_prober, now)
+                break
+            ahead = next_hop(net, here, here if goal == NONE else goal, flow)
+        else:
+            leaving_at = current.start
+            if goal == here and leaving_at != current.innermost:
+                leaving_at += IP_BYTES
+                goal, flow = _route_of(net, leaving_at)
+            ahead = NONE if goal == NONE or goal == here else next_hop(net, here, goal, flow)  # noqa: SIM109
+            if not _cross(net, here, behind, ahead, leaving_at, now):
+                break
+        here, behind = ahead, here
+    _forget_stored(net)
+    settle(net)
+
+
+@inner
+def _admit(net, size, sent_at):
+    """Notes, for the ground truth alone, which probe is in the frame. False if it is none."""
+    frame, current, probe, at = net.frame, net.current[0], net.probe[0], 0
+    while at + IP_BYTES <= size and protocol(frame, at) == IP_IN_IP:
+        at += IP_BYTES
+    if at + IP_BYTES + TCP_BYTES > size or protocol(frame, at) != TCP:
+        return False
+    payload = payload_start(frame, at)
+    if payload < at + IP_BYTES + TCP_BYTES or payload + PROBE_ID_BYTES > size:
+        return False
+    current.start, current.innermost, current.end, current.leg = 0, at, size, PROBE_LEG
+    target = destination(net, at)
+    probe.probe_id, probe.sent_at = get64(frame, payload), sent_at
+    probe.marked = dscp(frame, 0) == net.settings[0].dscp
+    probe.nic = target - net.settings[0].first_nic if target != NONE and net.nodes[target].tier == NIC else NONE
+    blame(net, ANSWERED, NONE, NONE)
+    return True
+
+
+@hot
+def carry(net, prober, data, trains, now):
+    """Takes a prober's packets through the fabric. What comes back is added to the probers' outbox."""
+    tally, sender = net.tally[0], net.settings[0].first_prober + prober
+    if net.current[0].hops_until_loss == 0:
+        net.current[0].hops_until_loss = tries_until(net, net.settings[0].loss)
+    for train in trains:
+        size, sent_at, admitted = train["size"], train.arrived_at if train.arrived_at else now, 0
+        for packet in range(train["count"] if size <= MAX_PACKET_BYTES else 0):
+            copy_bytes(net.frame, 0, data, train.offset + packet * size, size)
+            if _admit(net, size, sent_at):
+                admitted += 1
+                _travel(net, sender, now)
+        tally.probes_sent += admitted
+        tally.malformed += train["count"] - admitted
+        tally.recorded_probes += admitted * is_recorded(net, sent_at)
+        tally.slow_probes += admitted * (now - sent_at > SLOW_WAIT_S)
+        tally.worst_wait_ms = max(tally.worst_wait_ms, 1000 * (now - sent_at))
+
+
+@hot
+def release_replies(net, now):
+    """Stalled hosts send the resets whose time has come. Each crosses the fabric as it is at that time."""
+    entry = take_due(net.reply_wheel, now)
+    while entry:
+        net.probe[0] = net.held_probes[entry]
+        copy_bytes(net.frame, 0, net.heap, net.held_replies[entry], RESET_BYTES)
+        let_go(net, net.held_replies[entry])
+        become_reply(net.current[0])
+        _travel(net, net.settings[0].first_nic + net.probe[0].nic, net.reply_wheel.state[0].tick * TICK_S)
+        entry = take_due(net.reply_wheel, now)
+
+
+@hot
+def release_copies(net, now):
+    """Fills the analyzers' empty outbox, and says when there will next be anything to release."""
+    send_copies(net, now)
+    return min(next_time(net.reply_wheel), next_time(net.copy_wheel))

@@ -1,0 +1,96 @@
+"""A host: its kernel answers a segment for a closed port with a reset, at once unless it is stalled."""
+
+import math
+
+from hopsight.jit import inner
+from hopsight.lab.network.dataplane.dice import GOLDEN_STEP, NEVER, between, fraction, happens
+from hopsight.lab.network.dataplane.faults import event_in
+from hopsight.lab.network.dataplane.headers import (
+    IP_BYTES,
+    TCP,
+    TCP_BYTES,
+    payload_start,
+    tcp_checksum_holds,
+    write_ip,
+)
+from hopsight.lab.network.dataplane.tables import (
+    ANSWERED,
+    CORRUPTED_DROPPED,
+    EVENTS_PER_NODE,
+    HOST_DROPPED,
+    NONE,
+    REPLY_LEG,
+)
+from hopsight.lab.network.dataplane.truth import blame
+from hopsight.wire.octets import fold, get8, get16, get32, mix, put32
+
+FIN, SYN, RST, ACK = 0x01, 0x02, 0x04, 0x10
+RESET_BYTES = IP_BYTES + TCP_BYTES
+SHORTEST_STALL_S, LONGEST_STALL_S = 0.1, 5.0
+
+
+@inner
+def _write_reset(frame, at, end):
+    """Puts the answer to the segment at `at` at the start of the frame, as RFC 9293 and Linux have it."""
+    tcp = at + IP_BYTES
+    source, target, flags = get32(frame, at + 12), get32(frame, at + 16), get8(frame, tcp + 13)
+    ports = get16(frame, tcp + 2) << 16 | get16(frame, tcp)
+    if flags & ACK:
+        sequence, acknowledged, control = get32(frame, tcp + 8), 0, 0x5000 | RST
+    else:
+        taken = end - payload_start(frame, at) + (flags & SYN != 0) + (flags & FIN != 0)
+        sequence, acknowledged, control = 0, (get32(frame, tcp + 4) + taken) & 0xFFFFFFFF, 0x5000 | RST | ACK
+    checksum = fold(source + target + TCP + TCP_BYTES + ports + sequence + acknowledged + control) ^ 0xFFFF
+    write_ip(frame, 0, RESET_BYTES, get8(frame, at + 1) & 0xFC, TCP, target, source)
+    put32(frame, 20, ports)
+    put32(frame, 24, sequence)
+    put32(frame, 28, acknowledged)
+    put32(frame, 32, control << 16)
+    put32(frame, 36, checksum << 16)
+
+
+@inner
+def _free_at(host, now):
+    """Now, or the end of the stall that this host is in. Its stalls follow from its own dice alone."""
+    while now >= host.busy_until:
+        host.dice = (host.dice + GOLDEN_STEP) & (NEVER - 1)
+        bits = mix(host.dice)
+        host.busy_from = host.busy_until - host.mean_gap * math.log1p(-fraction(bits))
+        host.busy_until = host.busy_from + SHORTEST_STALL_S + (LONGEST_STALL_S - SHORTEST_STALL_S) * fraction(mix(bits))
+    return now if now < host.busy_from else host.busy_until
+
+
+@inner
+def answer(net, nic, now):
+    """Turns the probe into its reset, and says when that leaves: infinity for never, with the fate noted."""
+    frame, current, probe = net.frame, net.current[0], net.probe[0]
+    at = current.start
+    if (
+        at != current.innermost
+        or get8(frame, at + IP_BYTES + 13) & RST
+        or not tcp_checksum_holds(frame, at, current.end)
+    ):
+        if probe.fate != CORRUPTED_DROPPED:
+            blame(net, HOST_DROPPED, NONE, NONE)
+        return math.inf
+    leaves_at = _free_at(net.hosts[nic - net.settings[0].first_nic], now)
+    for slot in range(EVENTS_PER_NODE if net.nodes[nic].events else 0):
+        index = event_in(net, nic, slot)
+        if index == NONE:
+            continue
+        trouble = net.events[index]
+        if happens(net, trouble.rate):
+            blame(net, HOST_DROPPED, NONE, index)
+            return math.inf
+        delayed_to = now + between(net, trouble.least_delay, trouble.most_delay)
+        if delayed_to > leaves_at and probe.fate == ANSWERED:
+            probe.event = index
+        leaves_at = max(leaves_at, delayed_to)
+    _write_reset(frame, at, current.end)
+    become_reply(current)
+    return leaves_at
+
+
+@inner
+def become_reply(current):
+    current.start, current.innermost, current.end, current.leg = 0, 0, RESET_BYTES, REPLY_LEG

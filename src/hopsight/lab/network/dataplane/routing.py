@@ -1,0 +1,58 @@
+"""Where a switch sends a packet: by a shortest path, and by its own hash where there are several."""
+
+from hopsight.jit import inner
+from hopsight.lab.network.dataplane.tables import BORDER, FIRST_ADDRESS, LEAF, NONE, PROBER, SPINE, TOR
+from hopsight.wire.octets import get32, mix
+
+
+@inner
+def destination(net, at):
+    """The node that the header at `at` is addressed to, or NONE."""
+    offset = get32(net.frame, at + 16) - FIRST_ADDRESS
+    return net.node_at[offset] if 0 <= offset < len(net.node_at) else NONE
+
+
+@inner
+def _equal_choices(net, here, goal):
+    """The neighbours that lead to `goal`, as the first of them and how many; they are numbered in a row."""
+    shape, node, target = net.settings[0], net.nodes[here], net.nodes[goal]
+    in_a_plane = target.tier == SPINE or target.tier == LEAF
+    if node.tier == PROBER:
+        return (goal, 1) if target.tier == BORDER else (0, shape.borders)
+    if node.tier == BORDER:
+        if target.tier == PROBER or target.tier == SPINE:
+            return goal, 1
+        if in_a_plane:
+            return shape.borders + target.plane * shape.spines_per_plane, shape.spines_per_plane
+        return shape.borders, shape.planes * shape.spines_per_plane
+    if node.tier == SPINE:
+        if target.tier >= TOR or (target.tier == LEAF and target.plane == node.plane):
+            return shape.first_leaf + target.pod * shape.planes + node.plane, 1
+        return (goal, 1) if target.tier == BORDER else (0, shape.borders)
+    if node.tier == LEAF:
+        if target.pod == node.pod and target.tier >= TOR:
+            return target.switch, 1
+        if target.pod == node.pod:
+            return shape.first_tor + node.pod * shape.tors_per_pod, shape.tors_per_pod
+        if target.tier == SPINE and target.plane == node.plane:
+            return goal, 1
+        return shape.borders + node.plane * shape.spines_per_plane, shape.spines_per_plane
+    if target.switch == here:
+        return goal, 1
+    first_leaf = shape.first_leaf + node.pod * shape.planes
+    return (first_leaf + target.plane, 1) if in_a_plane else (first_leaf, shape.planes)
+
+
+@inner
+def next_hop(net, here, goal, flow):
+    first, count = _equal_choices(net, here, goal)
+    if count == 1:
+        return first
+    return first + ((mix(flow ^ net.nodes[here].seed) >> 32) * count >> 31)
+
+
+@inner
+def link_to(net, here, neighbour):
+    node, other = net.nodes[here], net.nodes[neighbour]
+    place = other.place_above if other.tier < node.tier else node.uplinks + other.place_below
+    return net.links[node.first_link + place]

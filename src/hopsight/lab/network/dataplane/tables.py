@@ -1,0 +1,162 @@
+"""The arrays that the data plane works on. Switches, NICs and probers are all nodes, numbered in that order."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+PROBER, BORDER, SPINE, LEAF, TOR, NIC = range(6)
+LOSS, BLACKHOLE, CORRUPTION, HOST_TROUBLE, MIRROR_OFF, MIRROR_LOSS, MIRROR_DELAY = range(7)
+ANY, DOWN, UP, ACROSS = range(4)
+ANSWERED, LATE, HOST_DROPPED, SWITCH_DROPPED, CORRUPTED_DROPPED, CORRUPTED_ANSWERED = range(6)
+PROBE_LEG, REPLY_LEG = range(2)
+NONE = -1
+
+FIRST_ADDRESS = 0x0A000000
+MAX_PACKET_BYTES, MAX_COPY_BYTES = 2048, 2048 + 64
+EVENTS_PER_NODE = 16
+
+
+def _record(**fields: str) -> np.dtype:
+    return np.dtype(list(fields.items()), align=True)
+
+
+NODE = _record(
+    address="u4",
+    seed="u4",  # of its ECMP hash
+    switch="i4",  # itself, or a NIC's ToR
+    first_link="i4",  # its rows of `links`: those towards the probers, then those towards the hosts
+    uplinks="i2",
+    place_below="i2",  # where it comes among the downlinks of a neighbour above it
+    place_above="i2",  # where it comes among the uplinks of a neighbour below it
+    pod="i2",
+    plane="i2",
+    events="u2",  # a bit for each of its slots in `node_events` that is in use
+    tier="i1",
+    erspan="i1",
+    egress="i1",
+    analyzer="u1",  # where the anycast address leads from here
+)
+LINK = _record(port="i2", chip="i2")
+SETTINGS = _record(
+    borders="i8",
+    planes="i8",
+    spines_per_plane="i8",
+    tors_per_pod="i8",
+    first_leaf="i8",
+    first_tor="i8",
+    first_nic="i8",
+    first_prober="i8",
+    dscp="i8",
+    loss="f8",
+    mirror_loss="f8",
+    mirror_duplicate="f8",
+    sample="u8",
+    record_from="f8",
+    record_until="f8",
+)
+EVENT = _record(
+    started_at="f8",
+    every="f8",
+    active="f8",
+    rate="f8",
+    least_delay="f8",
+    most_delay="f8",
+    seed="i8",
+    peer="i4",
+    chip="i4",
+    min_bytes="i4",
+    kind="i1",
+    direction="i1",
+    at_egress="?",
+    eats_mirror="?",
+    keeps_checksum="?",
+)
+HOST = _record(busy_from="f8", busy_until="f8", mean_gap="f8", dice="i8")  # its next or present stall
+TRUTH = _record(probe_id="u8", sent_at="f8", nic="i4", switch="i4", event="i4", fate="i1", leg="i1", marked="?")
+COPY = _record(
+    clock="i8",
+    sequence="u4",
+    hop_word="u4",  # TTL, protocol and header checksum: the bytes that differ from the stored packet's
+    stored="i4",
+    switch="i4",
+    peer="i4",
+    start="i2",
+    end="i2",
+    port="i2",
+    chip="i1",
+    at_egress="?",
+)
+CURRENT = _record(
+    start="i8",  # of its outermost header in `frame`
+    innermost="i8",
+    end="i8",
+    stored="i8",  # where the heap has it for its copies, or 0
+    leg="i8",
+    dice="i8",
+    hops_until_loss="i8",
+)
+TALLY = _record(
+    probes_sent="i8",
+    copies_sent="i8",
+    malformed="i8",
+    undeliverable="i8",
+    out_of_memory="i8",
+    slow_probes="i8",
+    worst_wait_ms="f8",
+    recorded_probes="i8",
+    recorded_copies="i8",
+    recorded_fates="i8",
+    truth_written="i8",
+    truth_read="i8",
+    truth_lost="i8",
+)
+WHEEL = _record(tick="i8", ready="i8", waiting="i8", free="i8", used="i8")
+ENTRY = _record(tick="i8", following="i8")
+
+
+class Wheel(NamedTuple):
+    """Entries that wait for their time. Entry 0 stands for none."""
+
+    state: np.ndarray  # one WHEEL
+    buckets: np.ndarray  # int32; the first and last entry for each tick
+    entries: np.ndarray  # ENTRY
+
+
+class Outbox(NamedTuple):
+    data: np.ndarray  # uint8
+    trains: np.ndarray  # TRAIN
+    receivers: np.ndarray  # int32; for each train, the number of its prober or analyzer
+    used: np.ndarray  # int64; bytes and trains
+
+
+class Tables(NamedTuple):
+    # One for the whole lab, in memory that its workers share.
+    settings: np.ndarray  # one SETTINGS
+    nodes: np.ndarray  # NODE
+    node_at: np.ndarray  # int32; by address - FIRST_ADDRESS
+    links: np.ndarray  # LINK
+    sequences: np.ndarray  # int64; each switch's next ERSPAN sequence number, a cache line apart
+    skews: np.ndarray  # float64; seconds that each switch's clock is off
+    delays: np.ndarray  # float32; quantiles of the management path's delay, then those of the last quantile
+    events: np.ndarray  # EVENT, by index
+    node_events: np.ndarray  # int32; EVENTS_PER_NODE indexes for each node
+    # One for each worker, which the lab's main process can read.
+    tally: np.ndarray  # one TALLY
+    matched: np.ndarray  # int64, by event
+    truth: np.ndarray  # TRUTH, a ring
+    # The worker's own.
+    current: np.ndarray  # one CURRENT: the packet being forwarded
+    frame: np.ndarray  # uint8; its bytes
+    probe: np.ndarray  # one TRUTH; what has become of it so far
+    hosts: np.ndarray  # HOST, by NIC. Every worker works out the same stalls.
+    heap: np.ndarray  # uint8; packets that wait
+    heap_free: np.ndarray  # int64; the end of the used part, then the first free block of each size
+    reply_wheel: Wheel
+    held_probes: np.ndarray  # TRUTH, by entry of that wheel
+    held_replies: np.ndarray  # int32, likewise; places in the heap
+    copy_wheel: Wheel
+    copies: np.ndarray  # COPY, by entry of that wheel
+    leaving: np.ndarray  # int32; the entry and the train of each copy that is on its way out
+    train_of: np.ndarray  # int32; 1 + the train for each analyzer and size, or 0
+    to_probers: Outbox
+    to_analyzers: Outbox

@@ -1,0 +1,33 @@
+"""The ground truth: what became of each probe. The system never sees it."""
+
+from hopsight.jit import inner
+from hopsight.lab.network.dataplane.tables import ANSWERED, NONE, SWITCH_DROPPED
+
+
+@inner
+def is_recorded(net, at):
+    return net.settings[0].record_from <= at < net.settings[0].record_until
+
+
+@inner
+def blame(net, fate, switch, event):
+    probe = net.probe[0]
+    probe.fate, probe.switch, probe.event = fate, switch, event
+    probe.leg = NONE if switch == NONE else net.current[0].leg
+
+
+@inner
+def settle(net):
+    """The probe's fate is final. It is kept if it is in the sample, or if a switch harmed it."""
+    probe, tally = net.probe[0], net.tally[0]
+    if not is_recorded(net, probe.sent_at):
+        return
+    if probe.fate >= SWITCH_DROPPED or probe.probe_id % net.settings[0].sample == 0:
+        if probe.fate == ANSWERED:
+            probe.event = NONE
+        if tally.truth_written - tally.truth_read < len(net.truth):
+            net.truth[tally.truth_written % len(net.truth)] = probe
+            tally.truth_written += 1
+        else:
+            tally.truth_lost += 1
+    tally.recorded_fates += 1

@@ -1,0 +1,167 @@
+"""Running the lab: forking its workers, and carrying out what a `LabClient` asks."""
+
+import contextlib
+import dataclasses
+import math
+import os
+import signal
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from hopsight.config import Config
+from hopsight.inputs import BadInput
+from hopsight.lab.network.anycast import CHECK_EVERY_S, HealthCheck
+from hopsight.lab.network.control import EventReport, LabError, Recording
+from hopsight.lab.network.dataplane.tables import TRUTH
+from hopsight.lab.network.model import Network, compile_kernels
+from hopsight.lab.network.worker import fork_worker
+from hopsight.lab.scenario import Event, ProcessFailure, Scenario, parse_event
+from hopsight.topology.load import load_fabric
+from hopsight.wire.trains import TrainReceiver, TrainSender, pack
+
+NICS_PER_WORKER = 12_500  # at the rates that the promise needs, these keep one core about half busy
+TRAINS_AT_ONCE = 32
+ROWS_AT_ONCE = 1 << 20
+
+
+class Director:
+    """The methods from `begin` to `write_wire` are `LabClient`'s verbs, and any thread may call them."""
+
+    def __init__(self, scenario: Scenario, config: Config, folder: Path, workers_per_prober: int | None) -> None:
+        fabric = load_fabric(config.topology)
+        probers = fabric.prober_names
+        each = workers_per_prober or math.ceil(len(fabric.nic_host) / len(probers) / NICS_PER_WORKER)
+        self._scenario, self._nics = scenario, len(fabric.nic_host)
+        self._network = Network(scenario, fabric, config.probing.dscp, time.monotonic(), each * len(probers))
+        self._gateways = [TrainReceiver(str(config.probers[name].gateway), slots=TRAINS_AT_ONCE) for name in probers]
+        _load_kernels(self._gateways[0])
+        self.workers = [
+            fork_worker(self._network, config, number, probers[number // each], self._gateways[number // each])
+            for number in range(each * len(probers))
+        ]
+        self._health = HealthCheck(self._network, config, time.monotonic())
+        self._lock, self._unix_offset = threading.RLock(), time.time() - time.monotonic()
+        self._started_at: dict[int, float] = {}
+        self._ends_at: dict[int, float] = {}
+        self._next_index = len(scenario.events)
+        self._window: list[float] = []
+        self._spool = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115 (it lives as long as the process)
+
+    def tick(self) -> None:
+        """What has to happen every CHECK_EVERY_S."""
+        if os.waitpid(-1, os.WNOHANG)[0]:
+            raise LabError("a worker of the lab has died")
+        now = time.monotonic()
+        self._health.check(now)
+        with self._lock:
+            for index in [index for index, ends_at in self._ends_at.items() if ends_at <= now]:
+                self.end(index)
+        if self._window:
+            self._spool_truth()
+
+    def close(self) -> None:
+        for worker in self.workers:
+            with contextlib.suppress(ProcessLookupError, ChildProcessError):
+                os.kill(worker, signal.SIGKILL)
+                os.waitpid(worker, 0)
+
+    def begin(self, index: int) -> float:
+        if not 0 <= index < len(self._scenario.events):
+            raise BadInput(f"event {index}: the scenario has no such event")
+        return self._begin(index, self._scenario.events[index])
+
+    def inject(self, fields: dict[str, Any]) -> int:
+        event = parse_event(fields, "event")
+        if problem := self._scenario.problem_with(event):
+            raise BadInput(f"event: {problem}")
+        with self._lock:
+            index, self._next_index = self._next_index, self._next_index + 1
+            self._begin(index, event)
+            self._ends_at[index] = time.monotonic() + (event.lasts or math.inf)
+        return index
+
+    def end(self, index: int) -> dict[str, Any]:
+        with self._lock:
+            self._network.events.end(index)
+            self._ends_at.pop(index, None)
+            report = EventReport(index, self._started_at.pop(index), self._unix(), self._network.events.matched(index))
+        return dataclasses.asdict(report)
+
+    def active(self) -> dict[int, dict[str, Any]]:
+        with self._lock:
+            return {index: event.model_dump(exclude_unset=True) for index, event in self._network.events.active.items()}
+
+    def set_cut(self, node: str, cut: bool) -> None:
+        self._network.set_cut(node, cut)
+
+    def counters(self) -> dict[str, Any]:
+        overflows = sum(gateway.overflows() for gateway in self._gateways)
+        return dataclasses.asdict(self._network.counters(overflows))
+
+    def start_recording(self) -> float:
+        if self._window:
+            raise LabError("a lab makes only one recording")
+        return self._mark(self._network.recorder.start)
+
+    def stop_recording(self) -> float:
+        if len(self._window) != 1:
+            raise LabError("the lab is not recording")
+        return self._mark(self._network.recorder.stop)
+
+    def write_wire(self, path: str) -> dict[str, Any]:
+        if len(self._window) != 2:
+            raise LabError("there is no finished recording")
+        recorder = self._network.recorder
+        time.sleep(2 * CHECK_EVERY_S)  # for the last probes to leave the gateways' sockets
+        while recorder.unsettled():
+            time.sleep(CHECK_EVERY_S)
+        self._spool_truth()
+        if lost := recorder.total("truth_lost"):
+            raise LabError(f"the ground truth of {lost} probes was lost: the lab could not write it fast enough")
+        recorder.write_wire(Path(path), self._spooled(), self._unix_offset)
+        sent = recorder.total("recorded_probes"), recorder.total("recorded_copies")
+        return dataclasses.asdict(Recording(self._window[0], self._window[1], self._nics, *sent))
+
+    def _begin(self, index: int, event: Event) -> float:
+        if isinstance(event, ProcessFailure):
+            raise BadInput(f"event: kind: the lab does not carry out `{event.kind}`")
+        with self._lock:
+            now = time.monotonic()
+            self._network.events.begin(index, event, now)
+            self._started_at[index] = now + self._unix_offset
+        return now + self._unix_offset
+
+    def _mark(self, edge: Callable[[float], None]) -> float:
+        at = time.monotonic() + 0.005  # just ahead, so that no worker sees the window change under a probe
+        edge(at)
+        self._window.append(at + self._unix_offset)
+        return self._window[-1]
+
+    def _unix(self) -> float:
+        return time.monotonic() + self._unix_offset
+
+    def _spool_truth(self) -> None:
+        with self._lock:
+            self._spool.write(self._network.recorder.drain().tobytes())
+            self._spool.flush()
+
+    def _spooled(self) -> Iterator[np.ndarray]:
+        size = ROWS_AT_ONCE * TRUTH.itemsize
+        for offset in range(0, self._spool.tell(), size):
+            yield np.frombuffer(os.pread(self._spool.fileno(), size, offset), TRUTH)
+
+
+def _load_kernels(gateway: TrainReceiver) -> None:
+    """Before the fork, so that every worker starts with them."""
+    compile_kernels()
+    sender = TrainSender("{}:{}".format(*gateway.socket.getsockname()))
+    sender.send(pack([b"warm-up"]))
+    sender.close()
+    while gateway.receive() is not None:
+        pass

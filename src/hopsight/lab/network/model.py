@@ -1,0 +1,110 @@
+"""The whole stand-in network, without sockets or clocks: packets and the time go in, and packets come out."""
+
+import math
+from collections.abc import Collection, Iterator
+
+import numpy as np
+
+from hopsight.config import Probing
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.network.control import Counters
+from hopsight.lab.network.dataplane import forwarding
+from hopsight.lab.network.dataplane.tables import Outbox
+from hopsight.lab.network.events import Events
+from hopsight.lab.network.garbage import PERIOD_S, GarbageMaker
+from hopsight.lab.network.recorder import Recorder
+from hopsight.lab.network.wiring import build_tables, zeros
+from hopsight.lab.scenario import Scenario, Shape
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.load import build_fabric
+from hopsight.wire.trains import Packets, pack
+
+DEFAULT_DSCP = Probing.model_fields["dscp"].default
+
+
+class Network:
+    """`fabric` is built from `topology_of(scenario)`. Time is in seconds, starts at `origin` and never goes back.
+
+    With several `workers`, each forked process calls `become` and then carries its share of the packets.
+    Events, sequence numbers, counters and the ground truth are common to them all.
+    """
+
+    def __init__(
+        self, scenario: Scenario, fabric: Fabric, dscp: int = DEFAULT_DSCP, origin: float = 0.0, workers: int = 1
+    ) -> None:
+        self.probers = fabric.prober_names
+        self.analyzers = [f"analyzer-{number}" for number in range(scenario.cluster.analyzers)]
+        self.next_due_at = math.inf  # `due` has nothing before this, unless packets are carried or garbage begins
+        self._workers = build_tables(scenario, fabric, dscp, origin, workers)
+        self.events = Events(scenario, fabric, self._workers)
+        self.recorder = Recorder(fabric, self._workers)
+        self._number = {name: number for number, name in enumerate([*self.probers, *self.analyzers])}
+        self._is_cut = zeros(len(self._number), bool, shared=True)
+        self._liking = np.random.default_rng([scenario.seed, 0, 1]).random((len(fabric), len(self.analyzers)))
+        self.become(0)
+        self.steer(self.analyzers)
+
+    def become(self, worker: int) -> None:
+        self._tables = self._workers[worker]
+        self._garbage = GarbageMaker(int(self._tables.current["dice"][0]), list(self._number))
+
+    def carry(self, prober: str, packets: Packets, now: float) -> None:
+        """Takes a prober's packets into the fabric. They were sent at their `arrived_at`, or now if that is 0."""
+        if not self.is_cut(prober):
+            forwarding.carry(self._tables, self._number[prober], packets.data, packets.trains, float(now))
+
+    def due(self, now: float) -> Iterator[tuple[str, Packets]]:
+        """All that reaches a prober or an analyzer by now, replies first. Each lot is valid until the next is taken."""
+        garbage_per_second = float(self.events.garbage_per_second[0]) / len(self._workers)
+        for receiver, packets in self._released(float(now)):
+            if garbage_per_second:
+                self._garbage.overhear(receiver, packets)
+            if not self.is_cut(receiver):
+                yield receiver, packets
+        yield from (lot for lot in self._garbage.due(garbage_per_second, now) if not self.is_cut(lot[0]))
+        if garbage_per_second:
+            self.next_due_at = min(self.next_due_at, now + PERIOD_S)
+
+    def _released(self, now: float) -> Iterator[tuple[str, Packets]]:
+        forwarding.release_replies(self._tables, now)
+        yield from _empty(self._tables.to_probers, self.probers)
+        self.next_due_at = -math.inf
+        while self.next_due_at <= now:
+            self.next_due_at = forwarding.release_copies(self._tables, now)
+            yield from _empty(self._tables.to_analyzers, self.analyzers)
+
+    def steer(self, analyzers: Collection[str]) -> None:
+        """Leads the anycast address to these analyzers alone. A switch moves only if its own has gone or come back."""
+        if analyzers:
+            reachable = np.array([name in analyzers for name in self.analyzers])
+            self._tables.nodes["analyzer"][: len(self._liking)] = (self._liking + reachable).argmax(axis=1)
+
+    def set_cut(self, node: str, cut: bool) -> None:
+        if node in self._number:
+            self._is_cut[self._number[node]] = cut
+
+    def is_cut(self, node: str) -> bool:
+        return bool(self._is_cut[self._number[node]])
+
+    def counters(self, overflows: int = 0) -> Counters:
+        """Only the owner of the sockets knows their `overflows`."""
+        tallies = np.concatenate([worker.tally for worker in self._workers])
+        totals = {name: tallies[name].sum().item() for name in Counters.__annotations__ if name != "overflows"}
+        return Counters(**totals | {"overflows": overflows, "worst_wait_ms": tallies["worst_wait_ms"].max().item()})
+
+
+def _empty(outbox: Outbox, names: list[str]) -> Iterator[tuple[str, Packets]]:
+    if count := outbox.used[1]:
+        outbox.used[:] = 0
+        trains, receivers = outbox.trains[:count], outbox.receivers[:count]
+        for receiver in sorted(set(receivers.tolist())):
+            yield names[receiver], Packets(outbox.data, trains[receivers == receiver])
+
+
+def compile_kernels() -> None:
+    """Compiles the data plane, or loads it from the cache."""
+    shape = Shape(pods=1, tors_per_pod=1, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=(1, 1))
+    scenario = Scenario(duration=1, fabric=shape)
+    network = Network(scenario, build_fabric(topology_of(scenario)))
+    network.carry("prober-0", pack([b"no probe"]), 0.0)
+    list(network.due(0.0))

@@ -1,0 +1,185 @@
+"""From a scenario and its fabric to the data plane's tables."""
+
+import functools
+import math
+import mmap
+from statistics import NormalDist
+
+import numpy as np
+import numpy.typing as npt
+
+from hopsight.lab.network.dataplane import tables as t
+from hopsight.lab.network.dataplane.hosts import LONGEST_STALL_S, SHORTEST_STALL_S
+from hopsight.lab.network.dataplane.mirror import QUANTILES, SEQUENCE_STRIDE
+from hopsight.lab.network.dataplane.waiting import BLOCK_BYTES, TICK_S
+from hopsight.lab.scenario import Scenario
+from hopsight.topology.fabric import TO_NIC, TO_PROBER, Fabric
+from hopsight.wire.trains import TRAIN
+
+LIVE_EVENTS = 4096
+CHRONIC_SHARE, CHRONIC_FACTOR = 0.05, 10  # these few hosts are stalled this many times more than the average
+WHEEL_TICKS = 4096
+# Limits, not sizes: only the part that is used takes memory.
+HEAP_BYTES, WAITING_COPIES, WAITING_REPLIES = 1 << 30, 1 << 23, 1 << 24
+REPLY_BYTES, REPLY_TRAINS, TRUTH_ROWS = 1 << 28, 1 << 21, 1 << 19
+COPY_BYTES = 1 << 21  # a size: what leaves in one go should still be in the cache when the kernel reads it
+
+
+def zeros(count: int, dtype: npt.DTypeLike, shared: bool = False) -> np.ndarray:
+    """Pages are made as they are touched. Processes forked later see each other's writes if it is `shared`."""
+    flags = mmap.MAP_SHARED if shared else mmap.MAP_PRIVATE
+    return np.frombuffer(mmap.mmap(-1, count * np.dtype(dtype).itemsize, flags), dtype)
+
+
+def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, workers: int) -> list[t.Tables]:
+    """One set for each worker. They are meant for forked processes, each of which then owns the unshared arrays."""
+    chance = np.random.default_rng(scenario.seed)
+    nodes = _nodes(scenario, fabric, chance)
+    node_at = np.full(int(nodes["address"].max()) + 1 - t.FIRST_ADDRESS, t.NONE, np.int32)
+    node_at[nodes["address"] - t.FIRST_ADDRESS] = np.arange(len(nodes))
+    events = len(scenario.events) + LIVE_EVENTS
+    most_leaving = COPY_BYTES // 64
+    common = {
+        "settings": _settings(scenario, fabric, dscp),
+        "nodes": nodes,
+        "node_at": node_at,
+        "links": _links(fabric, nodes),
+        "sequences": zeros(len(fabric) * SEQUENCE_STRIDE, np.int64, shared=True),
+        "skews": chance.uniform(-1e-3, 1e-3, len(fabric)) * scenario.noise.clock_skew_ms,
+        "delays": _delays(*scenario.noise.mirror_delay_ms),
+        "events": zeros(events, t.EVENT, shared=True),
+        "node_events": zeros(len(nodes) * t.EVENTS_PER_NODE, np.int32, shared=True),
+        "frame": zeros(t.MAX_PACKET_BYTES + 64, np.uint8),
+        "probe": zeros(1, t.TRUTH),
+        "hosts": _hosts(scenario.noise.busy_hosts, fabric, origin, chance),
+        "heap": zeros(HEAP_BYTES, np.uint8),
+        "heap_free": zeros(t.MAX_PACKET_BYTES // BLOCK_BYTES + 2, np.int64),
+        "held_probes": zeros(WAITING_REPLIES, t.TRUTH),
+        "held_replies": zeros(WAITING_REPLIES, np.int32),
+        "copies": zeros(WAITING_COPIES, t.COPY),
+        "leaving": zeros(2 * most_leaving, np.int32).reshape(-1, 2),
+        "train_of": np.zeros((scenario.cluster.analyzers, t.MAX_COPY_BYTES), np.int32),
+    }
+    reply_wheel, copy_wheel = _wheel(WAITING_REPLIES, origin), _wheel(WAITING_COPIES, origin)
+    to_probers, to_analyzers = _outbox(REPLY_BYTES, REPLY_TRAINS), _outbox(COPY_BYTES, most_leaving)
+    return [
+        t.Tables(
+            **common,
+            tally=zeros(1, t.TALLY, shared=True),
+            matched=zeros(events, np.int64, shared=True),
+            truth=zeros(TRUTH_ROWS, t.TRUTH, shared=True),
+            current=_one(t.CURRENT, dice=chance.integers(1 << 62)),
+            reply_wheel=reply_wheel,
+            copy_wheel=copy_wheel,
+            to_probers=to_probers,
+            to_analyzers=to_analyzers,
+        )
+        for _ in range(workers)
+    ]
+
+
+def _one(dtype: np.dtype, shared: bool = False, **fields: object) -> np.ndarray:
+    row = zeros(1, dtype, shared)
+    for name, value in fields.items():
+        row[name] = value
+    return row
+
+
+def _settings(scenario: Scenario, fabric: Fabric, dscp: int) -> np.ndarray:
+    shape, noise = scenario.fabric, scenario.noise
+    return _one(
+        t.SETTINGS,
+        shared=True,
+        borders=shape.borders,
+        planes=shape.leaves_per_pod,
+        spines_per_plane=shape.spines_per_plane,
+        tors_per_pod=shape.tors_per_pod,
+        first_leaf=fabric.number["leaf-0-0"],
+        first_tor=fabric.first_tor,
+        first_nic=len(fabric),
+        first_prober=len(fabric) + len(fabric.nic_address),
+        dscp=dscp,
+        loss=noise.loss,
+        mirror_loss=noise.mirror_loss,
+        mirror_duplicate=noise.mirror_duplicate,
+        sample=scenario.record.sample,
+        record_from=math.inf,
+        record_until=math.inf,
+    )
+
+
+def _nodes(scenario: Scenario, fabric: Fabric, chance: np.random.Generator) -> np.ndarray:
+    shape = scenario.fabric
+    if fabric.names != shape.switches():
+        raise ValueError("the topology is not this scenario's")
+    addresses = np.concatenate([fabric.address, fabric.nic_address, fabric.prober_address])
+    nodes = zeros(len(addresses), t.NODE, shared=True)
+    nodes["address"], nodes["seed"] = addresses, chance.integers(1 << 32, size=len(nodes))
+    nodes["switch"], nodes["pod"], nodes["plane"] = np.arange(len(nodes)), t.NONE, t.NONE
+    switches, nics, probers = np.split(nodes, [len(fabric), len(fabric) + len(fabric.nic_address)])
+    switches["tier"], switches["first_link"] = t.BORDER + fabric.level, fabric.port_start[:-1]
+    switches["erspan"], switches["egress"] = fabric.erspan, fabric.egress
+    borders, spines, leaves, tors = np.split(switches, np.searchsorted(fabric.level, [1, 2, 3]))
+    probers["tier"], probers["place_above"] = t.PROBER, np.arange(len(probers))
+    borders["uplinks"], borders["place_above"] = len(probers), np.arange(len(borders))
+    spines["uplinks"], spines["place_below"] = shape.borders, np.arange(len(spines))
+    spines["plane"], spines["place_above"] = np.divmod(np.arange(len(spines)), shape.spines_per_plane)
+    leaves["pod"], leaves["plane"] = np.divmod(np.arange(len(leaves)), shape.leaves_per_pod)
+    leaves["uplinks"], leaves["place_below"], leaves["place_above"] = (
+        shape.spines_per_plane,
+        leaves["pod"],
+        leaves["plane"],
+    )
+    tors["uplinks"] = shape.leaves_per_pod
+    tors["pod"], tors["place_below"] = np.divmod(np.arange(len(tors)), shape.tors_per_pod)
+    nics["tier"], nics["switch"], nics["pod"] = t.NIC, fabric.nic_switch, switches["pod"][fabric.nic_switch]
+    nics["place_below"] = np.arange(len(nics)) - fabric.rack_start[fabric.nic_switch - fabric.first_tor]
+    return nodes
+
+
+def _links(fabric: Fabric, nodes: np.ndarray) -> np.ndarray:
+    """Each switch's ports, reordered so that `link_to` finds one from the neighbour alone."""
+    owner = np.repeat(np.arange(len(fabric)), np.diff(fabric.port_start))
+    first_of_kind = np.zeros(3, np.int64)
+    first_of_kind[[TO_NIC, TO_PROBER]] = len(fabric), len(fabric) + len(fabric.nic_address)
+    here, there = nodes[owner], nodes[first_of_kind[fabric.port_kind] + fabric.port_peer]
+    place = np.where(there["tier"] < here["tier"], there["place_above"], here["uplinks"] + there["place_below"])
+    links, rows = np.zeros(len(owner), t.LINK), here["first_link"] + place
+    links["port"][rows], links["chip"][rows] = np.arange(len(owner)) - here["first_link"], fabric.port_chip
+    return links
+
+
+@functools.cache
+def _delays(median_ms: float, tail_ms: float) -> np.ndarray:
+    """Log-normal, as a table. Its last quantile is cut up again, so that the far tail is there too."""
+    if not median_ms:
+        return np.zeros(2 * QUANTILES, np.float32)
+    normal, middles = NormalDist(), (np.arange(QUANTILES) + 0.5) / QUANTILES
+    sigma = math.log(tail_ms / median_ms) / normal.inv_cdf(0.999)
+    scores = np.array([normal.inv_cdf(share) for share in (*middles, *(1 - (1 - middles) / QUANTILES))])
+    return (median_ms / 1000 * np.exp(sigma * scores)).astype(np.float32)
+
+
+def _hosts(busy_share: float, fabric: Fabric, origin: float, chance: np.random.Generator) -> np.ndarray:
+    """The NICs of one host get the same dice, and so the same stalls."""
+    hosts = np.zeros(len(fabric.nic_host), t.HOST)
+    if not busy_share:
+        hosts["busy_from"] = hosts["busy_until"] = math.inf
+        return hosts
+    names, host_of = np.unique(fabric.nic_host, return_inverse=True)
+    chronic = min(CHRONIC_FACTOR * busy_share, (1 + busy_share) / 2)
+    usual = (busy_share - CHRONIC_SHARE * chronic) / (1 - CHRONIC_SHARE)
+    shares = np.where(chance.permutation(len(names)) < CHRONIC_SHARE * len(names), chronic, usual)[host_of]
+    hosts["mean_gap"] = (SHORTEST_STALL_S + LONGEST_STALL_S) / 2 * (1 - shares) / shares
+    hosts["dice"] = chance.integers(1 << 62, size=len(names))[host_of]
+    hosts["busy_until"] = origin - 4 * LONGEST_STALL_S  # so that stalls are already under way at the origin
+    return hosts
+
+
+def _wheel(entries: int, origin: float) -> t.Wheel:
+    buckets = np.zeros((WHEEL_TICKS, 2), np.int32)
+    return t.Wheel(_one(t.WHEEL, tick=int(origin / TICK_S)), buckets, zeros(entries, t.ENTRY))
+
+
+def _outbox(size: int, trains: int) -> t.Outbox:
+    return t.Outbox(zeros(size, np.uint8), zeros(trains, TRAIN), zeros(trains, np.int32), np.zeros(2, np.int64))

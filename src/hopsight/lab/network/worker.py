@@ -1,0 +1,49 @@
+"""A process that carries packets between the system's sockets and the network."""
+
+import ctypes
+import gc
+import os
+import select
+import signal
+import time
+import traceback
+
+from hopsight.config import Config
+from hopsight.lab.network.model import Network
+from hopsight.wire.trains import TrainReceiver, TrainSender
+
+PR_SET_PDEATHSIG = 1
+LONGEST_SLEEP_S = 0.25  # garbage has to start even while no probe comes
+
+
+def fork_worker(network: Network, config: Config, number: int, prober: str, gateway: TrainReceiver) -> int:
+    """Starts a worker that lives no longer than this process, and returns its process ID."""
+    parent = os.getpid()
+    if pid := os.fork():
+        return pid
+    try:
+        ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() == parent:
+            gc.freeze()  # a full collection would walk the whole topology, and hold up packets meanwhile
+            network.become(number)
+            _forward(network, config, prober, gateway)
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(1)
+
+
+def _forward(network: Network, config: Config, prober: str, gateway: TrainReceiver) -> None:
+    senders = {name: TrainSender(str(config.probers[name].replies)) for name in network.probers}
+    senders |= {name: TrainSender(str(config.analyzers[name].capture)) for name in network.analyzers}
+    waiting = select.epoll()
+    waiting.register(gateway, select.EPOLLIN | select.EPOLLEXCLUSIVE)  # several workers may share one gateway
+    while True:
+        packets = gateway.receive()
+        now = time.monotonic()
+        if packets is not None:
+            network.carry(prober, packets, now)
+        for receiver, arrivals in network.due(now):
+            senders[receiver].send(arrivals)
+        if packets is None:
+            waiting.poll(min(max(network.next_due_at - time.monotonic(), 0), LONGEST_SLEEP_S))

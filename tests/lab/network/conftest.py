@@ -1,0 +1,82 @@
+"""A small network in virtual time, fed with probes that Scapy builds."""
+
+import socket
+from collections import defaultdict
+
+import numpy as np
+import pytest
+from scapy.layers.inet import IP, TCP
+
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.network.model import Network
+from hopsight.lab.network.recorder import FATES
+from hopsight.lab.scenario import Scenario, parse_event
+from hopsight.topology.load import build_fabric
+from hopsight.wire.trains import pack, unpack
+
+SHAPE = {"pods": 3, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2}
+MARK = 46 << 2
+
+
+class Rig:
+    def __init__(self, noise=None, seed=1, sample=1, **shape):
+        fabric = SHAPE | {"hosts_per_tor": 4, "spine_chips": 2} | shape
+        self.scenario = Scenario(seed=seed, duration=60, fabric=fabric, noise=noise, record={"sample": sample})
+        self.topology = topology_of(self.scenario)
+        self.fabric = build_fabric(self.topology)
+        self.network = Network(self.scenario, self.fabric)
+        self.network.recorder.start(0)
+        self.addresses = {switch.name: switch.address for switch in self.topology.switches} | self.topology.probers
+        self.addresses |= {host: nics[0] for host, nics in self.topology.hosts.items()}
+        self.names = {address: name for name, address in self.addresses.items()}
+        self.now, self._next_id, self._next_event = 0.0, 0, 0
+
+    def probe(self, target="host-0-0-0", via=(), marked=True, payload_bytes=64, port=None, **header):
+        """`target` may be the prober itself, which makes it a tour."""
+        self._next_id += 1
+        common = {"src": self.addresses["prober-0"], "tos": MARK * marked}
+        payload = self._next_id.to_bytes(8) + bytes(n % 256 for n in range(payload_bytes - 8))
+        segment = TCP(sport=port or 1024 + self._next_id, dport=47011, flags="S", seq=0xFFFFFFF0)
+        packet = IP(dst=self.addresses[target], **common | header) / segment / payload
+        for switch in reversed(via):
+            packet = IP(dst=self.addresses[switch], **common) / packet
+        return bytes(packet)
+
+    def begin(self, **fields):
+        index, self._next_event = self._next_event, self._next_event + 1
+        self.network.events.begin(index, parse_event({"at": 0} | fields, "test"), self.now)
+        return index
+
+    def send(self, probes, seconds=0.01):
+        """What has arrived `seconds` later: the replies, and the copies."""
+        self.network.carry("prober-0", pack(probes), self.now)
+        arrived = self.wait(seconds)
+        return arrived.pop("prober-0", []), [copy for copies in arrived.values() for copy in copies]
+
+    def wait(self, seconds):
+        self.now += seconds
+        arrived = defaultdict(list)
+        for receiver, packets in self.network.due(self.now):
+            arrived[receiver] += unpack(packets)
+        return arrived
+
+    def source(self, packet):
+        return self.names[socket.inet_ntoa(packet[12:16])]
+
+    def fates(self):
+        """Each settled probe's fate, switch, leg and event."""
+        rows = np.sort(self.network.recorder.drain(), order="probe_id")
+        return [
+            (FATES[fate], self.fabric.names[switch] if switch >= 0 else None, (*("probe", "reply"), None)[leg], event)
+            for fate, switch, leg, event in rows[["fate", "switch", "leg", "event"]].tolist()
+        ]
+
+
+@pytest.fixture
+def rig_of():
+    return Rig
+
+
+@pytest.fixture
+def rig():
+    return Rig()
