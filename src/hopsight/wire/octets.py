@@ -91,9 +91,15 @@ def word_sum(data, offset, length):
     return (total >> 8) | ((total & 0xFF) << 8)
 
 
+@intrinsic
+def wrapping_product(_, first, second):
+    """Numba's `*` promises LLVM that it never overflows, and LLVM then drops masks that a hash needs."""
+    return types.int64(types.int64, types.int64), lambda context, builder, signature, args: builder.mul(*args)
+
+
 @step
 def mix(value):
     """Scrambles 64 bits into 63 that are never negative."""
-    value = (value ^ ((value >> 31) & 0x1FFFFFFFF)) * 0x7FB5D329728EA185
-    value = (value ^ ((value >> 27) & 0x1FFFFFFFFF)) * 0x5851F42D4C957F2D
+    value = wrapping_product(value ^ ((value >> 31) & 0x1FFFFFFFF), 0x7FB5D329728EA185)
+    value = wrapping_product(value ^ ((value >> 27) & 0x1FFFFFFFFF), 0x5851F42D4C957F2D)
     return (value ^ ((value >> 33) & 0x7FFFFFFF)) & 0x7FFFFFFFFFFFFFFF

@@ -5,7 +5,7 @@ import math
 from hopsight.jit import inner
 from hopsight.wire.octets import mix
 
-GOLDEN_STEP = 0x61C8864680B583EB
+GOLDEN_STEP = 0x278DDE6E5FD29F05  # 2**62 over the golden ratio
 NEVER = 1 << 62
 
 

@@ -1,7 +1,7 @@
 """IPv4 and TCP as switches and hosts see them. Written apart from the system's own, so that each checks the other."""
 
 from hopsight.jit import inner
-from hopsight.wire.octets import fold, get8, get16, get32, get64, mix, put32, put64, raw32, word_sum
+from hopsight.wire.octets import fold, get8, get16, get32, get64, mix, put32, put64, raw32, word_sum, wrapping_product
 
 IP_BYTES, TCP_BYTES = 20, 20
 IP_IN_IP, TCP, GRE = 4, 6, 47
@@ -31,7 +31,7 @@ def is_sound(data, at, end):
 def flow_hash(data, at):
     """Of the addresses and the protocol, and of the ports if this header is TCP's."""
     ports = get32(data, at + IP_BYTES) if protocol(data, at) == TCP else 0
-    return mix(get64(data, at + 12) * 0x2545F4914F6CDD1D + (ports << 8 | protocol(data, at)))
+    return mix(wrapping_product(get64(data, at + 12), 0x2545F4914F6CDD1D) ^ (ports << 8 | protocol(data, at)))
 
 
 @inner
