@@ -14,6 +14,7 @@ import yaml
 
 from hopsight.config import load_config
 from hopsight.lab.ports import Ports
+from hopsight.lab.relay import Relay
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.etcd import Member, Message, rpc
 from hopsight.ledger.history import History
@@ -36,15 +37,23 @@ signal.pause()
 class Stores:
     names = ("store-0", "store-1", "store-2")
 
-    def __init__(self, folder: Path, stack: ExitStack, **archive: object) -> None:
+    def __init__(self, folder: Path, stack: ExitStack, cuttable: bool = False, **archive: object) -> None:
         port = stack.enter_context(closing(Ports())).take
+        routes = []
+
+        def service(name: str) -> int | dict[str, int]:
+            if not cuttable:
+                return port()
+            routes.append((name, port(), port()))
+            return {"advertise": routes[-1][1], "listen": routes[-1][2]}
+
         settings = {
             "topology": "unused",
             "secret_file": "unused",
             "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
             "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
             "apis": {"api-0": {"http": 1}},
-            "stores": {name: {"client": port(), "peer": port(), "guard": port()} for name in self.names},
+            "stores": {name: {use: service(name) for use in ("client", "peer", "guard")} for name in self.names},
             "archive": {"min_free_mb": 0} | archive,
         }
         self.config_file = folder / "hopsight.yaml"
@@ -52,6 +61,9 @@ class Stores:
         self.config, self._stack = load_config(self.config_file), stack
         stack.callback(shutil.rmtree, self.config.state_dir, ignore_errors=True)  # each holds 128 MB of log files
         self.supervisor = stack.enter_context(Supervisor(self.config_file, folder / "logs"))
+        self.relay = stack.enter_context(closing(Relay(self.supervisor.process_groups)))
+        for route in routes:
+            self.relay.forward(*route)
         self.supervisor.start(*self.names)
         self.await_serving()
         self.ledger = self.connect()
@@ -138,9 +150,9 @@ class Stores:
 
 @pytest.fixture
 def start_stores(tmp_path: Path) -> Iterator[Callable[..., Stores]]:
-    """Takes the `archive` section's settings."""
+    """Takes `cuttable`, and the `archive` section's settings."""
     with ExitStack() as stack:
-        yield lambda **archive: Stores(tmp_path, stack, **archive)
+        yield lambda **settings: Stores(tmp_path, stack, **settings)
 
 
 @pytest.fixture

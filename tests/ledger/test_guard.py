@@ -70,12 +70,15 @@ def test_a_leader_returns_as_a_new_member_that_holds_everything(stores, disk):
     assert stores.eventually(stores.feed)[0] == confirmed
 
 
-def test_a_paused_leader_delays_a_write_but_does_not_fail_it(stores):
+@pytest.mark.parametrize("failure", ["pause", "cut"])
+def test_a_silent_leader_delays_a_write_but_does_not_fail_it(start_stores, failure):
+    stores = start_stores(cuttable=True)
     (seal,) = stores.open_batches(1)
     leader = stores.leader()
-    stores.supervisor.pause(leader)
+    (stores.supervisor.pause if failure == "pause" else stores.relay.cut)(leader)
     assert stores.ledger.seal(seal)
     stores.supervisor.resume(leader)
+    stores.relay.heal(leader)
     assert stores.feed() == ([seal.intent.batch], 1)
 
 
