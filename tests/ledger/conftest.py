@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-import grpc
 import numpy as np
 import pytest
 import yaml
@@ -20,6 +19,7 @@ from hopsight.ledger.etcd import Member, Message, rpc
 from hopsight.ledger.history import History
 from hopsight.ledger.outcomes import Selection
 from hopsight.ledger.store.reports import ask
+from hopsight.ledger.transport import CallFailed
 from hopsight.records import AlertEvent, Intent, Outcome, Seal, batch_id
 from hopsight.supervisor import ProcessGroup, Supervisor
 
@@ -87,7 +87,8 @@ class Stores:
         self.eventually(lambda: all(self.state(name) == "serving" for name in names or self.names))
 
     def status(self, name: str) -> Message:
-        return Member(self.config.stores[name].client.reach).call("Maintenance/Status", rpc.StatusRequest(), 0.5)
+        with closing(Member(self.config.stores[name].client.reach)) as member:
+            return member.call("Maintenance/Status", rpc.StatusRequest(), 0.5)
 
     def leader(self) -> str:
         def leads(name: str) -> bool:
@@ -141,7 +142,7 @@ class Stores:
     def eventually(attempt: Callable):
         give_up_at = time.monotonic() + PATIENCE_S
         while time.monotonic() < give_up_at:
-            with suppress(LedgerUnavailable, grpc.RpcError):
+            with suppress(LedgerUnavailable, CallFailed):
                 if result := attempt():
                     return result
             time.sleep(0.02)

@@ -88,6 +88,15 @@ def test_members_and_coverage_read_back(stores):
     assert (read.reasons.tolist(), read.floors.tolist(), read.notices, read.nodes) == ([1], [0.5], notices, nodes)
 
 
+def test_messages_far_larger_than_a_flow_control_window_go_both_ways(stores):
+    for seal in stores.open_batches(3):
+        large = dataclasses.replace(seal, paths=np.random.default_rng(0).bytes(3_000_000))
+        assert stores.ledger.seal(large)
+        assert stores.history().find_seal(seal.intent.batch).paths == large.paths
+    with pytest.raises(LedgerUnavailable, match="larger than max"):
+        stores.ledger.register("analyzer-0", "x" * 10_000_000)
+
+
 def test_without_a_quorum_nothing_is_answered(stores):
     stores.supervisor.pause(*stores.names[1:])
     started = time.monotonic()

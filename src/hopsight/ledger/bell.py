@@ -1,12 +1,13 @@
 """Waking readers when a key changes. A ring is only a hint to read again: reads are the truth."""
 
+import random
 import threading
-from collections.abc import Iterator
+from contextlib import closing, suppress
 
-import grpc
+from hopsight.ledger.etcd import Etcd, rpc
+from hopsight.ledger.transport import CallFailed, Connection
 
-from hopsight.ledger.etcd import Etcd, Member, Message, rpc
-
+WATCH_S = 60.0  # a watch whose machine has vanished would otherwise stay silent for ever
 REWATCH_S = 0.5
 
 
@@ -18,9 +19,9 @@ class Bell:
         self._key = key
         self._rung = threading.Condition()
         self._closed = threading.Event()
-        self._streams: dict[Member, grpc.Call] = {}
+        self._connections: dict[str, Connection] = {}
         for member in etcd.members:
-            threading.Thread(target=self._listen, args=(member,), name="ledger-bell", daemon=True).start()
+            threading.Thread(target=self._listen, args=(member.address,), name="ledger-bell", daemon=True).start()
 
     def wait(self, after_revision: int, timeout_s: float) -> None:
         with self._rung:
@@ -28,26 +29,22 @@ class Bell:
 
     def close(self) -> None:
         self._closed.set()
-        for stream in list(self._streams.values()):
-            stream.cancel()
+        for connection in list(self._connections.values()):
+            connection.close()
 
-    def _listen(self, member: Member) -> None:
+    def _listen(self, address: str) -> None:
+        request = rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=self._key)).SerializeToString()
         while not self._closed.is_set():
-            try:
-                for reply in self._watch(member):
-                    if reply.canceled:
-                        self._streams[member].cancel()
-                    with self._rung:
-                        if reply.events and reply.events[-1].kv.mod_revision > self.revision:
-                            self.revision = reply.events[-1].kv.mod_revision
-                            self._rung.notify_all()
-            except (grpc.RpcError, ValueError):  # the latter for a closed channel
-                self._closed.wait(REWATCH_S)
+            self._connections[address] = Connection(address)
+            watch_s = WATCH_S * random.uniform(0.5, 1)  # so that the watches do not all lapse at once
+            with suppress(CallFailed), closing(self._connections[address]) as connection:
+                for reply in connection.replies("/etcdserverpb.Watch/Watch", request, watch_s):
+                    for event in rpc.WatchResponse.FromString(reply).events:
+                        self._ring(event.kv.mod_revision)
+            self._closed.wait(REWATCH_S)
 
-    def _watch(self, member: Member) -> Iterator[Message]:
-        watch = member.channel.stream_stream(
-            "/etcdserverpb.Watch/Watch", rpc.WatchRequest.SerializeToString, rpc.WatchResponse.FromString
-        )
-        request = rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=self._key))
-        stream = self._streams[member] = watch(iter([request]))
-        return stream
+    def _ring(self, revision: int) -> None:
+        with self._rung:
+            if revision > self.revision:
+                self.revision = revision
+                self._rung.notify_all()

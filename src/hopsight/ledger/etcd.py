@@ -1,11 +1,14 @@
 """Calls to an etcd cluster that move on to the next member when one is dead, paused or cut off."""
 
+import contextlib
+import queue
 import time
 from collections.abc import Sequence
 from typing import Any
 
-import grpc
 from aetcd.rpc import rpc_pb2
+
+from hopsight.ledger.transport import CallFailed, CallTimedOut, Connection
 
 # The generated module builds its classes at import, so a type checker cannot see them.
 rpc: Any = rpc_pb2
@@ -18,41 +21,37 @@ GIVE_UP_S = 2.0
 ATTEMPT_S = (0.2, 0.2, 0.2, 0.3, 0.3, 0.8)
 ELECTION_POLL_S = 0.025
 
-NEEDS_LEADER = (("hasleader", "true"),)  # a member without a leader refuses at once instead of queueing
-_CHANNEL_OPTIONS = [
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.enable_retries", 0),
-    ("grpc.use_local_subchannel_pool", 1),
-    ("grpc.max_receive_message_length", -1),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 500),
-    ("grpc.min_reconnect_backoff_ms", 1000),  # despite its name, the limit on one attempt to connect
-    ("grpc.keepalive_time_ms", 10_000),
-    ("grpc.keepalive_timeout_ms", 3_000),
-    ("grpc.http2.max_pings_without_data", 0),
-]
-
 
 class LedgerUnavailable(Exception):
     """No quorum answered in time. A write may or may not have applied."""
 
 
 class Member:
-    """The connection to one etcd node."""
+    """One etcd node. Thread-safe: each call in progress has a connection to itself."""
 
     def __init__(self, address: str) -> None:
         self.address = address
-        self.channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-        self._methods: dict[str, Any] = {}
+        self._idle: queue.SimpleQueue[Connection] = queue.SimpleQueue()
 
     def call(self, method: str, request: Message, timeout_s: float) -> Message:
-        """`method` is as in etcd's API, such as "KV/Txn". Raises grpc.RpcError."""
-        if method not in self._methods:
-            reply = getattr(rpc, type(request).__name__.replace("Request", "Response"))
-            self._methods[method] = self.channel.unary_unary(
-                f"/etcdserverpb.{method}", type(request).SerializeToString, reply.FromString
-            )
-        return self._methods[method](request, timeout=timeout_s, metadata=NEEDS_LEADER)
+        """`method` is as in etcd's API, such as "KV/Txn". Raises CallFailed."""
+        try:
+            connection = self._idle.get_nowait()
+        except queue.Empty:
+            connection = Connection(self.address)
+        try:
+            (reply,) = connection.replies(f"/etcdserverpb.{method}", request.SerializeToString(), timeout_s)
+        except CallFailed:
+            connection.close()
+            self.close()  # whatever broke this connection has likely broken the others
+            raise
+        self._idle.put(connection)
+        return getattr(rpc, type(request).__name__.replace("Request", "Response")).FromString(reply)
+
+    def close(self) -> None:
+        with contextlib.suppress(queue.Empty):
+            while True:
+                self._idle.get_nowait().close()
 
 
 class Etcd:
@@ -65,18 +64,16 @@ class Etcd:
     def call(self, method: str, request: Message) -> Message:
         give_up_at, index, timeouts, problem = time.monotonic() + GIVE_UP_S, self._preferred, 0, ""
         while (left_s := give_up_at - time.monotonic()) > 0:
-            member = self.members[index]
+            timeout_s = min(left_s, ATTEMPT_S[min(timeouts, len(ATTEMPT_S) - 1)])
             try:
-                reply = member.call(method, request, min(left_s, ATTEMPT_S[min(timeouts, len(ATTEMPT_S) - 1)]))
-            except grpc.RpcError as error:
-                problem = f"{member.address}: {error.details()}"
+                reply = self.members[index].call(method, request, timeout_s)
+            except CallFailed as error:
+                problem = str(error)
                 index = self._preferred = (index + 1) % len(self.members)
-                if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                if isinstance(error, CallTimedOut):
                     timeouts += 1
                 else:
                     time.sleep(ELECTION_POLL_S)
-            except ValueError as error:  # what grpc raises for a closed channel
-                raise LedgerUnavailable("the connection to the ledger was closed") from error
             else:
                 self._preferred = index
                 return reply
@@ -94,7 +91,7 @@ class Etcd:
 
     def close(self) -> None:
         for member in self.members:
-            member.channel.close()
+            member.close()
 
 
 def found(txn_reply: Message) -> list[Sequence[Message]]:

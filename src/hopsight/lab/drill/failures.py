@@ -7,12 +7,12 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-
-import grpc
+from contextlib import closing
 
 from hopsight.lab.cluster import Cluster
 from hopsight.lab.scenario import ProcessFailure
 from hopsight.ledger.etcd import Member, rpc
+from hopsight.ledger.transport import CallFailed
 
 ASK_STORE_S = 0.25
 FIND_LEADER_S = 0.5  # an event must start within a second of its time, even during an election
@@ -92,8 +92,8 @@ class Failures:
         """Whether it believes that it leads, and in which term."""
         member = Member(str(self._cluster.config.stores[store].client.listen))
         try:
-            with member.channel:
+            with closing(member):
                 status = member.call("Maintenance/Status", rpc.StatusRequest(), ASK_STORE_S)
-        except grpc.RpcError:
+        except CallFailed:
             return False, 0
         return status.leader == status.header.member_id, status.raftTerm

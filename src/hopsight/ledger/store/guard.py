@@ -8,7 +8,6 @@ import secrets
 import shutil
 import time
 
-import grpc
 import structlog
 
 from hopsight.config import Config
@@ -20,6 +19,7 @@ from hopsight.ledger.store.node import Node, peer_urls
 from hopsight.ledger.store.reports import ask, serve_reports
 from hopsight.ledger.store.rules import Report, Reports, Round
 from hopsight.ledger.store.wal import log_end
+from hopsight.ledger.transport import CallFailed
 
 BUSY_POLL_S = 0.1
 CALM_POLL_S = 1.0
@@ -98,8 +98,8 @@ class Guard:
         self._report = Report(state="starting")
         try:
             members = self._membership.replace_self(through)
-        except grpc.RpcError as error:
-            log.info("could not join yet", reason=error.details())
+        except CallFailed as error:
+            log.info("could not join yet", reason=str(error))
             self._report_stopped()
             return False
         log.info("starting etcd", how="as a new learner")
@@ -136,7 +136,7 @@ class Guard:
         """None unless etcd is up and has a leader."""
         try:
             return self._own.call("Maintenance/Status", rpc.StatusRequest(), STATUS_S)
-        except grpc.RpcError:
+        except CallFailed:
             return None
 
     def _note_serving(self) -> None:
@@ -146,7 +146,7 @@ class Guard:
                 # restart as a learner, and a bare majority that counted on its vote would never elect a leader.
                 try:
                     self._own.call("KV/DeleteRange", rpc.DeleteRangeRequest(key=keys.NOTHING), STATUS_S)
-                except grpc.RpcError:
+                except CallFailed:
                     return
                 self._node.mark_promoted()
             self._report, self._failed_starts = Report(state="serving", round=self._report.round), 0
@@ -157,7 +157,7 @@ class Guard:
         for name in gone.given_up_in(self._node.folder):
             if (report := reports.get(name)) and report.state == "serving":
                 gone.take_back(self._node.folder, name)
-        with contextlib.suppress(grpc.RpcError):
+        with contextlib.suppress(CallFailed):
             if status.leader == status.header.member_id:
                 upkeep.flag_full_disks(self._own, reports, self._config.archive.min_free_mb)
             upkeep.shrink(self._own, status)

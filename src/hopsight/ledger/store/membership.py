@@ -2,12 +2,11 @@
 
 import contextlib
 
-import grpc
-
 from hopsight.config import Config
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import Member, rpc
 from hopsight.ledger.store.node import peer_urls
+from hopsight.ledger.transport import CallFailed
 
 READ_S = 0.4
 CHANGE_S = 2.0
@@ -22,7 +21,7 @@ class Membership:
     def find_quorum(self) -> Member | None:
         """Another member that a majority stands behind at this moment."""
         for member in self._others:
-            with contextlib.suppress(grpc.RpcError):
+            with contextlib.suppress(CallFailed):
                 member.call("KV/Range", rpc.RangeRequest(key=keys.EPOCH_COUNTER), READ_S)
                 return member
         return None
@@ -31,7 +30,7 @@ class Membership:
         """Gives up the old identity for that of a new learner, and returns all members' peer URLs.
 
         The others commit this without us, so from then on they hold everything that our disk ever confirmed.
-        Raises grpc.RpcError.
+        Raises CallFailed.
         """
         for member in through.call("Cluster/MemberList", rpc.MemberListRequest(), READ_S).members:
             if self._url in member.peerURLs:
@@ -42,5 +41,5 @@ class Membership:
     def promote(self, member_id: int) -> None:
         """Asks once. A promotion can time out and still apply, so only the member's own status tells."""
         if through := self.find_quorum():
-            with contextlib.suppress(grpc.RpcError):
+            with contextlib.suppress(CallFailed):
                 through.call("Cluster/MemberPromote", rpc.MemberPromoteRequest(ID=member_id), CHANGE_S)

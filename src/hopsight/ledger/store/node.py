@@ -87,7 +87,7 @@ class Node:
         # An etcd that outlived its guard would hold the disk and the ports with nobody to stop it.
         command = ["setpriv", "--pdeathsig", "KILL", self._program, *(f"--{k}={v}" for k, v in flags.items())]
         # Go would otherwise wake a spinning thread on an idle core for every message.
-        self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, env={"GOMAXPROCS": "2"} | os.environ)
+        self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, env={"GOMAXPROCS": "1"} | os.environ)
 
     def stop(self) -> None:
         if self._process is not None:
