@@ -20,7 +20,8 @@ def _rising(pair: tuple[float, float]) -> tuple[float, float]:
 
 Chance = Annotated[float, Field(ge=0, le=1)]
 Count = Annotated[int, Field(ge=1, le=4096)]
-Range = Annotated[tuple[float, float], AfterValidator(_rising)]
+Delay = Annotated[float, Field(le=120_000)]
+Range = Annotated[tuple[Delay, Delay], AfterValidator(_rising)]
 
 
 class Shape(Strict):

@@ -26,7 +26,7 @@ from hopsight.topology.load import load_fabric
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 
 NICS_PER_WORKER = 12_500  # at the rates that the promise needs, these keep one core about half busy
-TRAINS_AT_ONCE = 32
+TRAINS_AT_ONCE = 8  # what is read in one go should stay in the cache
 ROWS_AT_ONCE = 1 << 20
 
 

@@ -77,7 +77,7 @@ class Network:
         """Leads the anycast address to these analyzers alone. A switch moves only if its own has gone or come back."""
         if analyzers:
             reachable = np.array([name in analyzers for name in self.analyzers])
-            self._tables.nodes["analyzer"][: len(self._liking)] = (self._liking + reachable).argmax(axis=1)
+            self._tables.analyzer_of[:] = (self._liking + reachable).argmax(axis=1)
 
     def set_cut(self, node: str, cut: bool) -> None:
         if node in self._number:

@@ -9,20 +9,20 @@ import numpy as np
 import numpy.typing as npt
 
 from hopsight.lab.network.dataplane import tables as t
-from hopsight.lab.network.dataplane.hosts import LONGEST_STALL_S, SHORTEST_STALL_S
-from hopsight.lab.network.dataplane.mirror import QUANTILES, SEQUENCE_STRIDE
-from hopsight.lab.network.dataplane.waiting import BLOCK_BYTES, TICK_S
+from hopsight.lab.network.dataplane.hosts import LONGEST_STALL_S, RESET_BYTES, SHORTEST_STALL_S
+from hopsight.lab.network.dataplane.mirror import CLOCK_HZ, QUANTILES, SESSION_WORDS
+from hopsight.lab.network.dataplane.waiting import BLOCK_BYTES, RUN, TICK_S, WHEEL_TICKS
 from hopsight.lab.scenario import Scenario
 from hopsight.topology.fabric import TO_NIC, TO_PROBER, Fabric
 from hopsight.wire.trains import TRAIN
 
 LIVE_EVENTS = 4096
 CHRONIC_SHARE, CHRONIC_FACTOR = 0.05, 10  # these few hosts are stalled this many times more than the average
-WHEEL_TICKS = 4096
+UNSTAMPED_ROWS = 4096  # more than STAMP_EVERY and the copies of the longest journey together
 # Limits, not sizes: only the part that is used takes memory.
 HEAP_BYTES, WAITING_COPIES, WAITING_REPLIES = 1 << 30, 1 << 23, 1 << 24
 REPLY_BYTES, REPLY_TRAINS, TRUTH_ROWS = 1 << 28, 1 << 21, 1 << 19
-COPY_BYTES = 1 << 21  # a size: what leaves in one go should still be in the cache when the kernel reads it
+COPY_BYTES = 1 << 19  # a size: what leaves in one go should still be in the cache when the kernel reads it
 
 
 def zeros(count: int, dtype: npt.DTypeLike, shared: bool = False) -> np.ndarray:
@@ -37,6 +37,8 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
     nodes = _nodes(scenario, fabric, chance)
     node_at = np.full(int(nodes["address"].max()) + 1 - t.FIRST_ADDRESS, t.NONE, np.int32)
     node_at[nodes["address"] - t.FIRST_ADDRESS] = np.arange(len(nodes))
+    sessions = zeros(len(fabric) * SESSION_WORDS, np.int64, shared=True)
+    sessions[1::SESSION_WORDS] = chance.uniform(-1e-3, 1e-3, len(fabric)) * scenario.noise.clock_skew_ms * CLOCK_HZ
     events = len(scenario.events) + LIVE_EVENTS
     most_leaving = COPY_BYTES // 64
     common = {
@@ -44,8 +46,8 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
         "nodes": nodes,
         "node_at": node_at,
         "links": _links(fabric, nodes),
-        "sequences": zeros(len(fabric) * SEQUENCE_STRIDE, np.int64, shared=True),
-        "skews": chance.uniform(-1e-3, 1e-3, len(fabric)) * scenario.noise.clock_skew_ms,
+        "sessions": sessions,
+        "analyzer_of": zeros(len(fabric), np.uint8, shared=True),
         "delays": _delays(*scenario.noise.mirror_delay_ms),
         "events": zeros(events, t.EVENT, shared=True),
         "node_events": zeros(len(nodes) * t.EVENTS_PER_NODE, np.int32, shared=True),
@@ -55,8 +57,9 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
         "heap": zeros(HEAP_BYTES, np.uint8),
         "heap_free": zeros(t.MAX_PACKET_BYTES // BLOCK_BYTES + 2, np.int64),
         "held_probes": zeros(WAITING_REPLIES, t.TRUTH),
-        "held_replies": zeros(WAITING_REPLIES, np.int32),
+        "held_resets": zeros(WAITING_REPLIES * RESET_BYTES, np.uint8),
         "copies": zeros(WAITING_COPIES, t.COPY),
+        "unstamped": zeros(UNSTAMPED_ROWS, t.UNSTAMPED),
         "leaving": zeros(2 * most_leaving, np.int32).reshape(-1, 2),
         "train_of": np.zeros((scenario.cluster.analyzers, t.MAX_COPY_BYTES), np.int32),
     }
@@ -114,7 +117,7 @@ def _nodes(scenario: Scenario, fabric: Fabric, chance: np.random.Generator) -> n
         raise ValueError("the topology is not this scenario's")
     addresses = np.concatenate([fabric.address, fabric.nic_address, fabric.prober_address])
     nodes = zeros(len(addresses), t.NODE, shared=True)
-    nodes["address"], nodes["seed"] = addresses, chance.integers(1 << 32, size=len(nodes))
+    nodes["address"], nodes["seed"] = addresses, chance.integers(1 << 31, 1 << 32, len(nodes)) | 1
     nodes["switch"], nodes["pod"], nodes["plane"] = np.arange(len(nodes)), t.NONE, t.NONE
     switches, nics, probers = np.split(nodes, [len(fabric), len(fabric) + len(fabric.nic_address)])
     switches["tier"], switches["first_link"] = t.BORDER + fabric.level, fabric.port_start[:-1]
@@ -177,8 +180,8 @@ def _hosts(busy_share: float, fabric: Fabric, origin: float, chance: np.random.G
 
 
 def _wheel(entries: int, origin: float) -> t.Wheel:
-    buckets = np.zeros((WHEEL_TICKS, 2), np.int32)
-    return t.Wheel(_one(t.WHEEL, tick=int(origin / TICK_S)), buckets, zeros(entries, t.ENTRY))
+    state = _one(t.WHEEL, tick=int(origin / TICK_S))
+    return t.Wheel(state, zeros(WHEEL_TICKS, t.BUCKET), zeros(entries // RUN, np.int32))
 
 
 def _outbox(size: int, trains: int) -> t.Outbox:

@@ -33,7 +33,7 @@ def _matches(net, fault, here, behind, ahead, leaving_at, now):
         (fault.every == 0 or (now - fault.started_at) % fault.every < fault.active)
         and _goes_that_way(net, fault, here, behind, ahead)
         and (fault.peer == NONE or fault.peer == neighbour)
-        and (fault.chip == NONE or fault.chip == link_to(net, here, neighbour).chip)
+        and (fault.chip == NONE or fault.chip == net.links[link_to(net, here, neighbour)].chip)
         and current.end - start >= fault.min_bytes
         and (fault.kind != CORRUPTION or payload_start(net.frame, current.innermost) < current.end)
     )

@@ -19,8 +19,8 @@ from hopsight.lab.network.dataplane.headers import (
     tcp_checksum_holds,
 )
 from hopsight.lab.network.dataplane.hosts import RESET_BYTES, answer, become_reply
-from hopsight.lab.network.dataplane.mirror import mirror, send_copies
-from hopsight.lab.network.dataplane.routing import destination, next_hop
+from hopsight.lab.network.dataplane.mirror import mirror, send_copies, stamp_copies
+from hopsight.lab.network.dataplane.routing import destination, look_ahead, next_hop
 from hopsight.lab.network.dataplane.tables import (
     ANSWERED,
     CORRUPTED_ANSWERED,
@@ -36,11 +36,12 @@ from hopsight.lab.network.dataplane.tables import (
     SWITCH_DROPPED,
 )
 from hopsight.lab.network.dataplane.truth import blame, is_recorded, settle
-from hopsight.lab.network.dataplane.waiting import TICK_S, let_go, next_time, schedule, store, take_due
+from hopsight.lab.network.dataplane.waiting import TICK_S, let_go, next_time, schedule, take_due
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE
 from hopsight.wire.octets import copy_bytes, get64
 
 PROBE_ID_BYTES = 8
+STAMP_EVERY = 256
 LATE_AFTER_S, SLOW_WAIT_S = 1.0, 0.02
 
 
@@ -123,13 +124,11 @@ def _hand_over(net, prober, now):
 @inner
 def _hold(net, until):
     """A stalled host keeps its reset. False if there is no room for it."""
-    place = store(net, RESET_BYTES)
-    entry = schedule(net.reply_wheel, until) if place else 0
+    entry = schedule(net.reply_wheel, until)
     if entry:
-        net.held_replies[entry], net.held_probes[entry] = place, net.probe[0]
+        net.held_probes[entry] = net.probe[0]
+        copy_bytes(net.held_resets, entry * RESET_BYTES, net.frame, 0, RESET_BYTES)
         return True
-    if place:
-        let_go(net, place)
     net.tally[0].out_of_memory += 1
     blame(net, HOST_DROPPED, NONE, NONE)
     return False
@@ -140,13 +139,15 @@ def _route_of(net, at):
     """Where a header leads and how it hashes. Every switch would read the same, so it is read once."""
     if not is_sound(net.frame, at, net.current[0].end):
         return NONE, 0
-    return destination(net, at), flow_hash(net.frame, at)
+    return destination(net, net.frame, at), flow_hash(net.frame, at)
 
 
 @inner
 def _travel(net, sender, now):
     """Takes the packet in the frame from a prober or a NIC as far as it gets, and its reset too."""
     current, here, behind = net.current[0], sender, NONE
+    if current.unstamped >= STAMP_EVERY:
+        stamp_copies(net)
     goal, flow = _route_of(net, 0)
     while True:
         tier = net.nodes[here].tier
@@ -158,7 +159,7 @@ def _travel(net, sender, now):
                     if leaves_at < math.inf and _hold(net, leaves_at):
                         return
                     break
-                goal, flow = destination(net, 0), flow_hash(net.frame, 0)
+                goal, flow = destination(net, net.frame, 0), flow_hash(net.frame, 0)
             ahead = net.nodes[here].switch
         elif tier == PROBER:
             if behind != NONE:
@@ -190,7 +191,7 @@ def _admit(net, size, sent_at):
     if payload < at + IP_BYTES + TCP_BYTES or payload + PROBE_ID_BYTES > size:
         return False
     current.start, current.innermost, current.end, current.leg = 0, at, size, PROBE_LEG
-    target = destination(net, at)
+    target = destination(net, net.frame, at)
     probe.probe_id, probe.sent_at = get64(frame, payload), sent_at
     probe.marked = dscp(frame, 0) == net.settings[0].dscp
     probe.nic = target - net.settings[0].first_nic if target != NONE and net.nodes[target].tier == NIC else NONE
@@ -206,7 +207,8 @@ def carry(net, prober, data, trains, now):
         net.current[0].hops_until_loss = tries_until(net, net.settings[0].loss)
     for train in trains:
         size, sent_at, admitted = train["size"], train.arrived_at if train.arrived_at else now, 0
-        for packet in range(train["count"] if size <= MAX_PACKET_BYTES else 0):
+        for packet in range(train["count"] if IP_BYTES <= size <= MAX_PACKET_BYTES else 0):
+            look_ahead(net, data, train.offset + packet * size, size, train["count"] - packet)
             copy_bytes(net.frame, 0, data, train.offset + packet * size, size)
             if _admit(net, size, sent_at):
                 admitted += 1
@@ -216,6 +218,7 @@ def carry(net, prober, data, trains, now):
         tally.recorded_probes += admitted * is_recorded(net, sent_at)
         tally.slow_probes += admitted * (now - sent_at > SLOW_WAIT_S)
         tally.worst_wait_ms = max(tally.worst_wait_ms, 1000 * (now - sent_at))
+    stamp_copies(net)
 
 
 @hot
@@ -224,11 +227,11 @@ def release_replies(net, now):
     entry = take_due(net.reply_wheel, now)
     while entry:
         net.probe[0] = net.held_probes[entry]
-        copy_bytes(net.frame, 0, net.heap, net.held_replies[entry], RESET_BYTES)
-        let_go(net, net.held_replies[entry])
+        copy_bytes(net.frame, 0, net.held_resets, entry * RESET_BYTES, RESET_BYTES)
         become_reply(net.current[0])
         _travel(net, net.settings[0].first_nic + net.probe[0].nic, net.reply_wheel.state[0].tick * TICK_S)
         entry = take_due(net.reply_wheel, now)
+    stamp_copies(net)
 
 
 @hot

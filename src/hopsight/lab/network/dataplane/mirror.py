@@ -4,13 +4,13 @@ A copy waits as a small record that points at its packet's bytes, which all the 
 It becomes ERSPAN only as it leaves, next to the others of its size for the same analyzer.
 """
 
-from numba import types
-from numba.extending import intrinsic
+import numpy as np
 
 from hopsight.jit import inner
 from hopsight.lab.network.dataplane.dice import between, happens, roll
 from hopsight.lab.network.dataplane.faults import event_in
 from hopsight.lab.network.dataplane.headers import GRE, IP_BYTES, write_ip
+from hopsight.lab.network.dataplane.memory import expect, take_number
 from hopsight.lab.network.dataplane.routing import link_to
 from hopsight.lab.network.dataplane.tables import (
     EVENTS_PER_NODE,
@@ -21,7 +21,7 @@ from hopsight.lab.network.dataplane.tables import (
     NONE,
 )
 from hopsight.lab.network.dataplane.truth import is_recorded
-from hopsight.lab.network.dataplane.waiting import let_go, refer, schedule, store, take_due
+from hopsight.lab.network.dataplane.waiting import RUN, expect_packet, let_go, refer, schedule, store, take_due
 from hopsight.wire.octets import copy_bytes, get32, put16, put32, put64
 
 ANYCAST_ADDRESS, SESSION, MAC_PREFIX = 0x0A0000FE, 1, 0x0200
@@ -29,18 +29,8 @@ WRAPPING_BYTES = (0, 4, 8 + 8, 8 + 12 + 8)  # GRE and ERSPAN, by type
 ETHERNET_BYTES = 14
 CLOCK_HZ = 10_000  # ERSPAN's granularity 0
 PORT_SUBHEADER = 3  # the platform whose subheader holds the port and the clock's upper half
-QUANTILES, SEQUENCE_STRIDE = 4096, 8
-
-
-@intrinsic
-def _take_number(_, counters, index):
-    """Adds 1 and returns what was there, as one step: every worker copies for every switch."""
-
-    def build(context, builder, signature, args):
-        data = context.make_array(signature.args[0])(context, builder, args[0]).data
-        return builder.atomic_rmw("add", builder.gep(data, [args[1]]), args[1].type(1), "monotonic")
-
-    return types.int64(counters, types.int64), build
+QUANTILES, SESSION_WORDS = 4096, 8
+STAMP_AHEAD, WRITE_AHEAD = 16, 6
 
 
 @inner
@@ -66,34 +56,52 @@ def mirror(net, here, neighbour, at_egress, now):
         if trouble.kind == MIRROR_DELAY:
             held_s += between(net, trouble.least_delay, trouble.most_delay)
     settings, current, tally = net.settings[0], net.current[0], net.tally[0]
-    sequence = _take_number(net.sequences, here * SEQUENCE_STRIDE)
     tally.copies_sent += 1
     tally.recorded_copies += is_recorded(net, now)
+    made = net.unstamped[current.unstamped]
+    made.made_at, made.switch, made.link, made.entry, made.twin = now, here, link_to(net, here, neighbour), 0, 0
+    current.unstamped += 1
     if lost or happens(net, settings.mirror_loss):
         return
     if not current.stored:
         current.stored = store(net, current.end)
-    link = link_to(net, here, neighbour)
     for _ in range(1 + happens(net, settings.mirror_duplicate)):
         entry = schedule(net.copy_wheel, now + held_s + _usual_delay(net)) if current.stored else 0
         if not entry:
             tally.out_of_memory += 1
             return
+        made.entry, made.twin = entry, made.entry
         refer(net, current.stored)
+        expect(net.copies, entry + 2)
         copy = net.copies[entry]
         copy.stored, copy.start, copy.end = current.stored, current.start, current.end
         copy.hop_word = get32(net.frame, current.start + 8)
-        copy.switch, copy.peer, copy.port, copy.chip, copy.at_egress = here, neighbour, link.port, link.chip, at_egress
-        copy.sequence, copy.clock = sequence, int((now + net.skews[here]) * CLOCK_HZ)
+        copy.switch, copy.erspan, copy.at_egress = here, net.nodes[here].erspan, at_egress
+        copy.address, copy.peer_address = net.nodes[here].address, net.nodes[neighbour].address
 
 
 @inner
-def _size_of(net, copy):
-    return IP_BYTES + WRAPPING_BYTES[net.nodes[copy.switch].erspan] + ETHERNET_BYTES + copy.end - copy.start
+def stamp_copies(net):
+    """Gives the latest copies their sequence number, clock and port. In bulk, their cache misses overlap."""
+    count, net.current[0].unstamped = net.current[0].unstamped, 0
+    for number in range(-STAMP_AHEAD, count):
+        if number + STAMP_AHEAD < count:
+            coming = net.unstamped[number + STAMP_AHEAD]
+            expect(net.sessions, coming.switch * SESSION_WORDS)
+            expect(net.links, coming.link)
+        if number < 0:
+            continue
+        made = net.unstamped[number]
+        sequence, link = take_number(net.sessions, made.switch * SESSION_WORDS), net.links[made.link]
+        clock = int(made.made_at * CLOCK_HZ) + net.sessions[made.switch * SESSION_WORDS + 1]
+        for entry in (made.entry, made.twin):
+            copy = net.copies[entry]
+            copy.sequence, copy.clock, copy.port, copy.chip = sequence, clock, link.port, link.chip
 
 
 @inner
-def _write_wrapping(out, at, erspan, copy):
+def _write_wrapping(out, at, copy):
+    erspan = copy.erspan
     if erspan == 1:
         put32(out, at, 0x88BE)
         return
@@ -111,11 +119,10 @@ def _write_wrapping(out, at, erspan, copy):
 
 @inner
 def _write_copy(net, copy, at, size):
-    out, switch = net.to_analyzers.data, net.nodes[copy.switch]
-    own, other = types.int64(switch.address), types.int64(net.nodes[copy.peer].address)
+    out, own, other = net.to_analyzers.data, np.int64(copy.address), np.int64(copy.peer_address)
     write_ip(out, at, size, 0, GRE, own, ANYCAST_ADDRESS)
-    _write_wrapping(out, at + IP_BYTES, switch.erspan, copy)
-    at += IP_BYTES + WRAPPING_BYTES[switch.erspan]
+    _write_wrapping(out, at + IP_BYTES, copy)
+    at += IP_BYTES + WRAPPING_BYTES[copy.erspan]
     receiver, sender = (other, own) if copy.at_egress else (own, other)
     put64(out, at, MAC_PREFIX << 48 | receiver << 16 | MAC_PREFIX)
     put32(out, at + 8, sender)
@@ -133,7 +140,11 @@ def _choose_leaving(net, now):
         if not entry:
             break
         copy = net.copies[entry]
-        analyzer, size = net.nodes[copy.switch].analyzer, _size_of(net, copy)
+        if entry % RUN == 0:
+            for later in range(RUN):
+                expect(net.copies, net.copy_wheel.next_run[entry // RUN] + later)
+        size = IP_BYTES + WRAPPING_BYTES[copy.erspan] + ETHERNET_BYTES + copy.end - copy.start
+        analyzer = net.analyzer_of[copy.switch]
         train = net.train_of[analyzer, size] - 1
         if train == NONE:
             train = outbox.used[1]
@@ -158,6 +169,8 @@ def send_copies(net, now):
         offset += train["size"] * train["count"]
         train["count"] = 0
     for number in range(chosen):
+        coming = net.copies[net.leaving[min(number + WRITE_AHEAD, chosen - 1), 0]]
+        expect_packet(net, coming.stored, coming.end)
         copy, train = net.copies[net.leaving[number, 0]], outbox.trains[net.leaving[number, 1]]
         _write_copy(net, copy, train.offset + train["size"] * train["count"], train["size"])
         train["count"] += 1

@@ -34,7 +34,6 @@ NODE = _record(
     tier="i1",
     erspan="i1",
     egress="i1",
-    analyzer="u1",  # where the anycast address leads from here
 )
 LINK = _record(port="i2", chip="i2")
 SETTINGS = _record(
@@ -79,13 +78,18 @@ COPY = _record(
     hop_word="u4",  # TTL, protocol and header checksum: the bytes that differ from the stored packet's
     stored="i4",
     switch="i4",
-    peer="i4",
+    address="u4",
+    peer_address="u4",
     start="i2",
     end="i2",
     port="i2",
     chip="i1",
+    erspan="i1",
     at_egress="?",
 )
+UNSTAMPED = _record(
+    made_at="f8", switch="i4", link="i4", entry="i4", twin="i4"
+)  # the entries of a copy and its duplicate
 CURRENT = _record(
     start="i8",  # of its outermost header in `frame`
     innermost="i8",
@@ -94,6 +98,7 @@ CURRENT = _record(
     leg="i8",
     dice="i8",
     hops_until_loss="i8",
+    unstamped="i8",
 )
 TALLY = _record(
     probes_sent="i8",
@@ -110,16 +115,16 @@ TALLY = _record(
     truth_read="i8",
     truth_lost="i8",
 )
-WHEEL = _record(tick="i8", ready="i8", waiting="i8", free="i8", used="i8")
-ENTRY = _record(tick="i8", following="i8")
+WHEEL = _record(tick="i8", waiting="i8", free="i8", runs="i8")
+BUCKET = _record(first="i4", last="i4")
 
 
 class Wheel(NamedTuple):
-    """Entries that wait for their time. Entry 0 stands for none."""
+    """Entries that wait for their time. Each is a row of some other array, and 0 stands for none."""
 
     state: np.ndarray  # one WHEEL
-    buckets: np.ndarray  # int32; the first and last entry for each tick
-    entries: np.ndarray  # ENTRY
+    buckets: np.ndarray  # BUCKET, by tick
+    next_run: np.ndarray  # int32; for each run of entries, the first entry of the one that follows
 
 
 class Outbox(NamedTuple):
@@ -135,8 +140,8 @@ class Tables(NamedTuple):
     nodes: np.ndarray  # NODE
     node_at: np.ndarray  # int32; by address - FIRST_ADDRESS
     links: np.ndarray  # LINK
-    sequences: np.ndarray  # int64; each switch's next ERSPAN sequence number, a cache line apart
-    skews: np.ndarray  # float64; seconds that each switch's clock is off
+    sessions: np.ndarray  # int64; a cache line for each switch: its next sequence number, and its clock's error
+    analyzer_of: np.ndarray  # uint8; where the anycast address leads from each switch
     delays: np.ndarray  # float32; quantiles of the management path's delay, then those of the last quantile
     events: np.ndarray  # EVENT, by index
     node_events: np.ndarray  # int32; EVENTS_PER_NODE indexes for each node
@@ -149,13 +154,14 @@ class Tables(NamedTuple):
     frame: np.ndarray  # uint8; its bytes
     probe: np.ndarray  # one TRUTH; what has become of it so far
     hosts: np.ndarray  # HOST, by NIC. Every worker works out the same stalls.
-    heap: np.ndarray  # uint8; packets that wait
+    heap: np.ndarray  # uint8; the packets of the copies that wait
     heap_free: np.ndarray  # int64; the end of the used part, then the first free block of each size
     reply_wheel: Wheel
     held_probes: np.ndarray  # TRUTH, by entry of that wheel
-    held_replies: np.ndarray  # int32, likewise; places in the heap
+    held_resets: np.ndarray  # uint8, likewise
     copy_wheel: Wheel
     copies: np.ndarray  # COPY, by entry of that wheel
+    unstamped: np.ndarray  # UNSTAMPED; the latest copies, in the order in which they were made
     leaving: np.ndarray  # int32; the entry and the train of each copy that is on its way out
     train_of: np.ndarray  # int32; 1 + the train for each analyzer and size, or 0
     to_probers: Outbox

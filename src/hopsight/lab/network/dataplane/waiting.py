@@ -3,10 +3,18 @@
 import math
 
 from hopsight.jit import inner
+from hopsight.lab.network.dataplane.memory import expect
 from hopsight.wire.octets import copy_bytes, get32, put32
 
-TICK_S = 0.002
+TICK_S, WHEEL_TICKS = 0.002, 1 << 16  # so nothing waits for much over two minutes
+RUN = 32  # a bucket takes entries in runs: following a link for each would miss the cache each time
 BLOCK_BYTES, BLOCK_HEADER = 64, 8  # the header holds a count of references, and the size in blocks
+
+
+@inner
+def expect_packet(net, place, length):
+    for offset in range(0, length + BLOCK_HEADER, BLOCK_BYTES):
+        expect(net.heap, place + offset)
 
 
 @inner
@@ -16,6 +24,7 @@ def store(net, length):
     place = net.heap_free[blocks]
     if place:
         net.heap_free[blocks] = get32(net.heap, place)
+        expect_packet(net, net.heap_free[blocks], length)
     else:
         place = net.heap_free[0] + BLOCK_HEADER
         if place + blocks * BLOCK_BYTES > len(net.heap):
@@ -43,31 +52,27 @@ def let_go(net, place):
 
 
 @inner
-def _enqueue(wheel, entry):
-    bucket = wheel.buckets[wheel.entries[entry].tick & (len(wheel.buckets) - 1)]
-    wheel.entries[entry].following = 0
-    if bucket[0]:
-        wheel.entries[bucket[1]].following = entry
-    else:
-        bucket[0] = entry
-    bucket[1] = entry
-
-
-@inner
 def schedule(wheel, due_at):
     """A new entry for the tick nearest to that time, or 0 if there is no room."""
     state = wheel.state[0]
-    entry = state.free
-    if entry:
-        state.free = wheel.entries[entry].following
-    elif state.used + 1 < len(wheel.entries):
-        state.used += 1
-        entry = state.used
-    else:
-        return 0
+    tick = min(max(int(due_at * (1 / TICK_S) + 0.5), state.tick + 1), state.tick + WHEEL_TICKS - 1)
+    bucket = wheel.buckets[tick & (WHEEL_TICKS - 1)]
+    entry = bucket.last + 1
+    if not bucket.first or entry % RUN == 0:
+        entry = state.free
+        if entry:
+            state.free = wheel.next_run[entry // RUN]
+        elif state.runs + 1 < len(wheel.next_run):
+            state.runs += 1
+            entry = state.runs * RUN
+        else:
+            return 0
+        if bucket.first:
+            wheel.next_run[bucket.last // RUN] = entry
+        else:
+            bucket.first = entry
+    bucket.last = entry
     state.waiting += 1
-    wheel.entries[entry].tick = max(int(due_at * (1 / TICK_S) + 0.5), state.tick + 1)
-    _enqueue(wheel, entry)
     return entry
 
 
@@ -75,34 +80,28 @@ def schedule(wheel, due_at):
 def take_due(wheel, now):
     """The next entry whose time has come, or 0. Its rows stay as they are until the next `schedule`."""
     state, last_tick = wheel.state[0], int(now * (1 / TICK_S) + 1e-4)
-    while state.waiting:
-        entry = state.ready
-        if entry:
-            state.ready = wheel.entries[entry].following
-            if wheel.entries[entry].tick > state.tick:  # it has another turn of the wheel to go
-                _enqueue(wheel, entry)
-                continue
-            wheel.entries[entry].following, state.free = state.free, entry
-            state.waiting -= 1
-            return entry
-        if state.tick >= last_tick:
+    bucket = wheel.buckets[state.tick & (WHEEL_TICKS - 1)]
+    while not bucket.first:
+        if state.tick >= last_tick or not state.waiting:
+            state.tick = max(state.tick, last_tick)
             return 0
         state.tick += 1
-        bucket = wheel.buckets[state.tick & (len(wheel.buckets) - 1)]
-        state.ready, bucket[0] = bucket[0], 0
-    state.tick = max(state.tick, last_tick)
-    return 0
+        bucket = wheel.buckets[state.tick & (WHEEL_TICKS - 1)]
+    entry = bucket.first
+    bucket.first = entry + 1
+    if entry == bucket.last or (entry + 1) % RUN == 0:
+        bucket.first = 0 if entry == bucket.last else wheel.next_run[entry // RUN]
+        wheel.next_run[entry // RUN], state.free = state.free, entry - entry % RUN
+    state.waiting -= 1
+    return entry
 
 
 @inner
 def next_time(wheel):
-    """No entry is due before this."""
-    state = wheel.state[0]
-    if not state.waiting:
+    """When the next entry is due."""
+    tick = wheel.state[0].tick
+    if not wheel.state[0].waiting:
         return math.inf
-    tick = state.tick
-    if not state.ready:
+    while not wheel.buckets[tick & (WHEEL_TICKS - 1)].first:
         tick += 1
-        while not wheel.buckets[tick & (len(wheel.buckets) - 1), 0]:
-            tick += 1
     return tick * TICK_S

@@ -1,0 +1,36 @@
+"""Two instructions that Numba does not offer."""
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic
+
+INT32, BYTE_POINTER = ir.IntType(32), ir.IntType(8).as_pointer()
+
+
+def _element(context, builder, signature, args):
+    return builder.gep(context.make_array(signature.args[0])(context, builder, args[0]).data, [args[1]])
+
+
+@intrinsic
+def expect(_, array, index):
+    """Starts to fetch an element that will be needed soon. An index out of range does no harm."""
+
+    def build(context, builder, signature, args):
+        shape = ir.FunctionType(ir.VoidType(), [BYTE_POINTER, INT32, INT32, INT32])
+        prefetch = cgutils.get_or_insert_function(builder.module, shape, "llvm.prefetch.p0")
+        pointer = builder.bitcast(_element(context, builder, signature, args), BYTE_POINTER)
+        builder.call(prefetch, [pointer, INT32(0), INT32(3), INT32(1)])
+        return context.get_dummy_value()
+
+    return types.void(array, types.int64), build
+
+
+@intrinsic
+def take_number(_, counters, index):
+    """Adds 1 to a counter that processes share, and returns what was there."""
+
+    def build(context, builder, signature, args):
+        return builder.atomic_rmw("add", _element(context, builder, signature, args), args[1].type(1), "monotonic")
+
+    return types.int64(counters, types.int64), build
