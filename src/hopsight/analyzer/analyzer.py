@@ -1,0 +1,163 @@
+"""An analyzer: captures its share of the copies, and owns its share of the batches. It has no socket or clock."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from hopsight import messages
+from hopsight.analyzer.capture import Capture
+from hopsight.analyzer.join import Join
+from hopsight.analyzer.paths import keep_paths
+from hopsight.analyzer.sealer import Sealer
+from hopsight.analyzer.trails import tracer_paths, trails_of
+from hopsight.analyzer.verdict import judge, tally_mirrors
+from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Post
+from hopsight.plan import TRACER_TAG, Plan, flow_of
+from hopsight.records import Intent, Outcome, Seal
+from hopsight.site import Site
+from hopsight.wire.trains import Packets
+
+SHUFFLE_S, HEALTH_S, KEEP_S = 0.015, 0.5, 7.0
+READS_PER_TICK, MOST_HINTS = 256, 32
+
+
+@dataclass
+class Owned:
+    plan: Plan
+    traces: np.ndarray
+    expires_at: float
+    set_aside: np.ndarray | None = None  # the traces as they were when the prober said `Sent`
+
+
+class Analyzer:
+    def __init__(self, site: Site, receive: Callable[[], Packets | None], post: Post, clerk: Clerk) -> None:
+        self._site, self._receive, self._post = site, receive, post
+        self.counters: Counter[str] = Counter(copies_received=0)
+        self._capture, self._join = Capture(site, self.counters), Join(site, self.counters)
+        self._sealer = Sealer(post, clerk, self.counters)
+        self._owned: dict[int, Owned] = {}
+        self._passed, self._missed = np.zeros((2, len(site.fabric)), np.uint32)
+        self._shuffle_at = self._health_at = 0.0
+
+    def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
+        """Returns when it next has something to do."""
+        for _, message in letters:  # before any copy, or the first ones of a batch would find no trace to join
+            if isinstance(message, messages.Expect):
+                self._expect(message, now)
+        for _, message in letters:
+            if isinstance(message, messages.Copies):
+                self._join.add(message.records)
+        if now >= self._shuffle_at:
+            self._shuffle_at = now + SHUFFLE_S * self._read_copies()
+        for sender, message in letters:
+            match message:
+                case messages.Sent(batch) if batch in self._owned:
+                    self._set_aside(sender, batch)
+                case messages.Heard(batch, missing) if batch in self._owned:
+                    self._tell_trails(batch, missing)
+                case messages.Report():
+                    self._seal(sender, message, now)
+        self._sealer.tick(now)
+        if now >= self._health_at:
+            self._health_at = now + HEALTH_S
+            self._tell_health()
+            for batch in [batch for batch, owned in self._owned.items() if owned.expires_at < now]:
+                self._disown(batch)
+        return self._shuffle_at
+
+    def _read_copies(self) -> bool:
+        """Whether it caught up."""
+        for _ in range(READS_PER_TICK):
+            if not (packets := self._receive()):
+                break
+            self._capture.read(packets)
+            if self._capture.nearly_full:
+                break
+        for owner, records in self._capture.shuffle(self._post.live(ANALYZER)):
+            self._post.send(ANALYZER, owner, messages.Copies(records.copy()))
+        return not packets
+
+    def _expect(self, message: messages.Expect, now: float) -> None:
+        plan = Plan.decode(message.plan)
+        fits = plan.fits(self._site.fabric, self._site.tours.table) and message.batch not in self._owned
+        if fits and (traces := self._join.expect(message.batch, plan)) is not None:
+            self._owned[message.batch] = Owned(plan, traces, now + KEEP_S)
+        else:
+            self.counters["batches_not_traced"] += 1
+
+    def _disown(self, batch: int) -> None:
+        self._join.release(batch)
+        del self._owned[batch]
+
+    def _set_aside(self, prober: str, batch: int) -> None:
+        owned = self._owned[batch]
+        segments = owned.plan.segments
+        if (segments["marked"] & (segments["tag"] != TRACER_TAG)).any():
+            owned.set_aside = owned.traces.view(np.uint8).copy().view(owned.traces.dtype)
+        paths = tracer_paths(self._site.fabric, owned.plan, owned.traces)
+        self._post.send(PROBER, prober, messages.Traced(batch, paths))
+
+    def _tell_trails(self, batch: int, missing: np.ndarray) -> None:
+        owned = self._owned[batch]
+        traces, owned.set_aside = owned.set_aside, None
+        if traces is not None:
+            trails = trails_of(self._site.fabric, batch, owned.plan, traces, _mask(missing, len(traces)))
+            self._tell_localizers(messages.Trails(trails))
+
+    def _seal(self, prober: str, report: messages.Report, now: float) -> None:
+        owned = self._owned.get(report.batch)
+        plan = owned.plan if owned else Plan.decode(report.plan)
+        outcomes, paths = np.full(len(report.missing), Outcome.insufficient_evidence, np.uint8), b""
+        if owned:
+            paths = self._judge_marked(prober, owned, report, outcomes)
+            self._disown(report.batch)
+        exceptions = np.concatenate([report.missing, report.late])
+        outcomes = np.concatenate([outcomes, np.full(len(report.late), Outcome.host_timeout, np.uint8)])
+        order = np.argsort(exceptions, kind="stable")
+        seal = Seal(Intent(report.batch, plan.count, report.plan), Outcome.answered, exceptions[order], outcomes[order], paths)
+        if report.standby:
+            self._sealer.stand_by(seal, now)
+        else:
+            self._sealer.seal(seal)
+
+    def _judge_marked(self, prober: str, owned: Owned, report: messages.Report, outcomes: np.ndarray) -> bytes:
+        """Fills in the outcomes of the marked probes with no reply, and returns their paths."""
+        fabric, plan, traces = self._site.fabric, owned.plan, owned.traces
+        routes, lost = plan.route_table(self._site.tours.table), report.missing[report.missing < len(traces)]
+        unanswered, (passed, missed) = _mask(lost, len(traces)), np.zeros((2, len(fabric)), np.uint32)
+        tally_mirrors(traces, unanswered, routes, fabric.egress, fabric.levels, passed, missed)
+        judge(traces, unanswered, lost, report.sound, fabric.egress, fabric.levels, passed, missed, outcomes)
+        by_network = outcomes[: len(lost)] == Outcome.network_timeout
+        changed = np.flatnonzero(traces["checked"] & ~traces["intact"]).astype(np.uint32)
+        harmed = np.union1d(lost[by_network], changed)
+        if not plan.is_focus:
+            self._passed += passed
+            self._missed += missed
+            self._hint(prober, plan, harmed)
+        return keep_paths(traces, np.concatenate([harmed, np.setdiff1d(lost, harmed, True)]), routes, fabric.levels)
+
+    def _hint(self, prober: str, plan: Plan, harmed: np.ndarray) -> None:
+        """The prober cannot see these for itself if the whole rack is silent, or if the host still answered."""
+        fabric, tours = self._site.fabric, self._site.tours.table
+        some = harmed[:: len(harmed) // MOST_HINTS + 1].tolist()
+        if some:
+            flows = [flow_of(plan.probes(fabric, tours, index, index + 1)[0], tours) for index in some]
+            self._post.send(PROBER, prober, messages.Hints(flows))
+
+    def _tell_health(self) -> None:
+        counts = self._join.copies, self._passed, self._missed
+        self._tell_localizers(messages.MirrorHealth(*(count.copy() for count in counts), dict(self.counters)))
+        for count in counts:
+            count[:] = 0
+
+    def _tell_localizers(self, message: tuple) -> None:
+        for localizer in messages.active_localizers(self._post):
+            self._post.send(LOCALIZER, localizer, message)
+
+
+def _mask(indexes: np.ndarray, length: int) -> np.ndarray:
+    mask = np.zeros(length, bool)
+    mask[indexes[indexes < length]] = True
+    return mask

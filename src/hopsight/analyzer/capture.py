@@ -1,0 +1,103 @@
+"""Cuts each mirror copy down to a small record, and sorts the records by the analyzer that owns their batch."""
+
+from collections import Counter
+
+import numpy as np
+
+from hopsight.jit import hot
+from hopsight.messages import COPY, EGRESS, LAYERS, REPLY, WHOLE
+from hopsight.records import INDEX_BITS
+from hopsight.shards import ranking, shard_of
+from hopsight.site import Site
+from hopsight.topology.fabric import address_table, look_up
+from hopsight.wire.erspan import read_erspan, read_frame, source_mac
+from hopsight.wire.probe import RST, digest, flow_check, read_segment
+from hopsight.wire.tokens import decipher
+from hopsight.wire.trains import Packets
+
+RECORDS_HELD = 1 << 16
+DISCARDS = ("copies_malformed", "copies_from_strangers", "copies_not_ours", "copies_off_route")
+MALFORMED, STRANGER, NOT_OURS, OFF_ROUTE = range(4)
+
+
+class Capture:
+    def __init__(self, site: Site, counters: Counter[str]) -> None:
+        self._site, self._counters = site, counters
+        self._switches = address_table(site.fabric.address)
+        self._probers = address_table(site.fabric.prober_address)
+        self._records, self._sorted = np.zeros((2, RECORDS_HELD), COPY)
+        self._tokens, self._held = np.zeros(RECORDS_HELD, np.uint32), 0
+        self._discards = np.zeros(len(DISCARDS), np.int64)
+
+    @property
+    def nearly_full(self) -> bool:
+        return self._held > RECORDS_HELD // 2
+
+    def read(self, packets: Packets) -> None:
+        """There is room for half of RECORDS_HELD packets unless `nearly_full`."""
+        self._held = read_copies(
+            *packets, self._switches, self._site.fabric.mac, self._probers, self._site.probing.port,
+            self._records, self._tokens, self._held, self._discards,
+        )  # fmt: skip
+
+    def shuffle(self, analyzers: list[str]) -> list[tuple[str, np.ndarray]]:
+        """Everything read so far, by owner. The arrays are valid until the next call."""
+        held, self._held = self._held, 0
+        self._counters["copies_received"] += held
+        if self._discards.any():
+            self._counters.update(dict(zip(DISCARDS, self._discards.tolist(), strict=True)))
+            self._discards[:] = 0
+        if not held or not analyzers:
+            return []
+        decipher(self._site.tokens.keys, self._tokens[:held])
+        ends = np.zeros(len(analyzers) + 1, np.int64)
+        _sort_by_owner(self._records[:held], self._tokens, ranking(tuple(analyzers)), ends, self._sorted)
+        spans = zip(analyzers, [0, *ends.tolist()], ends.tolist(), strict=False)
+        return [(owner, self._sorted[start:stop]) for owner, start, stop in spans if stop > start]
+
+
+@hot
+def read_copies(data, trains, switches, macs, probers, closed_port, records, tokens, held, discards):
+    for train in trains:
+        size = np.int64(train["size"])
+        for packet in range(train["count"]):
+            at = train["offset"] + packet * size
+            end = at + size
+            kind, source, sequence, frame = read_erspan(data, at, end)
+            if not kind or held == len(records):
+                discards[MALFORMED] += 1
+                continue
+            switch = look_up(switches, source)
+            if switch < 0:
+                discards[STRANGER] += 1
+                continue
+            inner, layers, destination = read_frame(data, frame, end)
+            kind, token, sender, target, port, start, payload = read_segment(data, inner, end, closed_port)
+            prober = look_up(probers, sender) if kind and layers <= LAYERS else -1
+            if prober < 0:
+                discards[NOT_OURS] += 1
+                continue
+            egress = source_mac(data, frame) == macs[switch]
+            if layers and not egress and destination != source:  # a link was down, and the packet went round it
+                discards[OFF_ROUTE] += 1
+                continue
+            whole = kind != RST and start + payload <= end
+            record = records[held]
+            record["flow"], record["switch"], record["prober"] = flow_check(target, port), switch, prober
+            record["digest"], record["sequence"] = digest(data, start, payload) if whole else 0, sequence
+            record["flags"] = layers | REPLY * (kind == RST) | EGRESS * egress | WHOLE * whole
+            tokens[held], held = token, held + 1
+    return held
+
+
+@hot
+def _sort_by_owner(records, tickets, ranks, ends, out):
+    for i in range(len(records)):
+        ends[ranks[shard_of(np.int64(records[i]["prober"]), np.int64(tickets[i] >> INDEX_BITS)), 0] + 1] += 1
+    for owner in range(1, len(ends)):
+        ends[owner] += ends[owner - 1]
+    for i in range(len(records)):
+        owner = ranks[shard_of(np.int64(records[i]["prober"]), np.int64(tickets[i] >> INDEX_BITS)), 0]
+        out[ends[owner]] = records[i]
+        out[ends[owner]]["ticket"] = tickets[i]
+        ends[owner] += 1

@@ -1,0 +1,111 @@
+"""Sums up each marked burst: its one path, how well each mirror on it worked, and where its probes went missing."""
+
+from itertools import pairwise
+
+import numpy as np
+
+from hopsight.analyzer.join import hop_count, last_point, switch_at
+from hopsight.jit import hot
+from hopsight.messages import Break, Trail
+from hopsight.plan import TRACER_TAG, Flow, Plan
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.routes import MAX_HOPS, waypoints_of
+
+IDS_PER_BREAK = 8
+COPIES, PASSED, MISSED = range(3)
+CASUALTY = np.dtype([("point", "i2"), ("until", "i2"), ("skipped", "?"), ("index", "i4")], align=True)
+
+
+def path_of(traces: np.ndarray, routes: np.ndarray, levels: int) -> list[int] | None:
+    """The switch at each hop of one flow's probes. None if they did not all go the same way."""
+    path = np.full(MAX_HOPS, -1, np.int64)
+    hops = _find_path(traces, routes, levels, path)
+    return path[:hops].tolist() if hops else None
+
+
+def tracer_paths(fabric: Fabric, plan: Plan, traces: np.ndarray) -> list[list[int]]:
+    tracers, starts = np.flatnonzero(plan.segments["tag"] == TRACER_TAG).tolist(), plan.starts
+    return [path_of(traces[starts[at] : starts[at + 1]], plan.routes, fabric.levels) or [] for at in tracers]
+
+
+def trails_of(fabric: Fabric, batch: int, plan: Plan, traces: np.ndarray, unanswered: np.ndarray) -> list[Trail]:
+    trails, routes = [], plan.routes
+    for at, (kind, marked, payload, port, count, first, _, _, tag) in enumerate(plan.segments.tolist()):
+        span = slice(plan.starts[at], plan.starts[at + 1])
+        if not marked or tag == TRACER_TAG or not (path := path_of(traces[span], routes, fabric.levels)):
+            continue
+        flow = Flow(port, payload, int(routes[first, 1]), waypoints_of(routes[first])) if kind else Flow(port, payload, first)
+        points, casualties = np.zeros((3, 2 * len(path)), np.int64), np.empty(count, CASUALTY)
+        tor = fabric.nic_switch[flow.nic]
+        numbered = bool(flow.nic >= 0 and fabric.erspan[tor] >= 2 and fabric.egress[tor])
+        sent, found, pairs, false_skips = _tally(traces[span], unanswered[span], numbered, points, casualties)
+        breaks: dict[tuple[int, int, bool], list[int]] = {}
+        for point, until, skipped, index in casualties[:found].tolist():
+            breaks.setdefault((point, until, skipped), []).append(batch + span.start + index)
+        trails.append(
+            Trail(
+                plan.prober, flow, tag, sent, count - int(np.count_nonzero(unanswered[span])), path,
+                int(traces[span.start]["outward_hops"]), *points.tolist(),
+                [_break(*where, ids) for where, ids in breaks.items()], pairs, false_skips,
+            )
+        )  # fmt: skip
+    return trails
+
+
+def _break(point: int, until: int, skipped: bool, ids: list[int]) -> Break:
+    runs = 1 + sum(following - previous > 1 for previous, following in pairwise(ids))
+    return Break(point, until, len(ids), runs, ids[:IDS_PER_BREAK], skipped)
+
+
+@hot
+def _find_path(traces, routes, levels, path):
+    hops = hop_count(traces[0], levels)
+    for trace in traces:
+        for hop in range(hops):
+            switch = switch_at(trace, hop, routes)
+            if switch >= 0 and path[hop] >= 0 and switch != path[hop]:
+                return 0
+            path[hop] = max(path[hop], switch)
+    return hops
+
+
+@hot
+def _tally(traces, unanswered, numbered, points, casualties):
+    """Returns the probes that entered the fabric, the casualties among them, `numbered` and `false_skips`."""
+    count, tor_in = len(traces), 2 * np.int64(traces[0]["outward_hops"]) - 2
+    traceless = 0
+    for i in range(count):
+        traceless += unanswered[i] and not traces[i]["seen"]
+    sent = found = pairs = false_skips = 0
+    for i in range(count):
+        trace, seen = traces[i], np.int64(traces[i]["seen"])
+        if unanswered[i] and not seen and traceless < count:
+            # Neighbours with no trace at all were dropped together on our side, before any switch had them.
+            before = i > 0 and unanswered[i - 1] and not traces[i - 1]["seen"]
+            if before or (i + 1 < count and unanswered[i + 1] and not traces[i + 1]["seen"]):
+                continue
+        sent += 1
+        last = last_point(seen)
+        reached = last if unanswered[i] else points.shape[1]
+        for point in range(points.shape[1]):
+            copied = seen >> point & 1
+            points[COPIES, point] += copied
+            points[PASSED, point] += point < reached
+            points[MISSED, point] += (point < reached) & (1 - copied)
+        # If the next probe's ingress copy has the very next number, the ToR made no copy in between.
+        skipped = False
+        if numbered and i + 1 < count and (seen & np.int64(traces[i + 1]["seen"])) >> tor_in & 1:
+            skipped = (np.int64(traces[i + 1]["sequence"]) - np.int64(trace["sequence"])) & 0xFFFF == 1
+            if seen >> (tor_in + 1):
+                pairs, false_skips = pairs + 1, false_skips + skipped
+        good, changed = last_point(trace["intact"]), np.int64(trace["checked"] & ~trace["intact"])
+        casualty = casualties[found]
+        if changed >> (good + 1):
+            first_bad = changed >> (good + 1) << (good + 1)
+            casualty["point"], casualty["until"], casualty["skipped"] = good, max(1, last_point(first_bad & -first_bad)), False
+        elif unanswered[i]:
+            casualty["point"], casualty["until"], casualty["skipped"] = last, 0, skipped and last == tor_in
+        else:
+            continue
+        casualty["index"], found = i, found + 1
+    return sent, found, pairs, false_skips

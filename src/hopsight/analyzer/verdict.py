@@ -1,0 +1,70 @@
+"""What a missing reply means. docs/outcomes.md has the same table in words."""
+
+import numpy as np
+
+from hopsight.analyzer.join import hop_count, last_point, mirrors_egress, planned_switch
+from hopsight.jit import hot, step
+from hopsight.records import Outcome
+from hopsight.topology.fabric import EGRESS_NONE
+
+# Where the trace of an unanswered, marked probe ends.
+CHANGED, AT_HOST, BEFORE_SURE_MIRROR, BEFORE_UNSURE_MIRROR, ON_WAY_HOME, AT_PROBER, NEVER_ENTERED = range(7)
+OUTCOME_OF = np.array(
+    [
+        Outcome.network_timeout,  # its payload changed, so the host rightly ignored it
+        Outcome.host_timeout,  # it left its ToR for the host, and nothing came back in
+        Outcome.network_timeout,  # it never showed at a mirror that was working
+        Outcome.insufficient_evidence,  # it may have reached the host unseen
+        Outcome.network_timeout,  # a reply or a tour was under way, and the prober dropped nothing
+        Outcome.insufficient_evidence,  # the prober itself may have dropped it
+        Outcome.insufficient_evidence,  # it and its neighbours left no trace, so it may never have been sent
+    ],
+    np.uint8,
+)
+SURE_PASSES, SURE_MISS_SHARE = 3, 0.05
+
+
+@hot
+def tally_mirrors(traces, unanswered, routes, egress, levels, passed, missed):
+    """For each switch that the plan put on a probe's way, counts the copies that are known to have been due."""
+    for i in range(len(traces)):
+        trace = traces[i]
+        hops, seen = hop_count(trace, levels), np.int64(trace["seen"])
+        reached = last_point(seen) if unanswered[i] else 2 * hops
+        for hop in range(hops):
+            switch = planned_switch(trace, hop, routes)
+            if switch >= 0:
+                for point in range(2 * hop, 2 * hop + 1 + mirrors_egress(egress[switch], hop, trace["outward_hops"], hops)):
+                    passed[switch] += point < reached
+                    missed[switch] += point < reached and not seen >> point & 1
+
+
+@step
+def _ending(traces, unanswered, i, sound, egress, levels, passed, missed):
+    trace = traces[i]
+    last, tor = last_point(trace["seen"]), trace["tor"]
+    host_side = 2 * np.int64(trace["outward_hops"]) - 1
+    if last < 0:
+        for neighbour in (max(i - 1, 0), min(i + 1, len(traces) - 1)):
+            if not sound or (unanswered[neighbour] and not traces[neighbour]["seen"] and neighbour != i):
+                return NEVER_ENTERED
+        return BEFORE_SURE_MIRROR
+    if last_point(trace["checked"]) > last_point(trace["intact"]):
+        return CHANGED
+    if tor < 0 or last > host_side:
+        return ON_WAY_HOME if sound and last < 2 * hop_count(trace, levels) - 1 else AT_PROBER
+    sure = passed[tor] >= SURE_PASSES and missed[tor] <= 1 + SURE_MISS_SHARE * passed[tor]
+    sure &= missed[tor] < passed[tor] // 2
+    if last == host_side:
+        return AT_HOST if sure else BEFORE_UNSURE_MIRROR
+    if last == host_side - 1 and egress[tor] == EGRESS_NONE:
+        return BEFORE_UNSURE_MIRROR
+    return BEFORE_SURE_MIRROR if sure else BEFORE_UNSURE_MIRROR
+
+
+@hot
+def judge(traces, unanswered, indexes, sound, egress, levels, passed, missed, outcomes):
+    """The outcome of each marked probe in `indexes`, none of which was answered."""
+    for at in range(len(indexes)):
+        ending = _ending(traces, unanswered, np.int64(indexes[at]), sound, egress, levels, passed, missed)
+        outcomes[at] = OUTCOME_OF[ending]

@@ -1,0 +1,155 @@
+"""The likeliest set of faults behind some clues, and whether it can do without a given switch.
+
+A theory says that from some moment on, one switch has harmed a share of the packets that match one trait,
+such as entering from above or leaving by chip 2. Its gain is the log of how much likelier it makes the clues
+than no fault does, counting also the probes that matched and came to no harm. Each theory costs a penalty, the
+log of how rare such a fault is, and an explanation is the set of theories with the best net gain.
+"""
+
+from collections.abc import Callable
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.jit import kernel
+from hopsight.localizer.boundaries import NEGLIGIBLE, UNKNOWN, Clue, Hop
+from hopsight.topology.fabric import Fabric
+
+ANY, ENTERS_FROM_BELOW, LEAVES_DOWNWARD, ACROSS, CHIP_IN, CHIP_OUT, PORT_IN, PORT_OUT = range(8)
+PENALTIES = np.array([7.0, 7.0, 7.0, 7.0, 8.0, 8.0, 10.0, 10.0])
+LARGE_PENALTY, LARGE_BYTES = 1.0, 256
+SHARES = np.array([1e-4, 2.2e-4, 4.7e-4, 1e-3, 2.2e-3, 4.7e-3, 0.01, 0.03, 0.1, 0.3, 0.6, 1.0])
+MOST_FAULTS = 8
+
+
+class Theory(NamedTuple):
+    switch: int
+    side: int
+    trait: int
+    value: int
+    large_only: bool
+
+
+class Fault(NamedTuple):
+    theory: int  # its row
+    share: float
+    since: int  # the first clue that it explains
+    gain: float  # before the penalty, given the explanation's other faults
+
+
+def trait_reader(fabric: Fabric) -> Callable[[Hop], tuple[int, ...]]:
+    @lru_cache(maxsize=1 << 16)
+    def traits(hop: Hop) -> tuple[int, ...]:
+        """Each trait's value; UNKNOWN where the hop has none."""
+        chips = fabric.chips.get(hop.switch, {})
+        across = 1 if hop.from_below and hop.to_below else UNKNOWN
+        chip_in, chip_out = chips.get(hop.source, UNKNOWN), chips.get(hop.following, UNKNOWN)
+        return 0, int(hop.from_below), int(hop.to_below), across, chip_in, chip_out, hop.source, hop.following
+
+    return traits
+
+
+def is_large(payload: int) -> bool:
+    return payload >= LARGE_BYTES
+
+
+class Inquiry:
+    """`clues` are oldest first. `exposure(theories, times)` gives, for theories about one switch, how many
+    matching probes or flows have crossed it since each of those times."""
+
+    def __init__(
+        self,
+        clues: list[Clue],
+        innocent: np.ndarray,
+        suspects: set[int],
+        traits: Callable[[Hop], tuple[int, ...]],
+        exposure: Callable[[list[Theory], np.ndarray], np.ndarray],
+        least_share: float,
+    ) -> None:
+        self.clues, self.innocent = clues, innocent
+        found: dict[int, dict[tuple, dict[int, float]]] = {switch: {} for switch in suspects}
+        for column, clue in enumerate(clues):
+            sizes = (False, True) if is_large(clue.path.trail.flow.payload) else (False,)
+            for at, side, weight in clue.places:
+                hop = clue.path.hops[at]
+                if weight >= NEGLIGIBLE and (theories := found.get(hop.switch)) is not None:
+                    for trait, value in enumerate(traits(hop)):
+                        for large_only in sizes[: 1 + hop.outward] if value != UNKNOWN else ():
+                            row = theories.setdefault((side, trait, value, large_only), {})
+                            row[column] = row.get(column, 0.0) + weight
+        groups = [[Theory(switch, *key) for key in keys] for switch, keys in found.items() if keys]
+        self.theories = [theory for group in groups for theory in group]
+        self.weights = np.zeros((len(self.theories), len(clues)))
+        for row, weights in enumerate(weights for keys in found.values() for weights in keys.values()):
+            self.weights[row, list(weights)] = list(weights.values())
+        times = np.array([clue.at for clue in clues])
+        self.exposures = np.concatenate([np.zeros((0, len(clues))), *(exposure(group, times) for group in groups)])
+        table = np.array(self.theories, np.int64).reshape(-1, 5)
+        self.switch, self.trait, self.value = table[:, 0], table[:, 2], table[:, 3]
+        self.penalty = PENALTIES[self.trait] + LARGE_PENALTY * table[:, 4]
+        self._counts = np.array([clue.count for clue in clues], np.float64)
+        self._shares = SHARES[least_share <= SHARES]
+
+    def explain(self, allowed: np.ndarray, penalty: np.ndarray | None = None, most: int = MOST_FAULTS) -> tuple[float, list[Fault]]:
+        """The best net gain that the allowed theories reach, and the faults that reach it."""
+        penalty = np.where(allowed, self.penalty if penalty is None else penalty, np.inf)
+        score, chosen = _explain(self.weights, self.exposures, self._counts, self.innocent, penalty, self._shares, most)
+        return score, [Fault(int(row), share, int(since), gain) for row, share, since, gain in chosen.tolist()]
+
+    def strongest(self, allowed: np.ndarray) -> Fault | None:
+        """The one theory with the most gain, however far from certain; ties go to the commoner kind of fault."""
+        return next(iter(self.explain(allowed, self.penalty / 100, most=1)[1]), None)
+
+    def about(self, switch: int) -> np.ndarray:
+        return self.switch == switch
+
+    def port_to(self, switch: int, peer: int) -> np.ndarray:
+        return (self.switch == switch) & (self.trait >= PORT_IN) & (self.value == peer)
+
+    def certainty(self, fault: Fault) -> np.ndarray:
+        """For each clue, the chance that this fault, rather than no fault, caused it."""
+        rate = fault.share * self.weights[fault.theory] * (np.arange(len(self.clues)) >= fault.since)
+        return rate / (rate + self.innocent)
+
+
+@kernel
+def _best_fit(weights, exposures, counts, rates, shares):
+    """One theory's greatest gain over clues that already happen at `rates`: gain, share and first clue."""
+    best, best_share, best_since = 0.0, 0.0, 0
+    for share in shares:
+        total = 0.0
+        for clue in range(len(counts) - 1, -1, -1):
+            if weights[clue] > 0:
+                total += counts[clue] * np.log1p(share * weights[clue] / rates[clue])
+                if total - share * exposures[clue] > best:
+                    best, best_share, best_since = total - share * exposures[clue], share, clue
+    return best, best_share, best_since
+
+
+@kernel
+def _explain(weights, exposures, counts, innocent, penalty, shares, most):
+    rates, chosen, faults, score = innocent.copy(), np.zeros((most, 4)), 0, 0.0
+    ceiling = np.full(len(weights), np.inf)  # a theory's gain only falls as others are added
+    while faults < most:
+        best = 0.0
+        for row in range(len(weights)):
+            if penalty[row] < np.inf and ceiling[row] - penalty[row] > best:
+                gain, share, since = _best_fit(weights[row], exposures[row], counts, rates, shares)
+                ceiling[row] = gain
+                if gain - penalty[row] > best:
+                    best = gain - penalty[row]
+                    chosen[faults, 0], chosen[faults, 1], chosen[faults, 2] = row, share, since
+        if best <= 0:
+            break
+        row = int(chosen[faults, 0])
+        for clue in range(int(chosen[faults, 2]), len(rates)):
+            rates[clue] += chosen[faults, 1] * weights[row, clue]
+        ceiling[row], faults, score = 0.0, faults + 1, score + best
+    for fault in range(faults):
+        row, share, since = int(chosen[fault, 0]), chosen[fault, 1], int(chosen[fault, 2])
+        chosen[fault, 3] = -share * exposures[row, since]
+        for clue in range(since, len(rates)):
+            without = max(rates[clue] - share * weights[row, clue], innocent[clue])
+            chosen[fault, 3] += counts[clue] * np.log(rates[clue] / without)
+    return score, chosen[:faults]

@@ -1,0 +1,177 @@
+"""Reads a trail: where each of its lost probes could have been dropped, and how likely it is to be innocent.
+
+A switch can lose a packet in two places: BEFORE its ingress copy, or so that the copy is lost with it, and
+AFTER that copy. A probe last seen at one mirror point was dropped at one of the places up to the next, or
+further on if the copies in between were lost as well. The same burst measures how often that happens.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import Enum
+from typing import NamedTuple
+
+from hopsight.analyzer.join import mirrors_egress
+from hopsight.messages import Break, Trail
+from hopsight.topology.fabric import Fabric
+
+BEFORE, AFTER = range(2)
+UNKNOWN, PROBER_END, FIRST_NIC = -1, -2, -3  # neighbours that are not switches; NIC n is FIRST_NIC - n
+LIKELY, NEGLIGIBLE = 0.2, 0.004  # chances that the copies in between were lost
+DEAD_FLOW_PROBES = 16
+
+
+class Symptom(Enum):
+    LOSS = "loss"
+    DEAD_FLOW = "dead flow"  # every probe of a flow is lost; that is one piece of evidence, not many
+    CORRUPTION = "corruption"
+
+
+class Hop(NamedTuple):
+    switch: int
+    source: int
+    following: int
+    from_below: bool
+    to_below: bool
+    outward: bool
+
+
+class Place(NamedTuple):
+    hop: int
+    side: int
+    weight: float  # the chance that a probe dropped here would have been last seen where this one was
+
+
+class Reach(NamedTuple):
+    places: list[Place]
+    points: list[tuple[int, float]]  # the later mirror points, each with the chance of missing all up to it
+    end: float  # the chance of having got unseen as far as the host, or the prober
+
+
+class Path:
+    """A trail's hops and mirror points."""
+
+    def __init__(self, fabric: Fabric, trail: Trail, is_dark: Callable[[int], bool]) -> None:
+        self.trail, self._outward = trail, trail.outward_hops
+        self.hops = _hops(fabric, trail, _fill_gaps(fabric, trail, is_dark))
+        self.points = [
+            point
+            for at, hop in enumerate(self.hops)
+            for point in (2 * at, 2 * at + 1)
+            if point % 2 == 0
+            or trail.copies[point]
+            or (hop.switch >= 0 and mirrors_egress.py_func(fabric.egress[hop.switch], at, self._outward, len(self.hops)))
+        ]
+        self.by_switch: dict[int, tuple[int, int]] = {}  # copies that were due, and missing
+        for point in self.points:
+            passed, missed = self.by_switch.get(self.switch_at(point), (0, 0))
+            self.by_switch[self.switch_at(point)] = passed + trail.passed[point], missed + trail.missed[point]
+        self.lost_at = [0] * (2 * len(self.hops) + 1)  # the last entry, index -1, is for no point at all
+        for found in trail.breaks:
+            self.lost_at[found.point] += found.probes * (not found.until)
+
+    def switch_at(self, point: int) -> int:
+        return self.hops[point // 2].switch
+
+    def miss_chance(self, point: int) -> float:
+        """On the high side. A point with little to go on borrows from the same switch's others."""
+        passed, missed = self.trail.passed[point], self.trail.missed[point]
+        if passed < 30:
+            passed, missed = self.by_switch[self.switch_at(point)]
+        return min(1.0, (missed + 1 + 2 * math.sqrt(missed)) / (passed + 1))
+
+    @property
+    def dead_at(self) -> int | None:
+        """The furthest point that any probe reached, if none of the burst came back."""
+        trail = self.trail
+        if trail.answered or trail.sent < DEAD_FLOW_PROBES or any(found.until for found in trail.breaks):
+            return None
+        return max(found.point for found in trail.breaks)
+
+    def entered(self, hop: int) -> int:
+        """Probes that got as far as the last mirror point before a hop."""
+        previous = max((point for point in self.points if point < 2 * hop), default=-1)
+        return self.trail.sent - (self.lost_at[-1] + sum(self.lost_at[:previous]) if previous >= 0 else 0)
+
+    def reach(self, last_seen: int, miss_chance: Callable[[int], float]) -> Reach:
+        """Walks on from a mirror point until too many copies would have had to be lost."""
+        weight, reach = 1.0, Reach([], [], 0.0)
+        for point in range(last_seen + 1, 2 * len(self.hops) + 1):
+            if point == 2 * self._outward and self.trail.flow.nic >= 0:
+                return reach._replace(end=weight)
+            if point == 2 * len(self.hops):  # with no copy as it leaves, the prober vouches for its own socket
+                return reach._replace(end=weight * (point - 1 in self.points))
+            reach.places.append(Place(point // 2, AFTER if point % 2 else BEFORE, weight))
+            if point in self.points:
+                weight *= miss_chance(point)
+                reach.points.append((point, weight))
+                if weight < NEGLIGIBLE / 1000:
+                    break
+        return reach
+
+    def spill(self, reach: Reach) -> float:
+        """How many probes lost further on are expected to look as if they were lost here.
+
+        The host and the prober are each charged one more lost probe than they showed, since a few may hide
+        behind a count of none.
+        """
+        expected = reach.end / (1 - reach.end)
+        for point, weight in reach.points:
+            expected += self.lost_at[point] * weight / max(1 - self.miss_chance(point), 0.02)
+        return expected
+
+
+@dataclass
+class Clue:
+    symptom: Symptom
+    at: float
+    path: Path
+    found: Break
+    places: list[Place]
+    innocent: float  # the rate, for each probe or flow, at which it would happen with no fault
+
+    @property
+    def count(self) -> int:
+        return 1 if self.symptom is Symptom.DEAD_FLOW else self.found.runs
+
+    def switches(self, least_weight: float = LIKELY) -> set[int]:
+        return {self.path.hops[place.hop].switch for place in self.places if place.weight >= least_weight}
+
+    def boundary(self) -> tuple[int, int]:
+        """The switches at the last mirror point that showed the probes well, and at the one after."""
+        path, point = self.path, self.found.point
+        following = self.found.until or next((later for later in path.points if later > point), None)
+        return path.switch_at(point) if point >= 0 else UNKNOWN, UNKNOWN if following is None else path.switch_at(following)
+
+
+def _fill_gaps(fabric: Fabric, trail: Trail, is_dark: Callable[[int], bool]) -> list[int]:
+    """A hop that left no copy is known all the same if only one switch, or only one unmirrored switch, fits."""
+    switches = list(trail.switches)
+    for at in (at for at, switch in enumerate(switches) if switch < 0):
+        toward_hosts = 1 if at < trail.outward_hops else -1
+        lower, upper = switches[at + toward_hosts], at - toward_hosts
+        if lower < 0:
+            continue
+        fitting = fabric.above[lower]
+        if 0 <= upper < len(switches) and switches[upper] >= 0:
+            fitting = [switch for switch in fitting if switches[upper] in fabric.above[switch]]
+        if len(fitting) > 1 and trail.passed[2 * at]:
+            fitting = [switch for switch in fitting if is_dark(switch)]
+        if len(fitting) == 1:
+            switches[at] = fitting[0]
+    return switches
+
+
+def _hops(fabric: Fabric, trail: Trail, switches: list[int]) -> list[Hop]:
+    outward, nic, hops = trail.outward_hops, trail.flow.nic, []
+    for at, switch in enumerate(switches):
+        source = PROBER_END if at == 0 else FIRST_NIC - nic if at == outward else switches[at - 1]
+        to_host = nic >= 0 and at == outward - 1
+        following = FIRST_NIC - nic if to_host else PROBER_END if at == len(switches) - 1 else switches[at + 1]
+        if at < outward and trail.flow.waypoints:
+            from_below = source >= 0 and fabric.level[source] > fabric.level[switch]
+            to_below = to_host or (following >= 0 and fabric.level[following] > fabric.level[switch])
+        else:
+            from_below, to_below = at >= outward, at < outward
+        hops.append(Hop(switch, source, following, bool(from_below), bool(to_below), at < outward))
+    return hops

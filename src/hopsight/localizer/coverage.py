@@ -1,0 +1,126 @@
+"""How well each switch is watched, from what the probers say was answered, and where to add tours."""
+
+import numpy as np
+
+from hopsight.localizer.mirrors import Mirrors
+from hopsight.messages import Watch
+from hopsight.records import Coverage, Notice, Reason
+from hopsight.site import Site
+
+FRESH_S, LINGER_S = 1.6, 10.0
+SENT, PROMPT, SLOW = range(3)
+TROUBLED_SHARE, STARVED_SHARE = 0.75, 0.7
+LAST_HOP_LOSSES, MOST_NOTICES = 5.0, 200
+
+
+class Surveyor:
+    def __init__(self, site: Site, mirrors: Mirrors) -> None:
+        fabric, self._site, self._mirrors = site.fabric, site, mirrors
+        links = [(upper, lower, 1 / len(above)) for lower, above in enumerate(fabric.above) for upper in above]
+        upper, lower, share = (np.array(column) for column in zip(*links, strict=True))
+        levels = [fabric.level[upper] == level for level in reversed(range(fabric.levels - 1))]
+        self._links = [(upper[on], lower[on], share[on]) for on in levels]
+        self._watches: dict[str, tuple[float, Watch]] = {}
+        racks, self._tors = len(fabric) - fabric.first_tor, slice(fabric.first_tor, None)
+        self._racks, self._rack_at = np.zeros((racks, 3)), np.full(racks, -np.inf)
+        self._troubled_for = np.zeros(racks)
+        self._slow_at = np.full(racks, -np.inf)
+        self._last_hop = np.zeros(len(fabric))
+        self._last_hop_at, self.unlocated_at = np.full((2, len(fabric)), -np.inf)
+        self._rate, self._probed = np.zeros(len(fabric)), np.zeros(len(fabric), bool)
+        self.carrying = np.ones(len(fabric), bool)  # some probe that had to cross it was answered
+        self.top_up = np.zeros(len(fabric), np.float32)
+        self.surveyed_at = -np.inf
+
+        goal, planned = site.rates.needed * site.probing.headroom, site.rates.rack_rate(np.diff(fabric.rack_start))
+        through = np.minimum(goal, self._spread(planned)) if site.rates.capped else np.full(len(fabric), goal)
+        self._goals = np.stack([through, through, np.array([*site.rates.across, 0.0])[fabric.level]], axis=1)
+
+    def hear(self, prober: str, watch: Watch, now: float) -> None:
+        racks = slice(watch.first_rack, watch.first_rack + len(watch.racks))
+        if len(watch.sweeps) == len(self._rate) and racks.stop <= len(self._racks):
+            self._watches[prober] = now, watch
+            probed = watch.racks[:, SENT] > 0
+            self._racks[racks][probed], self._rack_at[racks][probed] = watch.racks[probed], now
+
+    def lost_on_last_hop(self, tor: int, probes: int, now: float) -> None:
+        self._last_hop[tor] += probes
+        if self._last_hop[tor] >= LAST_HOP_LOSSES:
+            self._last_hop_at[tor] = now
+
+    def _spread(self, by_rack: np.ndarray) -> np.ndarray:
+        """Probes to each rack, dealt evenly over the ways down to it, as multipath hashing does with many flows."""
+        rate = np.zeros(len(self._site.fabric))
+        rate[self._tors] = by_rack
+        for upper, lower, share in self._links:
+            rate += np.bincount(upper, rate[lower] * share, len(rate))
+        return rate
+
+    def survey(self, now: float, seconds: float) -> None:
+        self._watches = {name: heard for name, heard in self._watches.items() if now - heard[0] < FRESH_S}
+        watches, fresh = [watch for _, watch in self._watches.values()], now - self._rack_at < 2 * FRESH_S
+        sent, prompt, slow = (self._racks * fresh[:, None]).T
+        steady, solos = np.zeros((2, len(self._rate), 3))
+        for watch in watches:
+            steady += watch.sweeps
+            solos += watch.solos
+        self.carrying = (steady + solos).any(axis=1) | (not watches)
+        self.carrying[self._tors] |= prompt > 0
+        steady[:, :2] += self._spread(prompt)[:, None]
+        steady[self._tors] = prompt[:, None]  # a bounce does not test a ToR's ports to its hosts
+
+        followed = min((watch.followed for watch in watches), default=1.0)
+        self._rate = (steady + solos).min(axis=1) * followed
+        self._rate[self._tors] = prompt * followed
+        self._probed = (self._spread(sent) > 0) & bool(watches)
+        starved = (steady < STARVED_SHARE * self._goals) & self._probed[:, None]
+        step = self._site.rates.needed / 4  # in a few sizes, so that neighbours share a row of the plan
+        deficit = (starved * (self._goals - steady)).max(axis=1)
+        self.top_up = np.minimum(np.ceil(deficit / step) * step, self._goals.max(axis=1)).astype(np.float32)
+
+        self._troubled_for = (self._troubled_for + seconds) * (prompt < TROUBLED_SHARE * sent)
+        self._slow_at[slow > 0.02 * sent] = now
+        self._last_hop *= np.exp(-seconds / 5)
+        self.surveyed_at = now
+
+    def starved_racks(self) -> np.ndarray:
+        """The ToRs whose hosts answer too few probes in time to keep the promise."""
+        starved = (self._troubled_for > 0) & (self._rate[self._tors] < self._site.rates.needed)
+        return self._site.fabric.first_tor + np.flatnonzero(starved)
+
+    def report(self, alerted: list[int], unseen_loss: list[int], nodes: dict, now: float) -> Coverage:
+        fabric, mirrors, needed = self._site.fabric, self._mirrors, self._site.rates.needed
+        last_hop = now - self._last_hop_at < LINGER_S
+        reasons = np.zeros(len(fabric), np.uint8)
+        for where, reason in (  # the last that applies is the one given
+            (self._rate < needed, Reason.too_few_probes),
+            (self.starved_racks(), Reason.hosts_not_answering),
+            (last_hop, Reason.last_hop_loss),
+            (now - self.unlocated_at < LINGER_S, Reason.loss_not_located),
+            (unseen_loss, Reason.loss_not_located),
+            (mirrors.lossy, Reason.mirror_lossy),
+            (mirrors.silent, Reason.mirror_silent),
+            (~self._probed, Reason.not_probed),
+            (fabric.erspan == 0, Reason.no_mirror_session),
+            (alerted, Reason.alert_open),
+        ):
+            reasons[where] = reason
+        floors = np.minimum(1.0, self._site.promise.loss * needed / np.maximum(self._rate, 1e-9))
+        floors[~self._probed | mirrors.silent] = 1.0
+        return Coverage(reasons, floors.astype(np.float32), self._notices(unseen_loss, last_hop, now), nodes)
+
+    def _notices(self, unseen_loss: list[int], last_hop: np.ndarray, now: float) -> list[Notice]:
+        names, first_tor = self._site.fabric.names, self._site.fabric.first_tor
+        notices = [
+            Notice(kind="unobserved_loss", switch=names[s], text=f"probes are lost at or beside {names[s]}, whose mirror shows nothing")
+            for s in unseen_loss
+        ]
+        for tor in np.flatnonzero(last_hop)[:MOST_NOTICES].tolist():
+            text = f"single probes vanish between {names[tor]} and its hosts; either could be the cause"
+            notices.append(Notice(kind="last_hop_loss", switch=names[tor], text=text))
+        for rack in np.flatnonzero(self._troubled_for >= 2.0)[:MOST_NOTICES].tolist():
+            name, slow = names[first_tor + rack], now - self._slow_at[rack] < 3
+            share = 1 - self._racks[rack, PROMPT] / self._racks[rack, SENT]
+            text = f"hosts under {name} are {'overloaded' if slow else 'silent'}: {share:.0%} of probes get no prompt reply"
+            notices.append(Notice(kind="hosts_overloaded" if slow else "hosts_silent", switch=name, text=text))
+        return notices[:MOST_NOTICES]

@@ -1,0 +1,72 @@
+"""Switches already found at fault: their loss is no news, and they are probed until they are seen to be clean."""
+
+import math
+from dataclasses import dataclass, field
+
+from hopsight.localizer.boundaries import AFTER, BEFORE, LIKELY, Clue, Path, Symptom
+from hopsight.plan import Flow
+from hopsight.records import AlertEvent
+from hopsight.topology.fabric import Fabric
+
+# Clean for this long, so that a flapping fault is one alert, and for enough probes that the old rate
+# would have harmed this many.
+CLEAN_S, CLEAN_DROPS = 40.0, 10
+LOSING_S, UNSEEN_MEMORY_S = 6.0, 10.0
+STILL_LOSING, MOST_BELIEF = 7.0, 12.0  # log odds; one background drop is not enough
+
+
+@dataclass
+class Culprit:
+    switch: int
+    share: float  # of the probes in flows that it harms
+    losing_at: float
+    sides: set[int] = field(default_factory=lambda: {BEFORE, AFTER})
+    peer: int | None = None
+    recheck: list[tuple[int, Flow]] = field(default_factory=list)  # none for a switch that may not be named
+    belief: float = MOST_BELIEF
+    clean_probes: int = 0
+
+    @classmethod
+    def of_alert(cls, fabric: Fabric, alert: AlertEvent, now: float) -> "Culprit":
+        share = alert.loss.estimate if alert.loss and alert.kind in ("loss", "corruption") else 1.0
+        flows = [(prober, Flow(port, payload, nic, tuple(way))) for prober, port, payload, nic, *way in alert.recheck]
+        return cls(fabric.number[alert.switch], share, now, peer=fabric.number.get(alert.peer or ""), recheck=flows)
+
+    def weight_in(self, clue: Clue) -> float:
+        """The chance that a probe which this fault dropped would leave that clue."""
+        weight = 0.0
+        for at, side, chance in clue.places:
+            hop = clue.path.hops[at]
+            far_end = hop.switch == self.peer and self.switch == (hop.following if side == AFTER else hop.source)
+            weight = max(weight, chance * (far_end or (hop.switch == self.switch and side in self.sides)))
+        return weight
+
+    def saw_loss(self, clue: Clue, background: float, now: float) -> None:
+        count = clue.found.probes if clue.symptom is Symptom.DEAD_FLOW else clue.count
+        self.belief = min(MOST_BELIEF, self.belief + count * math.log1p(self.share / (clue.innocent + background)))
+        if self.belief >= STILL_LOSING:
+            self.losing_at, self.clean_probes = now, 0
+
+    def saw_recheck(self, path: Path) -> None:
+        """Only probes that were seen beyond the switch count, so silence alone never resolves an alert."""
+        passed = min(path.trail.passed[2 * at] for at, hop in enumerate(path.hops) if hop.switch == self.switch)
+        self.belief = max(0.0, self.belief - self.share * passed)
+        self.clean_probes += passed
+
+    def is_losing(self, now: float) -> bool:
+        return now - self.losing_at < LOSING_S
+
+    def is_clean(self, now: float) -> bool:
+        return now - self.losing_at >= CLEAN_S and self.clean_probes * self.share >= CLEAN_DROPS
+
+
+def explain_away(culprits: dict[int, Culprit], clue: Clue, background: float, now: float) -> bool:
+    """Whether a known fault is the likely cause. If not, what known faults could spill here is added to `innocent`."""
+    near = [culprits[switch] for switch in {hop.switch for hop in clue.path.hops} & culprits.keys()]
+    weights = [(culprit, culprit.weight_in(clue)) for culprit in near]
+    likely = [culprit for culprit, weight in weights if weight >= LIKELY]
+    if len(likely) == 1:  # if two could have done it, neither's alert is kept open by it
+        likely[0].saw_loss(clue, background, now)
+    if not likely and clue.symptom is Symptom.LOSS:
+        clue.innocent += sum(2 * culprit.share * weight for culprit, weight in weights)
+    return bool(likely)

@@ -1,0 +1,151 @@
+"""From trails to findings: files the clues, weighs them, and asks for the probes that would settle the rest."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from random import Random
+
+import numpy as np
+
+from hopsight.localizer.blame import Fault, Inquiry
+from hopsight.localizer.boundaries import LIKELY, UNKNOWN, Clue, Path, Symptom
+from hopsight.localizer.coverage import Surveyor
+from hopsight.localizer.culprits import Culprit, explain_away
+from hopsight.localizer.dossier import Dossier
+from hopsight.localizer.experiments import cross_checks
+from hopsight.localizer.mirrors import Mirrors
+from hopsight.localizer.verdict import Finding, Thresholds, decide, witnesses
+from hopsight.messages import Order, Trail
+from hopsight.plan import Burst
+from hopsight.topology.fabric import Fabric
+
+ROUND_DROPS, SHORTEST_ROUND, LONGEST_ROUND = 3, 32, 12_000
+ROUND_WAIT_S, LINGER_WAIT_S, QUICK_ROUNDS, SLOW_ROUND_S, COLD_S = 0.7, 2.5, 16, 1.0, 6.0
+
+
+@dataclass
+class Case:
+    """A switch that more probes were ordered for."""
+
+    rounds: int = 0
+    busy_until: float = 0.0  # its order is under way
+    ordered_at: float = 0.0
+
+
+class Detective:
+    def __init__(
+        self,
+        fabric: Fabric,
+        mirrors: Mirrors,
+        surveyor: Surveyor,
+        order: Callable[[int, Order], None],
+        accuse: Callable[[Finding, list[Clue], bool], None],
+        thresholds: Thresholds,
+    ) -> None:
+        self._fabric, self._mirrors, self._surveyor = fabric, mirrors, surveyor
+        self._order, self._accuse, self._thresholds = order, accuse, thresholds
+        self.dossier, self.culprits = Dossier(fabric, mirrors), dict[int, Culprit]()
+        self._cases: dict[tuple[Symptom, int], Case] = {}
+        self._due: dict[tuple[Symptom, int], None] = {}  # to be weighed, in order of arrival
+        self._random = Random(0)
+
+    def read(self, trail: Trail, now: float) -> None:
+        path = Path(self._fabric, trail, self._mirrors.is_dark)
+        self._mirrors.watch(path, now)
+        self._note_last_hop(path, now)
+        for culprit in (self.culprits[switch] for switch in path.by_switch.keys() & self.culprits.keys()):
+            if any(flow == trail.flow for _, flow in culprit.recheck):
+                culprit.saw_recheck(path)
+        news, spoilt = [], set[int]()
+        for clue in self.dossier.clues_in(path, now):
+            if explain_away(self.culprits, clue, self.dossier.background(), now):
+                spoilt |= clue.switches()
+            else:
+                news.append(clue)
+                self._due |= dict.fromkeys((clue.symptom, switch) for switch in sorted(clue.switches() - {UNKNOWN}))
+        self.dossier.file(path, news, spoilt, now)
+        for symptom in Symptom if trail.tag else ():
+            if (case := self._cases.get((symptom, trail.tag - 1))) and case.rounds <= QUICK_ROUNDS:
+                case.busy_until = now
+
+    def _note_last_hop(self, path: Path, now: float) -> None:
+        trail = path.trail
+        if trail.flow.nic >= 0 and trail.answered > trail.sent / 2:
+            host_side = max(point for point in path.points if point < 2 * trail.outward_hops)
+            singles = sum(f.runs for f in trail.breaks if f.point == host_side and 2 * f.runs > f.probes)
+            self._surveyor.lost_on_last_hop(path.switch_at(host_side), singles, now)
+
+    def work(self, now: float, most_inquiries: int = 40) -> None:
+        for key, case in list(self._cases.items()):
+            if now - case.ordered_at > COLD_S:
+                del self._cases[key]
+            elif 0 < case.busy_until <= now:
+                case.busy_until, self._due[key] = 0.0, None
+        for _ in range(most_inquiries):
+            if not self._due:
+                break
+            symptom, switch = key = next(iter(self._due))
+            del self._due[key]
+            if inquiry := self.dossier.inquiry(symptom, switch, set(self.culprits), now):
+                self._weigh(inquiry, symptom, switch, now)
+
+    def _weigh(self, inquiry: Inquiry, symptom: Symptom, switch: int, now: float) -> None:
+        near = {switch}.union(*(clue.switches() for clue in inquiry.clues if switch in clue.switches()))
+        score, faults = inquiry.explain(np.ones(len(inquiry.theories), bool))
+        faults = [fault for fault in faults if inquiry.theories[fault.theory].switch in near]
+        for fault in faults:
+            if (finding := decide(inquiry, score, fault, self._thresholds)) and self._settle(finding, now):
+                self._due[symptom, switch] = None  # what is left is weighed afresh
+                return
+        for fault in [*faults, *filter(None, [inquiry.strongest(inquiry.about(switch))] if not faults else [])]:
+            self._pursue(inquiry, fault, now)
+            self._due.pop((symptom, inquiry.theories[fault.theory].switch), None)
+
+    def _settle(self, finding: Finding, now: float) -> bool:
+        """Names the switch if it was in view, and otherwise only remembers that the loss is there."""
+        switch, since, mirrors = finding.switch, finding.clues[0].at, self._mirrors
+        shown, down = witnesses(finding), False
+        if finding.symptom is Symptom.DEAD_FLOW and not mirrors.heard(switch, since):
+            # Dead, or only unmirrored? A dead switch also stops carrying the probes that bounce off it.
+            down = not self._surveyor.carrying[switch] and not mirrors.bypassed[switch]
+            if not down and not mirrors.is_dark(switch):
+                return False
+            shown = shown if down and self._fabric.erspan[switch] else []
+        if finding.peer is not None and not mirrors.heard(finding.peer, since):
+            return False
+        if not shown and any(c.path.by_switch[switch][1] < 0.9 * c.path.by_switch[switch][0] for c in finding.clues):
+            return False  # it is in view, and more evidence will come
+        share = 1.0 if finding.symptom is Symptom.DEAD_FLOW else finding.share
+        sides = {p.side for c in finding.clues for p in c.places if p.weight >= LIKELY and c.path.hops[p.hop].switch == switch}
+        culprit = self.culprits.setdefault(switch, Culprit(switch, share, now, set(), finding.peer))
+        culprit.sides |= sides
+        culprit.losing_at, culprit.clean_probes = now, 0
+        self.dossier.close(switch, share)
+        for symptom in Symptom:
+            self._cases.pop((symptom, switch), None)
+        if shown:
+            self._accuse(finding, shown, down)
+        return True
+
+    def _pursue(self, inquiry: Inquiry, fault: Fault, now: float) -> None:
+        theory, weights = inquiry.theories[fault.theory], inquiry.weights[fault.theory]
+        clues = [clue for clue, w in zip(inquiry.clues[fault.since :], weights[fault.since :], strict=True) if w >= LIKELY]
+        if fault.gain < self._thresholds.pursue or not clues or now - clues[-1].at > COLD_S:
+            return
+        clue, trail = clues[-1], clues[-1].path.trail
+        if any((case := self._cases.get((clue.symptom, s))) and case.busy_until > now for s in clue.switches()):
+            return
+        case = self._cases.setdefault((clue.symptom, theory.switch), Case())
+        dead = clue.symptom is Symptom.DEAD_FLOW
+        probes = SHORTEST_ROUND if dead else int(np.clip(ROUND_DROPS / fault.share, SHORTEST_ROUND, LONGEST_ROUND))
+        others = cross_checks(self._fabric, clue, self._random) if dead or sum(c.count for c in clues) > 1 else []
+        flows = [] if dead else [trail.flow]
+        bursts = [Burst(flow, probes, True, theory.switch + 1) for flow in flows]
+        bursts += [Burst(flow, max(SHORTEST_ROUND, probes // 2), True, theory.switch + 1) for flow in others]
+        hop = clue.path.hops[clue.places[0].hop]
+        linger = not hop.outward and clue.path.hops[trail.outward_hops].switch in self._surveyor.starved_racks()
+        case.rounds, case.ordered_at = case.rounds + 1, now
+        case.busy_until = now + (LINGER_WAIT_S if linger else SLOW_ROUND_S if case.rounds > QUICK_ROUNDS else ROUND_WAIT_S)
+        if case.rounds > QUICK_ROUNDS and fault.gain > self._thresholds.fault:
+            self._surveyor.unlocated_at[list(clue.switches() - {UNKNOWN})] = now
+        if bursts:
+            self._order(trail.prober, Order(bursts, linger))

@@ -1,0 +1,174 @@
+"""The last minute of evidence, filed by switch: the clues, and the probes that crossed unharmed."""
+
+from collections import defaultdict, deque
+from dataclasses import replace
+
+import numpy as np
+
+from hopsight.localizer.blame import Inquiry, Theory, is_large, trait_reader
+from hopsight.localizer.boundaries import AFTER, NEGLIGIBLE, UNKNOWN, Clue, Path, Place, Symptom
+from hopsight.localizer.mirrors import Mirrors
+from hopsight.messages import Break
+from hopsight.topology.fabric import Fabric
+
+MEMORY_S, MOST_CLUES = 60.0, 96
+# What a healthy switch is taken to lose until its peers have shown otherwise, and how many crossings that counts for.
+PRIOR_LOSS, PRIOR_CROSSINGS, BACKGROUND_MARGIN, BACKGROUND_S = 2e-6, 1e6, 1.5, 300.0
+INNOCENT_CORRUPTION, INNOCENT_DEAD_FLOW, INNOCENT_DEAD_END, DEAD_END_WAIT_S = 1e-6, 1e-4, 0.02, 3.0
+SURPRISE = 4  # lost probes are a clue only if they are this many times what loss further on would leave here
+AT, PROBES, FLOWS, LARGE, OUTWARD, TRAITS = range(6)  # columns of a crossing
+
+
+class Dossier:
+    def __init__(self, fabric: Fabric, mirrors: Mirrors) -> None:
+        self._fabric, self._mirrors, self.traits = fabric, mirrors, trait_reader(fabric)
+        self._crossings: defaultdict[int, deque[tuple]] = defaultdict(deque)
+        self._clues: defaultdict[int, list[Clue]] = defaultdict(list)
+        self._lost, self._crossed = np.zeros((2, len(fabric)))
+        self._numbered, self._false_skips = np.zeros((2, len(fabric)))
+        self._background = PRIOR_LOSS
+
+    # Reading trails
+
+    def clues_in(self, path: Path, now: float) -> list[Clue]:
+        trail = path.trail
+        if trail.numbered:
+            tor = path.hops[trail.outward_hops - 1].switch
+            self._numbered[tor] += trail.numbered
+            self._false_skips[tor] += trail.false_skips
+        clues = [self._loss(path, found, now) for found in trail.breaks if found.until or found.point != path.dead_at]
+        if (dead_at := path.dead_at) is not None:
+            found = max((found for found in trail.breaks if found.point == dead_at), key=lambda found: found.probes)
+            dead = Clue(Symptom.DEAD_FLOW, now, path, found, [], INNOCENT_DEAD_FLOW)
+            dead.places = path.reach(dead_at, lambda point: 0.0).places
+            # Short of the host, a dead flow's other breaks are only its lost copies.
+            clues = [*clues] if not dead.places else [dead]
+        return [clue for clue in clues if clue]
+
+    def _loss(self, path: Path, found: Break, now: float) -> Clue | None:
+        if found.until:
+            places = path.reach(found.point, lambda point: float(point < found.until)).places
+            return Clue(Symptom.CORRUPTION, now, path, found, places, INNOCENT_CORRUPTION)
+        reach = path.reach(found.point, path.miss_chance)
+        if reach.end > 0.9 or (reach.end > 0.3 and not found.skipped):
+            return None  # the host, or the prober, gets the benefit of the doubt
+        spill = path.spill(reach)
+        if found.skipped:
+            tor = path.switch_at(found.point)
+            spill *= min(1.0, (2 * self._false_skips[tor] + 3) / (self._numbered[tor] + 1))
+        places = [place for place in reach.places if place.weight >= NEGLIGIBLE]
+        clue = Clue(Symptom.LOSS, now, path, found, places, spill / path.trail.sent)
+        return clue if found.probes >= SURPRISE * spill and UNKNOWN not in clue.switches() else None
+
+    def file(self, path: Path, clues: list[Clue], spoilt: set[int], now: float) -> None:
+        """`spoilt` are the switches for which a known fault's loss hides what this burst would have shown."""
+        trail, dead = path.trail, next((clue for clue in clues if clue.symptom is Symptom.DEAD_FLOW), None)
+        if dead and any(_same_flow(dead, old) for switch in dead.switches() for old in self._clues.get(switch, ())):
+            return
+        for at, hop in enumerate(path.hops):
+            if hop.switch >= 0 and hop.switch not in spoilt and (probes := path.entered(at)):
+                large = hop.outward and is_large(trail.flow.payload)
+                self._crossings[hop.switch].append((now, probes * (not dead), 1, large, hop.outward, *self.traits(hop)))
+                self._crossed[hop.switch] += probes * (not dead)
+        for clue in clues:
+            for switch in clue.switches(NEGLIGIBLE) - {UNKNOWN}:
+                self._clues[switch].append(clue)
+                del self._clues[switch][:-MOST_CLUES]
+            if clue.symptom is Symptom.LOSS and clue.innocent < 1e-4:
+                self._lost[path.hops[clue.places[0].hop].switch] += clue.count
+
+    def close(self, switch: int, share: float) -> None:
+        """The switch is found to be at fault: its clues are explained, and say nothing about the background."""
+        for clue in self._clues.pop(switch, []):
+            if switch not in clue.switches():
+                clue.innocent += share * sum(p.weight for p in clue.places if clue.path.hops[p.hop].switch == switch)
+                continue
+            first = clue.path.hops[clue.places[0].hop].switch
+            self._lost[first] = max(0.0, self._lost[first] - clue.count * (clue.symptom is Symptom.LOSS))
+            for other in clue.switches(NEGLIGIBLE) & self._clues.keys():
+                self._clues[other] = [kept for kept in self._clues[other] if kept is not clue]
+
+    def age(self, now: float, seconds: float) -> None:
+        for switch, crossings in list(self._crossings.items()):
+            while crossings and crossings[0][AT] < now - MEMORY_S:
+                crossings.popleft()
+            if not crossings:
+                del self._crossings[switch]
+        kept = {switch: [clue for clue in clues if clue.at >= now - MEMORY_S] for switch, clues in self._clues.items()}
+        self._clues = defaultdict(list, {switch: clues for switch, clues in kept.items() if clues})
+        for counts in (self._lost, self._crossed, self._numbered, self._false_skips):
+            counts *= np.exp(-seconds / BACKGROUND_S)
+
+    # Weighing them
+
+    def background(self) -> float:
+        """What healthy switches lose, from all of them together. One that loses far more is not listened to."""
+        lossy, crossed = np.flatnonzero(self._lost), self._crossed.sum() + PRIOR_CROSSINGS
+        for _ in range(2):
+            lost = np.minimum(self._lost[lossy], 3 * self._background * self._crossed[lossy] + 2).sum()
+            self._background = float(lost + PRIOR_LOSS * PRIOR_CROSSINGS) / crossed
+        return BACKGROUND_MARGIN * max(self._background, PRIOR_LOSS)
+
+    def inquiry(self, symptom: Symptom, switch: int, known: set[int], now: float) -> Inquiry | None:
+        """Everything that bears on a switch, on those that could be blamed instead, and on their own rivals."""
+        suspects, clues, reached = {switch}, dict[int, Clue](), set[int]()
+        for ring in range(3):
+            for suspect in suspects - reached:
+                reached.add(suspect)
+                for clue in self._clues.get(suspect, ()):
+                    if clue.symptom is symptom and id(clue) not in clues and (read := self._reread(clue, known, now)):
+                        clues[id(clue)] = read
+            if ring < 2:
+                suspects = suspects.union(*(clue.switches(NEGLIGIBLE) for clue in clues.values())) - {UNKNOWN}
+        if not clues:
+            return None
+        own = sorted(clues.values(), key=lambda clue: (switch in clue.switches(), clue.at))[-2 * MOST_CLUES :]
+        ordered, least_share = sorted(own, key=lambda clue: clue.at), 0.0
+        innocent = np.array([clue.innocent for clue in ordered])
+        if symptom is Symptom.LOSS:
+            background = self.background()
+            innocent += [background * max(1, sum(p.weight for p in clue.places if p.side == AFTER)) for clue in ordered]
+            least_share = 8 * background
+        return Inquiry(ordered, innocent, suspects, self.traits, lambda *args: self._exposure(symptom, *args), least_share)
+
+    def _reread(self, clue: Clue, known: set[int], now: float) -> Clue | None:
+        """A dead flow cannot measure the mirrors beyond its end, so it is read in the light of other bursts."""
+        if clue.symptom is not Symptom.DEAD_FLOW:
+            return clue
+        path = clue.path
+        reach = path.reach(clue.found.point, lambda point: float(not self._mirrors.clear(path.switch_at(point), clue.at)))
+        places = [place for place in reach.places if place.weight]
+        unknown = next((place for place in places if path.hops[place.hop].switch == UNKNOWN), None)
+        if not unknown:
+            return None if reach.end else replace(clue, places=places)
+        # The next switch is unknown. Tours cross every candidate on known paths, so if one of those were
+        # at fault it would soon have clues of its own.
+        before: list[Place] = places[: places.index(unknown)]
+        if not before or now - clue.at < DEAD_END_WAIT_S:
+            return None
+        last = path.hops[before[-1].hop]
+        for candidate in (self._fabric.below if last.to_below else self._fabric.above)[last.switch]:
+            rivals = [old for old in self._clues.get(candidate, ()) if old.symptom is Symptom.DEAD_FLOW]
+            if candidate in known or self._mirrors.is_dark(candidate):
+                return None
+            if any(UNKNOWN not in old.switches() and last.switch not in old.switches() for old in rivals):
+                return None
+        return replace(clue, places=before, innocent=INNOCENT_DEAD_END)
+
+    def _exposure(self, symptom: Symptom, theories: list[Theory], times: np.ndarray) -> np.ndarray:
+        recent = []
+        for crossing in reversed(self._crossings.get(theories[0].switch, ())):
+            if crossing[AT] < times[0]:
+                break
+            recent.append(crossing)
+        rows, table = np.array(recent, np.float64).reshape(-1, TRAITS + 8), np.array(theories, np.int64)
+        amount = rows[:, FLOWS if symptom is Symptom.DEAD_FLOW else PROBES]
+        if symptom is Symptom.CORRUPTION:  # a reset has no payload
+            amount = amount * rows[:, OUTWARD]
+        matching = (rows[:, TRAITS + table[:, 2]] == table[:, 3]) & (rows[:, LARGE, None] >= table[:, 4])
+        since = np.concatenate([np.zeros((1, len(table))), np.cumsum(matching * amount[:, None], axis=0)])
+        return np.maximum(since[np.searchsorted(-rows[:, AT], -times, side="right")].T, 1.0)
+
+
+def _same_flow(one: Clue, other: Clue) -> bool:
+    return one.symptom is other.symptom and one.path.trail[:2] == other.path.trail[:2]

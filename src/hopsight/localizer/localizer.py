@@ -1,0 +1,169 @@
+"""A localizer: turns trails into alerts, and the probers' and analyzers' counts into coverage. It has no socket."""
+
+import time
+from collections import Counter, defaultdict
+from random import Random
+
+import numpy as np
+
+from hopsight import messages
+from hopsight.localizer.alerts import AlertBook
+from hopsight.localizer.boundaries import Clue
+from hopsight.localizer.coverage import Surveyor
+from hopsight.localizer.culprits import UNSEEN_MEMORY_S, Culprit
+from hopsight.localizer.detective import SHORTEST_ROUND, Detective
+from hopsight.localizer.mirrors import Mirrors
+from hopsight.localizer.verdict import Finding, Thresholds, firing
+from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Order, Post
+from hopsight.plan import LOWEST_PORT, Burst, Flow
+from hopsight.records import AlertEvent
+from hopsight.site import Site
+from hopsight.wire.probe import ID_BYTES
+
+SURVEY_S, RECHECK_S, WARM_UP_S, ASLEEP_S = 0.5, 1.0, 1.2, 5.0
+LONGEST_RECHECK, STARVED_RACK_DROPS, MOST_STARVED_RACKS = 4000, 3, 40
+
+
+class Localizer:
+    def __init__(self, site: Site, post: Post, clerk: Clerk, notary: Clerk, thresholds: Thresholds | None = None) -> None:
+        """`notary` is kept for alerts, so that they never queue behind coverage."""
+        self._site, self._post, self._clerk, self._thresholds = site, post, clerk, thresholds or Thresholds()
+        self.counters: Counter[str] = Counter()
+        self._book = AlertBook(notary, self._alert_changed)
+        self._nodes: dict[str, dict[str, float]] = {}
+        self._random, self._publishing = Random(0), False
+        self._now = self._surveyed_at = self._rechecked_at = 0.0
+        self._start_afresh()
+
+    def _start_afresh(self) -> None:
+        """After a pause, or a spell out of use, what was known may be false by now."""
+        self._mirrors = Mirrors(self._site.fabric)
+        self._surveyor = Surveyor(self._site, self._mirrors)
+        self._detective = Detective(
+            self._site.fabric, self._mirrors, self._surveyor, self._order, self._accuse, self._thresholds
+        )
+        self._active_since = np.inf
+        self._book.wanted.clear()
+        for event in self._book.latest.values():
+            self._alert_changed(event)
+
+    def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
+        """Returns when it next has something to do."""
+        asleep, self._now = now - self._now > ASLEEP_S, now
+        active = self._post.name in messages.active_localizers(self._post)
+        if self._active_since < np.inf and (asleep or not active):
+            self._start_afresh()
+        if not active:
+            return now + SURVEY_S
+        if self._active_since == np.inf:
+            self._active_since = self._surveyed_at = now
+        for sender, message in letters:
+            self._read(sender, message, now)
+        self._detective.work(now)
+        self._book.tick(now)
+        if now - self._surveyed_at >= SURVEY_S:
+            self._survey(now)
+        if now - self._rechecked_at >= RECHECK_S:
+            self._rechecked_at = now
+            self._recheck(now)
+        return now + 0.1
+
+    @property
+    def _in_charge(self) -> bool:
+        return self._post.live(LOCALIZER)[:1] == [self._post.name]
+
+    def _read(self, sender: str, message: tuple, now: float) -> None:
+        match message:
+            case messages.Trails(trails):
+                self.counters["trails"] += len(trails)
+                for trail in trails:
+                    if trail.sent and max(trail.switches) < len(self._site.fabric):
+                        self._detective.read(trail, now)
+            case messages.MirrorHealth() if len(message.copies) == len(self._site.fabric):
+                self._mirrors.count(message, now)
+                self._nodes[sender] = message.counters
+            case messages.Watch():
+                self._surveyor.hear(sender, message, now)
+                self._nodes[sender] = message.counters
+
+    def _order(self, prober: int, order: Order) -> None:
+        """A flow's path depends on its prober, so the same one sends it again if it can."""
+        names, live = self._site.fabric.prober_names, self._post.live(PROBER)
+        if self._in_charge and live:
+            name = names[prober % len(names)]
+            self._post.send(PROBER, name if name in live else live[prober % len(live)], order)
+
+    # Alerts
+
+    def _accuse(self, finding: Finding, shown: list[Clue], down: bool) -> None:
+        event = firing(self._site.fabric, finding, shown, down, 0, time.time())
+        culprit = self._detective.culprits[finding.switch]
+        culprit.recheck = [*Culprit.of_alert(self._site.fabric, event, self._now).recheck, *culprit.recheck][:12]
+        self._book.append(event)
+        self._advise(self._now)
+
+    def _alert_changed(self, event: AlertEvent) -> None:
+        if (switch := self._site.fabric.number.get(event.switch)) is None:
+            return
+        culprits = self._detective.culprits
+        if event.state == "resolved":
+            if self._book.wanted.get(event.switch, event).state == "resolved":
+                culprits.pop(switch, None)
+        elif switch not in culprits or not culprits[switch].recheck:
+            culprits[switch] = Culprit.of_alert(self._site.fabric, event, self._now)
+            self._detective.dossier.close(switch, culprits[switch].share)
+
+    def _recheck(self, now: float) -> None:
+        fabric, rechecks = self._site.fabric, defaultdict[int, list[Burst]](list)
+        for switch, culprit in list(self._detective.culprits.items()):
+            name = fabric.names[switch]
+            if not culprit.recheck:  # loss in the dark is looked at anew when it stops, or the mirror is back
+                if now - culprit.losing_at > UNSEEN_MEMORY_S or self._mirrors.heard(switch, now - RECHECK_S):
+                    del self._detective.culprits[switch]
+            elif not culprit.is_clean(now):
+                prober, flow = self._random.choice(culprit.recheck)
+                rechecks[prober].append(Burst(flow, int(np.clip(1 / culprit.share, SHORTEST_ROUND, LONGEST_RECHECK))))
+            elif self._book.is_open(name):
+                cleared = {"state": "resolved", "at": time.time(), "evidence": [], "by": None, "note": None}
+                self._book.append(self._book.latest[name].model_copy(update=cleared))
+        for prober, bursts in rechecks.items():
+            self._order(prober, Order(bursts))
+        self._watch_starved_racks()
+
+    def _watch_starved_racks(self) -> None:
+        """Scouts say nothing about a rack whose hosts are slow, so its host ports are tested with marked probes."""
+        fabric, orders = self._site.fabric, defaultdict[int, list[Burst]](list)
+        tors = [] if self._site.rates.capped else self._surveyor.starved_racks().tolist()
+        for tor in self._random.sample(tors, min(len(tors), MOST_STARVED_RACKS)):
+            nic = self._random.randrange(*fabric.rack_start[tor - fabric.first_tor :][:2].tolist())
+            flow = Flow(self._random.randrange(LOWEST_PORT, 65536), ID_BYTES, nic)
+            orders[tor % len(fabric.prober_names)].append(Burst(flow, int(STARVED_RACK_DROPS / self._site.promise.loss)))
+        for prober, bursts in orders.items():
+            self._order(prober, Order(bursts, linger=True))
+
+    # Coverage
+
+    def _survey(self, now: float) -> None:
+        seconds, self._surveyed_at = now - self._surveyed_at, now
+        self._surveyor.survey(now, seconds)
+        self._detective.dossier.age(now, seconds)
+        if now - self._active_since < WARM_UP_S:
+            return
+        self._mirrors.age(now, seconds, self._surveyor.carrying)
+        self._advise(now)
+        if self._in_charge and not self._publishing:
+            culprits, live = self._detective.culprits.values(), {*self._post.live(PROBER), *self._post.live(ANALYZER)}
+            nodes = {name: counters for name, counters in self._nodes.items() if name in live}
+            nodes[f"{LOCALIZER}/{self._post.name}"] = dict(self.counters)
+            alerted, unseen = ([c.switch for c in culprits if bool(c.recheck) == named] for named in (True, False))
+            self._publishing = True
+            self._clerk.ask(
+                "publish_coverage", self._post.name, self._surveyor.report(alerted, unseen, nodes, now),
+                then=lambda _: setattr(self, "_publishing", False),
+            )  # fmt: skip
+
+    def _advise(self, now: float) -> None:
+        culprits = self._detective.culprits.values()
+        losing = [c.switch for c in culprits if c.is_losing(now) and (c.recheck or self._mirrors.is_dark(c.switch))]
+        for prober in self._post.live(PROBER) if self._in_charge else ():
+            self._post.send(PROBER, prober, messages.Advice(losing, self._surveyor.top_up))

@@ -1,0 +1,51 @@
+"""How well each switch's mirror is working, from the analyzers' running counts and from single bursts."""
+
+import numpy as np
+
+from hopsight.localizer.boundaries import Path
+from hopsight.messages import MirrorHealth
+from hopsight.topology.fabric import Fabric
+
+SILENT_S, HEALTH_LAG_S, MEMORY_S = 3.0, 0.7, 4.0
+LOSSY_SHARE, TELLING_PASSES = 0.6, 16
+
+
+class Mirrors:
+    def __init__(self, fabric: Fabric) -> None:
+        self._declared = fabric.erspan > 0
+        self._heard_at, self._clear_at, self._murky_at = np.full((3, len(fabric)), -np.inf)
+        self._passed, self._missed = np.zeros((2, len(fabric)))
+        self.silent = np.ones(len(fabric), bool)
+        self.bypassed = np.zeros(len(fabric), bool)  # packets have crossed it since it fell silent
+
+    def count(self, health: MirrorHealth, now: float) -> None:
+        self._heard_at[health.copies > 0] = now - HEALTH_LAG_S
+        self._passed += health.passed
+        self._missed += health.missed
+
+    def watch(self, path: Path, now: float) -> None:
+        for switch, (passed, missed) in path.by_switch.items():
+            if switch >= 0 and passed >= TELLING_PASSES:
+                (self._murky_at if missed > 0.45 * passed else self._clear_at)[switch] = now
+        if (dead_at := path.dead_at) is not None and dead_at >= 0 and path.trail.copies[dead_at] > path.trail.sent / 2:
+            self._clear_at[path.switch_at(dead_at)] = now
+
+    def age(self, now: float, seconds: float, carrying: np.ndarray) -> None:
+        self._passed *= np.exp(-seconds / MEMORY_S)
+        self._missed *= np.exp(-seconds / MEMORY_S)
+        self.silent = self._heard_at < now - SILENT_S - HEALTH_LAG_S
+        self.bypassed = self.silent & (self.bypassed | carrying)
+
+    @property
+    def lossy(self) -> np.ndarray:
+        return self._missed > LOSSY_SHARE * self._passed + 2 * np.sqrt(self._passed) * 0.5 + 2
+
+    def is_dark(self, switch: int) -> bool:
+        return bool(self.silent[switch] or not self._declared[switch])
+
+    def clear(self, switch: int, since: float) -> bool:
+        """Whether bursts since then have shown its copies arriving, and none has shown otherwise."""
+        return switch >= 0 and self._clear_at[switch] >= since > self._murky_at[switch]
+
+    def heard(self, switch: int, since: float) -> bool:
+        return self._declared[switch] and max(self._heard_at[switch], self._clear_at[switch]) >= since

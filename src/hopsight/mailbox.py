@@ -1,0 +1,169 @@
+"""The post between nodes, over ZeroMQ.
+
+Every letter carries the sender's clock reading and echoes the last one it had from the receiver. A receiver
+so tells a letter's age by its own clock alone, drops what sat in a buffer through a pause or a partition, and
+calls a peer live only while letters pass both ways.
+"""
+
+import hashlib
+import hmac
+import time
+from collections import Counter, deque
+from dataclasses import dataclass
+from typing import Any
+
+import msgpack
+import numpy as np
+import zmq
+
+from hopsight.config import Config, Service
+from hopsight.messages import ANALYZER, COPY, LOCALIZER, MESSAGES, PROBER, RECORDS
+
+HEARTBEAT_S, LIVE_S, STALE_S = 0.25, 1.2, 3.0
+QUEUE_LETTERS, MAX_LETTER_BYTES, SEAL_BYTES = 1000, 64 << 20, 16
+
+_TUPLES = (tuple, *RECORDS, *MESSAGES)
+_DTYPES = [COPY, *map(np.dtype, ("u4", "i4", "f4"))]
+_ARRAY = 127
+
+
+def encode(value: object) -> bytes:
+    return msgpack.packb(value, default=_extend, strict_types=True)
+
+
+def _extend(value: Any) -> object:
+    if isinstance(value, np.ndarray):
+        return msgpack.ExtType(_ARRAY, encode([_DTYPES.index(value.dtype), list(value.shape), value.tobytes()]))
+    if isinstance(value, np.generic):
+        return value.item()
+    return msgpack.ExtType(_TUPLES.index(type(value)), encode(list(value)))
+
+
+def decode(encoded: bytes) -> Any:
+    return msgpack.unpackb(encoded, ext_hook=_restore)
+
+
+def _restore(code: int, encoded: bytes) -> object:
+    fields = decode(encoded)
+    if code == _ARRAY:
+        return np.frombuffer(fields[2], _DTYPES[fields[0]]).reshape(fields[1]).copy()
+    return _TUPLES[code](*fields) if code else tuple(fields)
+
+
+def configured_mailboxes(config: Config) -> dict[str, Service]:
+    found = {f"{PROBER}/{name}": prober.mailbox for name, prober in config.probers.items()}
+    for name, analyzer in config.analyzers.items():
+        found |= {f"{ANALYZER}/{name}": analyzer.mailbox, f"{LOCALIZER}/{name}": analyzer.localizer}
+    return found
+
+
+@dataclass
+class Peer:
+    address: str
+    socket: zmq.Socket
+    stamp: float = 0.0  # its clock, as last heard
+    echo: float = -np.inf  # our clock, as it last heard it
+    written_at: float = 0.0
+
+
+class Mailbox:
+    def __init__(self, config: Config, role: str, name: str) -> None:
+        self.name, self.label = name, f"{role}/{name}"
+        self.counters: Counter[str] = Counter()
+        self._key = hashlib.blake2b(config.secret(), person=b"mailbox", digest_size=32).digest()
+        self._context = zmq.Context()
+        self._context.setsockopt(zmq.LINGER, 0)
+        self._peers: dict[str, Peer] = {}
+        self._own: deque[tuple[str, tuple]] = deque(maxlen=QUEUE_LETTERS)
+        self._live: dict[str, list[str]] = {}
+        self._beat_at = 0.0
+        services = configured_mailboxes(config)
+        self.address = services[self.label].reach
+        self.inbox = self._context.socket(zmq.PULL)
+        self.inbox.setsockopt(zmq.MAXMSGSIZE, MAX_LETTER_BYTES)
+        self.inbox.bind(f"tcp://{services[self.label].listen}")
+        self._configured = {label: service.reach for label, service in services.items()}
+        self.meet({})
+
+    def meet(self, registered: dict[str, str]) -> None:
+        """Connects to machines that joined, or moved, after this one read its configuration."""
+        for label, address in (self._configured | registered).items():
+            known = self._peers.get(label)
+            if label == self.label or (known and known.address == address):
+                continue
+            if known:
+                known.socket.close()
+            socket = self._context.socket(zmq.PUSH)
+            socket.setsockopt(zmq.SNDHWM, QUEUE_LETTERS)
+            socket.setsockopt(zmq.IMMEDIATE, 1)
+            # After a partition, TCP's own retries could keep a healed link silent for a long time.
+            socket.setsockopt(zmq.HEARTBEAT_IVL, 2000)
+            socket.setsockopt(zmq.HEARTBEAT_TIMEOUT, 3000)
+            socket.setsockopt(zmq.CONNECT_TIMEOUT, 1000)
+            socket.setsockopt(zmq.HANDSHAKE_IVL, 2000)
+            socket.connect(f"tcp://{address}")
+            self._peers[label] = Peer(address, socket)
+
+    def live(self, role: str) -> list[str]:
+        return self._live.get(role, [])
+
+    def send(self, role: str, name: str, message: tuple) -> None:
+        label = f"{role}/{name}"
+        if label == self.label:
+            self._own.append((name, message))
+        elif label in self._peers:
+            self._write(self._peers[label], encode(message))
+
+    def _write(self, peer: Peer, body: bytes) -> None:
+        peer.written_at = time.monotonic()
+        header = msgpack.packb([self.label, peer.written_at, peer.stamp])
+        try:
+            peer.socket.send(b"".join((self._sign(header), bytes([len(header)]), header, body)), zmq.NOBLOCK)
+        except zmq.Again:
+            self.counters["letters_dropped"] += bool(body)
+
+    def _sign(self, header: bytes) -> bytes:
+        return hashlib.blake2b(header, key=self._key, digest_size=SEAL_BYTES).digest()
+
+    def collect(self) -> list[tuple[str, tuple]]:
+        """The letters waiting, each with its sender's name. Also keeps the heartbeats going."""
+        letters = [self._own.popleft() for _ in range(len(self._own))]
+        while len(letters) < QUEUE_LETTERS and self.inbox.getsockopt(zmq.EVENTS):
+            if letter := self._open(self.inbox.recv()):
+                letters.append(letter)
+        if (now := time.monotonic()) >= self._beat_at:
+            self._beat(now)
+        return letters
+
+    def _open(self, letter: bytes) -> tuple[str, tuple] | None:
+        body = SEAL_BYTES + 1 + int.from_bytes(letter[SEAL_BYTES : SEAL_BYTES + 1])
+        header = letter[SEAL_BYTES + 1 : body]
+        if not hmac.compare_digest(letter[:SEAL_BYTES], self._sign(header)):
+            self.counters["letters_forged"] += 1
+            return None
+        label, stamp, echo = msgpack.unpackb(header)
+        if not (peer := self._peers.get(label)):
+            return None
+        peer.stamp = stamp
+        if not 0 <= time.monotonic() - echo <= STALE_S:
+            self.counters["letters_stale"] += len(letter) > body
+            return None
+        peer.echo = max(peer.echo, echo)
+        try:
+            return (label.partition("/")[2], decode(letter[body:])) if len(letter) > body else None
+        except (ValueError, TypeError, LookupError):
+            self.counters["letters_malformed"] += 1
+            return None
+
+    def _beat(self, now: float) -> None:
+        self._beat_at, self._live = now + HEARTBEAT_S / 4, {}
+        for label in sorted([self.label, *self._peers]):
+            peer = self._peers.get(label)
+            if peer and now - peer.written_at >= HEARTBEAT_S:
+                self._write(peer, b"")
+            if not peer or now - peer.echo <= LIVE_S:
+                role, _, name = label.partition("/")
+                self._live.setdefault(role, []).append(name)
+
+    def close(self) -> None:
+        self._context.destroy()

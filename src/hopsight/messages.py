@@ -1,0 +1,170 @@
+"""What probers, analyzers and localizers say to each other. None of it is durable, and any of it may be lost."""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple, Protocol
+
+import numpy as np
+
+from hopsight.plan import Burst, Flow
+
+PROBER, ANALYZER, LOCALIZER = "prober", "analyzer", "localizer"
+
+# One mirror copy, cut down to what the join needs. `ticket` is the deciphered token.
+COPY = np.dtype(
+    [
+        ("ticket", "u4"),
+        ("flow", "u4"),
+        ("digest", "u4"),
+        ("switch", "i4"),
+        ("sequence", "u2"),
+        ("prober", "u1"),
+        ("flags", "u1"),
+    ]
+)
+LAYERS, REPLY, EGRESS, WHOLE = 0x1F, 0x20, 0x40, 0x80  # in `flags`; WHOLE if the digest covers the payload
+
+
+class Copies(NamedTuple):
+    """Capture to a batch's owner."""
+
+    records: np.ndarray
+
+
+class Expect(NamedTuple):
+    """Prober to owner, before the batch is sent."""
+
+    batch: int
+    plan: bytes
+
+
+class Sent(NamedTuple):
+    """Prober to owner: a focus batch has had time to come back."""
+
+    batch: int
+
+
+class Traced(NamedTuple):
+    """Owner to prober: the copies so far are set aside, and these are the tracers' paths."""
+
+    batch: int
+    paths: list[list[int]]
+
+
+class Heard(NamedTuple):
+    """Prober to owner. Sent only after `Traced`, so that a reply whose copy was set aside is never missing."""
+
+    batch: int
+    missing: np.ndarray
+
+
+class Report(NamedTuple):
+    """Prober to owner and standby: the last word on a batch's replies."""
+
+    batch: int
+    plan: bytes
+    missing: np.ndarray
+    late: np.ndarray
+    sound: bool  # the prober itself dropped nothing
+    standby: bool
+
+
+class Hints(NamedTuple):
+    """Owner to prober: marked probes of these flows were lost or changed in the network."""
+
+    flows: list[Flow]
+
+
+class Break(NamedTuple):
+    """Probes of one burst that were last seen well at the same mirror point (-1: at none)."""
+
+    point: int
+    until: int  # for corruption, the first point that showed a changed payload; else 0
+    probes: int
+    runs: int  # consecutive probes can share one mishap, so they are one piece of evidence
+    probe_ids: list[int]  # a few of them
+    skipped: bool = False  # the switch's own numbering shows that it made no further copy of these
+
+
+class Trail(NamedTuple):
+    """What became of one marked burst. Mirror point 2h is hop h's ingress, and 2h + 1 its egress."""
+
+    prober: int
+    flow: Flow
+    tag: int
+    sent: int
+    answered: int
+    switches: list[int]  # for each hop, out and back; -1 where no copy showed it
+    outward_hops: int
+    copies: list[int]  # for each point
+    passed: list[int]  # for each point, the probes with some later sign of life
+    missed: list[int]  # of those, how many had no copy there
+    breaks: list[Break]
+    numbered: int  # probes that left their ToR, and whose copies' numbers could have said `skipped`
+    false_skips: int  # how many of those did say so
+
+
+class Trails(NamedTuple):
+    """Owner to localizers."""
+
+    trails: list[Trail]
+
+
+class MirrorHealth(NamedTuple):
+    """Analyzer to localizers, for each switch since the last one."""
+
+    copies: np.ndarray
+    passed: np.ndarray
+    missed: np.ndarray
+    counters: dict[str, float]
+
+
+class Watch(NamedTuple):
+    """Prober to localizers: probes a second over the last while."""
+
+    first_rack: int
+    racks: np.ndarray  # for each of its racks: sent, promptly answered, answered late
+    sweeps: np.ndarray  # for each switch: answered sweeps that crossed it down, up and across
+    solos: np.ndarray  # the same for solo tours
+    followed: float  # the share of missing replies that it could afford to follow up
+    counters: dict[str, float]
+
+
+class Order(NamedTuple):
+    """Localizer to prober: send these."""
+
+    bursts: list[Burst]
+    linger: bool = False  # their hosts are slow, so wait for the replies before summing up
+
+
+class Advice(NamedTuple):
+    """Localizer to probers."""
+
+    losing: list[int]  # switches already known to be dropping packets
+    top_up: np.ndarray  # for each switch, solo tours a second
+
+
+RECORDS = (Flow, Burst, Break, Trail)
+MESSAGES = (Copies, Expect, Sent, Traced, Heard, Report, Hints, Trails, MirrorHealth, Watch, Order, Advice)
+
+
+class Post(Protocol):
+    """A node's link to the others. Sending never blocks, and drops the message if it must."""
+
+    name: str
+
+    def send(self, role: str, name: str, message: tuple) -> None: ...
+
+    def live(self, role: str) -> list[str]:
+        """Those with which messages now pass both ways, in order of name, this node included."""
+        ...
+
+
+def active_localizers(post: Post) -> list[str]:
+    """The first gives the orders. The second hears the same evidence, and so can take over at once."""
+    return post.live(LOCALIZER)[:2]
+
+
+class Clerk(Protocol):
+    """A node's link to the ledger. `then` gets the result later, or an exception if the ledger was unavailable."""
+
+    def ask(self, method: str, *args: object, then: Callable[[Any], None]) -> None: ...

@@ -1,0 +1,158 @@
+"""A batch's plan: a few rows from which any machine can work out every probe in it."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import msgpack
+import numpy as np
+
+from hopsight.jit import hot
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.routes import LENGTH, MAX_HOPS, NIC, WAYPOINTS, route_table, waypoints_of
+from hopsight.wire.octets import mix
+from hopsight.wire.probe import IP_BYTES, MAX_PAYLOAD
+
+NICS, RACKS, ROUTES = range(3)  # what a segment's items are
+LOWEST_PORT = 16384
+
+# Probe i of a segment goes to item `first + (cursor + i) % span`, from `port`, or from a port drawn from
+# the seed if that is 0. `tag` comes back with the result, and says who asked for it.
+SEGMENT = np.dtype(
+    [
+        ("kind", "u1"),
+        ("marked", "u1"),
+        ("payload", "u2"),
+        ("port", "u2"),
+        ("count", "i4"),
+        ("first", "i4"),
+        ("span", "i4"),
+        ("cursor", "i8"),
+        ("tag", "i4"),
+    ]
+)
+TRACER_TAG = -1  # a few marked probes sent only to learn a flow's path
+
+# `nic` and `route` are -1 where the probe has none.
+PROBE = np.dtype(
+    [("index", "i4"), ("nic", "i4"), ("route", "i4"), ("port", "u2"), ("payload", "u2"), ("marked", "u1")], align=True
+)
+
+
+class Flow(NamedTuple):
+    """Probes of one flow from one prober all take the same path, out and back."""
+
+    port: int
+    payload: int
+    nic: int  # -1 for a tour
+    waypoints: tuple[int, ...] = ()
+
+
+class Burst(NamedTuple):
+    flow: Flow
+    probes: int
+    marked: bool = True
+    tag: int = 0
+
+
+@dataclass(frozen=True)
+class Plan:
+    """Marked segments come first, so the marked probes are indexes 0 to `marked` - 1.
+
+    A watch batch sweeps over many targets, and its routes are the fabric's tours. A focus batch is a list
+    of bursts, and brings its own routes.
+    """
+
+    prober: int
+    seed: int
+    segments: np.ndarray
+    routes: np.ndarray | None = None
+
+    @classmethod
+    def of_bursts(cls, prober: int, bursts: list[Burst]) -> "Plan":
+        routes: list[tuple[int, tuple[int, ...]]] = []
+        rows = []
+        for flow, probes, marked, tag in bursts:
+            kind, first = (ROUTES, len(routes)) if flow.waypoints else (NICS, flow.nic)
+            if flow.waypoints:
+                routes.append((flow.nic, flow.waypoints))
+            rows.append((kind, marked, flow.payload, flow.port, probes, first, 1, 0, tag))
+        return cls(prober, 0, np.array(rows, SEGMENT), route_table(routes))
+
+    @property
+    def is_focus(self) -> bool:
+        return self.routes is not None
+
+    @cached_property
+    def starts(self) -> list[int]:
+        return [0, *np.cumsum(self.segments["count"]).tolist()]
+
+    @property
+    def count(self) -> int:
+        return self.starts[-1]
+
+    @cached_property
+    def marked(self) -> int:
+        return self.starts[np.count_nonzero(self.segments["marked"])]
+
+    def route_table(self, tours: np.ndarray) -> np.ndarray:
+        return tours if self.routes is None else self.routes
+
+    def probes(self, fabric: Fabric, tours: np.ndarray, start: int, stop: int) -> np.ndarray:
+        out = np.empty(stop - start, PROBE)
+        expand(self.segments, self.seed, 0, 1, start, stop, fabric.rack_start, self.route_table(tours), out)
+        return out
+
+    def encode(self) -> bytes:
+        routes = None if self.routes is None else self.routes.tobytes()
+        return msgpack.packb([self.prober, self.seed, self.segments.tobytes(), routes])
+
+    @classmethod
+    def decode(cls, encoded: bytes) -> "Plan":
+        prober, seed, segments, routes = msgpack.unpackb(encoded)
+        table = None if routes is None else np.frombuffer(routes, np.int32).reshape(-1, WAYPOINTS + MAX_HOPS).copy()
+        return cls(prober, seed, np.frombuffer(segments, SEGMENT).copy(), table)
+
+    def fits(self, fabric: Fabric, tours: np.ndarray) -> bool:
+        """Whether every item is in this fabric. Compiled loops rely on it."""
+        table, rows = self.route_table(tours), self.segments
+        limits = np.array([len(fabric.nic_address), len(fabric.rack_start) - 1, len(table)])
+        inside = (rows["first"] >= 0) & (rows["span"] > 0) & (rows["first"] + rows["span"] <= limits[rows["kind"]])
+        routes_fit = not self.is_focus or (
+            (table[:, WAYPOINTS:] < len(fabric)).all() and (table[:, NIC] < len(fabric.nic_address)).all()
+        )
+        return bool(inside.all() and routes_fit and self.prober < len(fabric.prober_address))
+
+
+def flow_of(probe: np.void, routes: np.ndarray) -> Flow:
+    waypoints = waypoints_of(routes[probe["route"]]) if probe["route"] >= 0 else ()
+    return Flow(int(probe["port"]), int(probe["payload"]), int(probe["nic"]), waypoints)
+
+
+@hot
+def expand(segments, seed, part, parts, start, stop, rack_start, routes, out):
+    """Writes the probes with indexes from `start` to `stop` that lie in one of `parts` equal shares of each
+    segment. Returns how many."""
+    filled, base = 0, 0
+    for segment in segments:
+        count, span, kind = np.int64(segment["count"]), np.int64(segment["span"]), segment["kind"]
+        low = max(base + (count * part + parts - 1) // parts, start)
+        high = min(base + (count * (part + 1) + parts - 1) // parts, stop)
+        lap, step = divmod(segment["cursor"] + low - base, span)
+        for index in range(low, high):
+            item, probe = segment["first"] + step, out[filled]
+            nic, route, payload = item, -1, np.int64(segment["payload"])
+            if kind == RACKS:
+                size = np.uint32(rack_start[item + 1] - rack_start[item])
+                nic = rack_start[item] + np.int64(np.uint32(lap + item) % size)
+            elif kind == ROUTES:
+                nic, route = np.int64(routes[item, NIC]), item
+                payload = min(payload, MAX_PAYLOAD - IP_BYTES * routes[item, LENGTH])
+            probe["index"], probe["nic"], probe["route"] = index, nic, route
+            probe["port"] = segment["port"] or LOWEST_PORT + ((mix(seed + index) & 0xFFFF) * 3 >> 2)
+            probe["payload"], probe["marked"] = payload, segment["marked"]
+            filled, step = filled + 1, step + 1
+            if step == span:
+                lap, step = lap + 1, 0
+        base += count
+    return filled

@@ -1,0 +1,19 @@
+"""A token bucket."""
+
+
+class Allowance:
+    def __init__(self, per_second: float, seconds_saved: float) -> None:
+        self.per_second, self.capacity = per_second, per_second * seconds_saved
+        self.level, self._at = self.capacity, 0.0
+
+    def refill(self, now: float) -> None:
+        self.level, self._at = min(self.capacity, self.level + self.per_second * (now - self._at)), now
+
+    def covers(self, amount: float, reserve: float = 0.0) -> bool:
+        """Whether it could be spent and leave `reserve`, a share of the capacity, for more urgent needs."""
+        return self.level - min(amount, (1 - reserve) * self.capacity) >= reserve * self.capacity
+
+    def spend(self, amount: float, reserve: float = 0.0) -> bool:
+        if covered := self.covers(amount, reserve):
+            self.level -= amount
+        return covered

@@ -1,0 +1,229 @@
+"""Following up a missing reply, from a lead to the marked bursts that are evidence.
+
+The lost probe's flow is sent again, so it takes the same path, whatever that is. First unmarked, which is
+cheap and clears most leads, with a few marked tracers that show the path. A lead that loses another probe,
+on a path that no known fault explains, is sent marked.
+"""
+
+from collections import Counter, deque
+from dataclasses import dataclass, field
+from random import Random
+
+import numpy as np
+
+from hopsight.messages import Order
+from hopsight.plan import LOWEST_PORT, TRACER_TAG, Burst, Flow
+from hopsight.prober.allowance import Allowance
+from hopsight.rates import Rates
+from hopsight.topology.fabric import EGRESS_NONE, Fabric
+from hopsight.topology.routes import pick, tour_through
+
+TRACERS, SHORTEST_BURST, GLANCE, QUICK_BURST = 4, 32, 256, 4200
+# Burst lengths, as the probes that a fault at the promised rate would drop from them.
+CONFIRM_DROPS, PATIENT_DROPS, EVIDENCE_DROPS, SIBLING_DROPS = 4, 16, 3, 2
+SIBLINGS, MOST_REROUTES, MOST_BURSTS = 3, 3, 600
+LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 30.0
+LEADS_PER_S, PATIENT_PER_S, EXPLAINED_PER_S = 3000, 40_000, 10_000
+URGENT, ORDINARY, SPARE = 0.0, 0.1, 0.5  # how much of an allowance each kind of need must leave
+
+
+@dataclass
+class Lead:
+    flow: Flow
+    place: int  # its rack's ToR, or the middle of its tour
+    born_at: float
+    path: list[int] | None = None
+    tried: int = 0  # unmarked probes so far
+    loss: float = 0.0  # as they showed it
+    reroutes: int = 0
+
+
+@dataclass
+class Focus:
+    """The bursts of one batch. `leads` has the lead that waits on each unmarked one and each tracer."""
+
+    bursts: list[Burst] = field(default_factory=list)
+    leads: dict[int, Lead] = field(default_factory=dict)
+    linger: bool = False
+
+    def add(self, burst: Burst, lead: Lead | None = None) -> None:
+        if lead:
+            self.leads[len(self.bursts)] = lead
+        self.bursts.append(burst)
+
+    def marked_first(self) -> "Focus":
+        ordered = Focus(linger=self.linger)
+        for at in sorted(range(len(self.bursts)), key=lambda at: not self.bursts[at].marked):
+            ordered.add(self.bursts[at], self.leads.get(at))
+        return ordered
+
+
+class Pursuit:
+    def __init__(self, fabric: Fabric, rates: Rates, promised_loss: float, seed: int) -> None:
+        self._fabric, self._promised_loss, self._random = fabric, promised_loss, Random(seed)
+        probers = len(fabric.prober_address)
+        self.probes = Allowance(rates.focus / probers, 10.0 if rates.capped else 0.5)
+        self._marked = Allowance(rates.marked_focus / probers, 2.0)
+        self._admissions, self._patience = Allowance(LEADS_PER_S, 0.1), Allowance(PATIENT_PER_S, 1.0)
+        self._explained_tours = Allowance(EXPLAINED_PER_S, 1.0)
+        self.losing: set[int] = set()
+        self.counters: Counter[str] = Counter()
+        self._orders: deque[tuple[float, Order]] = deque(maxlen=MOST_BURSTS)
+        self._waiting: list[Lead] = []
+        self._admitted_at, self._marked_at = np.full((2, len(fabric)), -np.inf)
+        self._heat = np.zeros(len(fabric))  # leads that crossed each switch lately
+        self._wear = np.zeros(len(fabric))  # marked bursts at each place lately
+        self._hot: set[int] = set()
+        self._taken = self._shed = 0.0
+
+    @property
+    def idle(self) -> bool:
+        return not self._orders and not self._waiting
+
+    @property
+    def followed(self) -> float:
+        return (self._taken + 20) / (self._taken + self._shed + 20)
+
+    def order(self, order: Order, now: float) -> None:
+        self._orders.append((now, order))
+
+    def suspect(self, flow: Flow, now: float, loss: float = 0.0) -> None:
+        """With a `loss`, the flow is already known to lose probes in the network."""
+        place = int(self._fabric.nic_switch[flow.nic]) if flow.nic >= 0 else flow.waypoints[len(flow.waypoints) // 2]
+        self.counters["suspects"] += 1
+        if (flow.nic >= 0 and place in self.losing) or now < self._admitted_at[place] + LEAD_GAP_S:
+            return
+        self._admissions.refill(now)
+        if not self._admissions.spend(1):
+            self.shed(1)
+            return
+        self._admitted_at[place], self._taken = now, self._taken + 1
+        self._waiting.append(Lead(flow, place, now, list(flow.waypoints) or None, loss=loss))
+
+    def shed(self, leads: int) -> None:
+        self._shed += leads
+        self.counters["leads_shed"] += leads
+
+    def next_batches(self, now: float) -> list[Focus]:
+        """Long and lingering bursts get batches of their own, so that they do not hold up the quick ones."""
+        for allowance in (self.probes, self._marked, self._patience, self._explained_tours):
+            allowance.refill(now)
+        focus, quick, long, lingering = Focus(), Focus(), Focus(), Focus(linger=True)
+        while self._orders and len(focus.bursts) < MOST_BURSTS:
+            ordered_at, (bursts, linger) = self._orders.popleft()
+            reserve = URGENT if bursts[0].tag else SPARE if linger else ORDINARY
+            if now - ordered_at < LEAD_LIFE_S and self._pay(bursts, reserve):
+                (lingering if linger else focus).bursts.extend(bursts)
+        waiting, self._waiting = sorted(self._waiting, key=lambda lead: (not lead.loss, -lead.born_at)), []
+        for lead in waiting:
+            if now - lead.born_at > LEAD_LIFE_S:
+                self.shed(not lead.reroutes)
+            elif len(focus.bursts) >= MOST_BURSTS or not self._advance(lead, focus, now):
+                self._waiting.append(lead)
+        for at, burst in enumerate(focus.bursts):
+            (quick if burst.probes <= QUICK_BURST else long).add(burst, focus.leads.get(at))
+        return [part.marked_first() for part in (quick, long, lingering) if part.bursts]
+
+    def _advance(self, lead: Lead, focus: Focus, now: float) -> bool:
+        """Takes the lead's next step. False if it has to wait for its turn."""
+        explained = self._explained(lead)
+        if explained and (lead.flow.nic >= 0 or lead.loss == 1):
+            self._reroute(lead)
+            return True
+        if explained and not lead.tried and not self._explained_tours.spend(self._length(EVIDENCE_DROPS)):
+            return True
+        if lead.loss:
+            return self._gather(lead, focus, now, explained)
+        if lead.tried >= self._length(CONFIRM_DROPS):
+            self._be_patient(lead, focus)
+            return True
+        tracer = [Burst(lead.flow, TRACERS, True, TRACER_TAG)] if lead.path is None else []
+        confirm = Burst(lead.flow, self._length(CONFIRM_DROPS), False)
+        # While the path is unknown, a flood of leads is most likely one known fault: spend little on each.
+        if tracer and (lead.reroutes or not self.probes.covers(confirm.probes, SPARE)):
+            confirm = confirm._replace(probes=SHORTEST_BURST if lead.reroutes else min(GLANCE, confirm.probes))
+        if not self._pay([*tracer, confirm], SPARE if lead.reroutes or explained else ORDINARY):
+            return False
+        for burst in (*tracer, confirm):
+            focus.add(burst, lead)
+        return True
+
+    def _explained(self, lead: Lead) -> bool:
+        path = lead.path or []
+        if lead.loss == 1 and -1 in path[1:] and (last := path[path.index(-1, 1) - 1]) >= 0:
+            path = [*path, *self._fabric.above[last], *self._fabric.below[last]]  # it may have died at any of them
+        return not self.losing.isdisjoint(path)
+
+    def _reroute(self, lead: Lead) -> None:
+        """A known fault on the path may hide one at the rack, so try the same NIC by another path."""
+        self.counters["leads_explained"] += 1
+        if lead.flow.nic >= 0 and lead.place not in self.losing and lead.loss < 1 and lead.reroutes < MOST_REROUTES:
+            flow = lead.flow._replace(port=self._port())
+            self._waiting.append(Lead(flow, lead.place, lead.born_at, reroutes=lead.reroutes + 1))
+
+    def _be_patient(self, lead: Lead, focus: Focus) -> None:
+        """One much longer burst, for loss too quiet for the first. Paths with too many leads always get it."""
+        burst = Burst(lead.flow, self._length(PATIENT_DROPS), False)
+        if lead.tried >= burst.probes or lead.reroutes:
+            return
+        if (not self._hot.isdisjoint(lead.path or ()) or self._patience.spend(burst.probes)) and self._pay([burst]):
+            focus.add(burst, lead)
+
+    def _gather(self, lead: Lead, focus: Focus, now: float, explained: bool) -> bool:
+        """Sends the flow marked, with others to the same rack: they tell a ToR's fault from its neighbours'."""
+        worn = self._wear[lead.place] > 4  # such as a rack whose hosts drop a few probes all the time
+        if now < self._marked_at[lead.place] + EVIDENCE_GAP_S * (5 if worn else 1):
+            return True
+        bursts = [Burst(lead.flow, self._length(EVIDENCE_DROPS, lead.loss))]
+        if lead.flow.nic >= 0 and lead.loss >= self._promised_loss:
+            bursts += [Burst(flow, self._length(SIBLING_DROPS, lead.loss)) for flow in self._siblings(lead)]
+        if not self._pay(bursts, SPARE if worn or explained else ORDINARY):
+            return False
+        self._marked_at[lead.place] = now
+        self._wear[lead.place] += 1
+        self.counters["leads_marked"] += 1
+        focus.bursts += bursts
+        return True
+
+    def _siblings(self, lead: Lead) -> list[Flow]:
+        fabric, tor = self._fabric, lead.place
+        nics = range(*fabric.rack_start[tor - fabric.first_tor :][:2])
+        flows = [Flow(self._port(), lead.flow.payload, pick(nics, self._random)) for _ in range(SIBLINGS)]
+        if fabric.egress[tor] == EGRESS_NONE:  # then only a bounce tells the ToR's loss from its hosts'
+            flows[0] = flows[0]._replace(nic=-1, waypoints=tuple(tour_through(fabric, [tor], self._random)))
+        return flows
+
+    def _length(self, drops: int, loss: float = 0.0) -> int:
+        return max(SHORTEST_BURST, int(drops / max(loss or self._promised_loss, self._promised_loss / 4)))
+
+    def _port(self) -> int:
+        return self._random.randrange(LOWEST_PORT, 65536)
+
+    def _pay(self, bursts: list[Burst], reserve: float = SPARE) -> bool:
+        probes = sum(burst.probes for burst in bursts)
+        marked = sum(b.probes * (1 + b.flow.payload / 512) for b in bursts if b.marked and b.tag != TRACER_TAG)
+        if not self.probes.covers(probes, reserve) or (marked and not self._marked.spend(marked, reserve)):
+            return False
+        return self.probes.spend(probes, reserve)
+
+    def learn(self, lead: Lead, answered: np.ndarray, path: list[int] | None) -> None:
+        """Takes in one unmarked burst. Silence that runs to its end is a host stalling, unless it is total."""
+        if not lead.tried and not lead.reroutes and (seen := path or lead.path):
+            self._heat[[switch for switch in seen if switch >= 0]] += self.losing.isdisjoint(seen)
+        lead.path = path or lead.path or []
+        lead.tried += len(answered)
+        replies = np.count_nonzero(answered)
+        lost = len(answered) - replies - int(answered[::-1].argmax())
+        if not replies:
+            lead.loss = 1.0
+        elif lost:  # a few drops say little about the rate: then assume the one that this burst was sized for
+            lead.loss = 0.6 * lost / len(answered) if lost >= 8 else CONFIRM_DROPS / max(len(answered), GLANCE)
+        self._waiting.append(lead)
+
+    def age(self, seconds: float) -> None:
+        self._heat *= np.exp(-seconds / HEAT_S)
+        self._wear *= np.exp(-seconds / 5)
+        self._taken, self._shed = (count * np.exp(-seconds / 5) for count in (self._taken, self._shed))
+        level, warm = self._fabric.level, self._heat > 0.1
+        usual = (np.bincount(level, self._heat) / np.maximum(np.bincount(level, warm), 1))[level]
+        self._hot = set(np.flatnonzero(self._heat > usual + 3 * np.sqrt(usual) + 1).tolist())

@@ -1,0 +1,111 @@
+"""The shell around a prober, an analyzer or a localizer: its mailbox, its ledger calls and its sleep."""
+
+import contextlib
+import ctypes
+import gc
+import os
+import queue
+import signal
+import threading
+import time
+from collections import Counter, deque
+from collections.abc import Callable
+from typing import Any
+
+import structlog
+import zmq
+
+from hopsight.config import Config
+from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.mailbox import Mailbox
+
+log = structlog.get_logger()
+
+MEMBERS_S = 2.0
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
+
+
+class ThreadClerk:
+    """Makes ledger calls in order, on a thread of its own, so that a slow store never holds up packets."""
+
+    def __init__(self, ledger: Ledger, wake: int) -> None:
+        self._ledger, self._wake = ledger, wake
+        self._calls: queue.SimpleQueue = queue.SimpleQueue()
+        self._answers: deque[tuple[Callable[[Any], None], object]] = deque()
+        threading.Thread(target=self._work, daemon=True).start()
+
+    def ask(self, method: str, *args: object, then: Callable[[Any], None]) -> None:
+        """`then` is called on the node's own thread, with the result or with the LedgerUnavailable."""
+        self._calls.put((method, args, then))
+
+    def _work(self) -> None:
+        while True:
+            method, args, then = self._calls.get()
+            try:
+                answer = getattr(self._ledger, method)(*args)
+            except Exception as error:
+                answer = error
+            self._answers.append((then, answer))
+            os.eventfd_write(self._wake, 1)
+
+    def deliver(self) -> None:
+        while self._answers:
+            then, answer = self._answers.popleft()
+            if isinstance(answer, LedgerUnavailable):
+                log.warning("ledger unavailable", reason=str(answer))
+            elif isinstance(answer, Exception):
+                raise answer
+            then(answer)
+
+
+class Node:
+    def __init__(self, config: Config, role: str, name: str) -> None:
+        self.mailbox, self.running = Mailbox(config, role, name), True
+        self._ledger, self._wake = Ledger(config), os.eventfd(0, os.EFD_NONBLOCK)
+        self._clerks: list[ThreadClerk] = []
+        self._registrar, self._members_at = self.clerk(), 0.0
+        self._poller = zmq.Poller()
+        self._poller.register(self.mailbox.inbox, zmq.POLLIN)
+        self.wake_on(self._wake)
+        signal.signal(signal.SIGTERM, lambda *_: setattr(self, "running", False))
+        # Batches' arrays come and go many times a second; handing them back to the kernel costs page faults.
+        libc = ctypes.CDLL(None)
+        libc.mallopt(M_MMAP_THRESHOLD, 32 << 20)
+        libc.mallopt(M_TRIM_THRESHOLD, 256 << 20)
+
+    def clerk(self) -> ThreadClerk:
+        self._clerks.append(ThreadClerk(self._ledger, self._wake))
+        return self._clerks[-1]
+
+    def wake_on(self, descriptor: int) -> None:
+        self._poller.register(descriptor, zmq.POLLIN)
+
+    def serve(self, tick: Callable[[list[tuple[str, tuple]]], float], counters: Counter[str]) -> None:
+        """Until SIGTERM, hands `tick` the letters that came. It returns when it wants to be called again."""
+        counters["started_at"] = int(time.time() * 1000)
+        self.mailbox.counters = counters
+        gc.freeze()  # or each full collection would walk the topology's millions of objects
+        log.info("started", node=self.mailbox.label)
+        due = 0.0
+        while self.running:
+            due = tick(self._wait(due))
+
+    def _wait(self, until: float) -> list[tuple[str, tuple]]:
+        """Sleeps until then, or until there is something to do. Returns the letters that came."""
+        ready = dict(self._poller.poll(max(0.0, min(until - time.monotonic(), 0.1) * 1000 + 0.5)))
+        if self._wake in ready:
+            with contextlib.suppress(BlockingIOError):
+                os.eventfd_read(self._wake)
+            for clerk in self._clerks:
+                clerk.deliver()
+        if time.monotonic() >= self._members_at:
+            self._members_at = float("inf")
+            self._registrar.ask("members", then=self._meet)
+        return self.mailbox.collect()
+
+    def _meet(self, members: dict[str, str] | LedgerUnavailable) -> None:
+        self._members_at = time.monotonic() + MEMBERS_S
+        if isinstance(members, dict):
+            self.mailbox.meet(members)
+            if members.get(self.mailbox.label) != self.mailbox.address:
+                self._registrar.ask("register", self.mailbox.label, self.mailbox.address, then=lambda _: None)

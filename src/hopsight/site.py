@@ -1,0 +1,29 @@
+"""What every prober, analyzer and localizer works out alike from the configuration and the topology."""
+
+from dataclasses import dataclass
+
+from hopsight.config import Config, Probing, Promise
+from hopsight.rates import Rates, plan_rates
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.load import load_fabric
+from hopsight.topology.routes import Tours
+from hopsight.wire.tokens import Tokens
+
+
+@dataclass(frozen=True)
+class Site:
+    fabric: Fabric
+    tours: Tours
+    promise: Promise
+    probing: Probing
+    rates: Rates
+    tokens: Tokens
+
+    @classmethod
+    def of(cls, fabric: Fabric, promise: Promise, probing: Probing, secret: bytes) -> "Site":
+        tours = Tours(fabric)
+        return cls(fabric, tours, promise, probing, plan_rates(promise, probing, fabric, tours), Tokens(secret))
+
+    @classmethod
+    def load(cls, config: Config) -> "Site":
+        return cls.of(load_fabric(config.topology), config.promise, config.probing, config.secret())

@@ -1,0 +1,74 @@
+"""The 32 bits by which a reset or a copy is tied to its probe.
+
+A token is the batch's slot and the probe's index, under the Speck32/64 block cipher. The index is first
+masked with a value keyed by the batch's full ID, epoch included, so a token replayed after its slot has
+been reused points at some other probe, whose addresses and ports will not match.
+"""
+
+import hashlib
+
+import numpy as np
+
+from hopsight.jit import hot
+from hopsight.records import INDEX_BITS, MAX_BATCH
+
+SLOTS = 1 << (32 - INDEX_BITS)
+ROUNDS = 22
+
+
+def slot_of(batch: int) -> int:
+    return (batch >> INDEX_BITS) % SLOTS
+
+
+def round_keys(words: list[int]) -> np.ndarray:
+    """Speck's key schedule, from four 16-bit words, the least significant first."""
+    key, rest, keys = words[0], words[1:], []
+    for number in range(ROUNDS):
+        keys.append(key)
+        word = rest.pop(0)
+        rest.append((((word >> 7 | word << 9) + key) & 0xFFFF) ^ number)
+        key = ((key << 2 | key >> 14) & 0xFFFF) ^ rest[-1]
+    return np.array(keys, np.uint16)
+
+
+class Tokens:
+    def __init__(self, secret: bytes) -> None:
+        self._key = hashlib.blake2b(secret, person=b"tokens", digest_size=32).digest()
+        self.keys = round_keys(np.frombuffer(self._key[:8], "<u2").tolist())
+
+    def mask(self, batch: int) -> int:
+        return self.seed(~batch) % MAX_BATCH
+
+    def seed(self, batch: int) -> int:
+        """A number that only holders of the secret can foresee."""
+        digest = hashlib.blake2b(batch.to_bytes(9, "big", signed=True), key=self._key, digest_size=7).digest()
+        return int.from_bytes(digest, "big")
+
+
+# The rounds are the outer loop so that the inner one runs on vectors: about a nanosecond a token.
+BLOCK = 2048
+
+
+@hot
+def encipher(keys, tokens):
+    for start in range(0, len(tokens), BLOCK):
+        block = tokens[start : start + BLOCK]
+        for key in keys:
+            for i in range(len(block)):
+                x, y = np.uint16(block[i] >> np.uint32(16)), np.uint16(block[i])
+                x = np.uint16(np.uint16(np.uint16(x >> 7 | x << 9) + y) ^ key)
+                y = np.uint16(np.uint16(y << 2 | y >> 14) ^ x)
+                block[i] = np.uint32(x) << np.uint32(16) | y
+
+
+@hot
+def decipher(keys, tokens):
+    for start in range(0, len(tokens), BLOCK):
+        block = tokens[start : start + BLOCK]
+        for key in keys[::-1]:
+            for i in range(len(block)):
+                x, y = np.uint16(block[i] >> np.uint32(16)), np.uint16(block[i])
+                y = np.uint16(y ^ x)
+                y = np.uint16(y >> 2 | y << 14)
+                x = np.uint16(np.uint16(x ^ key) - y)
+                block[i] = np.uint32(np.uint16(x << 7 | x >> 9)) << np.uint32(16) | y
