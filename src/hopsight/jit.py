@@ -11,7 +11,15 @@ PACKAGE = Path(__file__).parent
 
 def _cache_folder() -> str:
     """Numba checks only a function's own file, so a change to code that others inline moves the whole cache."""
-    inlined = ("wire/*.py", "topology/fabric.py", "lab/network/dataplane/*.py", "jit.py")
+    inlined = (
+        "wire/*.py",
+        "topology/*.py",
+        "ring.py",
+        "shards.py",
+        "analyzer/join.py",
+        "lab/network/dataplane/*.py",
+        "jit.py",
+    )
     shared = sorted(path for pattern in inlined for path in PACKAGE.glob(pattern))
     stamp = hashlib.sha256(b"".join(path.read_bytes() for path in shared))
     stamp.update(str(numba.config.BOUNDSCHECK).encode())

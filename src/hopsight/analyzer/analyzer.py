@@ -116,7 +116,9 @@ class Analyzer:
         exceptions = np.concatenate([report.missing, report.late])
         outcomes = np.concatenate([outcomes, np.full(len(report.late), Outcome.host_timeout, np.uint8)])
         order = np.argsort(exceptions, kind="stable")
-        seal = Seal(Intent(report.batch, plan.count, report.plan), Outcome.answered, exceptions[order], outcomes[order], paths)
+        seal = Seal(
+            Intent(report.batch, plan.count, report.plan), Outcome.answered, exceptions[order], outcomes[order], paths
+        )
         if report.standby:
             self._sealer.stand_by(seal, now)
         else:

@@ -47,7 +47,7 @@ class Capture:
         if self._discards.any():
             self._counters.update(dict(zip(DISCARDS, self._discards.tolist(), strict=True)))
             self._discards[:] = 0
-        if not held or not analyzers:
+        if not analyzers:
             return []
         decipher(self._site.tokens.keys, self._tokens[:held])
         ends = np.zeros(len(analyzers) + 1, np.int64)

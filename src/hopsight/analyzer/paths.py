@@ -13,7 +13,14 @@ from hopsight.topology.routes import MAX_HOPS, Tours, waypoints_of
 
 MOST_PATHS = 128
 PATH = np.dtype(
-    [("index", "u4"), ("seen", "u4"), ("changed", "u4"), ("outward_hops", "u2"), ("hops", "u2"), ("switches", "i4", MAX_HOPS)]
+    [
+        ("index", "u4"),
+        ("seen", "u4"),
+        ("changed", "u4"),
+        ("outward_hops", "u2"),
+        ("hops", "u2"),
+        ("switches", "i4", MAX_HOPS),
+    ]
 )
 
 
@@ -29,7 +36,7 @@ def _copy_paths(traces, indexes, routes, levels, paths):
         trace, path = traces[indexes[at]], paths[at]
         path["index"], path["seen"], path["changed"] = indexes[at], trace["seen"], trace["checked"] & ~trace["intact"]
         path["outward_hops"], path["hops"] = trace["outward_hops"], hop_count(trace, levels)
-        for hop in range(path["hops"]):
+        for hop in range(np.int64(path["hops"])):
             path["switches"][hop] = switch_at(trace, hop, routes)
 
 

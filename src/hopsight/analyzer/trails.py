@@ -34,7 +34,11 @@ def trails_of(fabric: Fabric, batch: int, plan: Plan, traces: np.ndarray, unansw
         span = slice(plan.starts[at], plan.starts[at + 1])
         if not marked or tag == TRACER_TAG or not (path := path_of(traces[span], routes, fabric.levels)):
             continue
-        flow = Flow(port, payload, int(routes[first, 1]), waypoints_of(routes[first])) if kind else Flow(port, payload, first)
+        flow = (
+            Flow(port, payload, int(routes[first, 1]), waypoints_of(routes[first]))
+            if kind
+            else Flow(port, payload, first)
+        )
         points, casualties = np.zeros((3, 2 * len(path)), np.int64), np.empty(count, CASUALTY)
         tor = fabric.nic_switch[flow.nic]
         numbered = bool(flow.nic >= 0 and fabric.erspan[tor] >= 2 and fabric.egress[tor])
@@ -102,7 +106,11 @@ def _tally(traces, unanswered, numbered, points, casualties):
         casualty = casualties[found]
         if changed >> (good + 1):
             first_bad = changed >> (good + 1) << (good + 1)
-            casualty["point"], casualty["until"], casualty["skipped"] = good, max(1, last_point(first_bad & -first_bad)), False
+            casualty["point"], casualty["until"], casualty["skipped"] = (
+                good,
+                max(1, last_point(first_bad & -first_bad)),
+                False,
+            )
         elif unanswered[i]:
             casualty["point"], casualty["until"], casualty["skipped"] = last, 0, skipped and last == tor_in
         else:

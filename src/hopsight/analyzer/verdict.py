@@ -34,7 +34,9 @@ def tally_mirrors(traces, unanswered, routes, egress, levels, passed, missed):
         for hop in range(hops):
             switch = planned_switch(trace, hop, routes)
             if switch >= 0:
-                for point in range(2 * hop, 2 * hop + 1 + mirrors_egress(egress[switch], hop, trace["outward_hops"], hops)):
+                for point in range(
+                    2 * hop, 2 * hop + 1 + mirrors_egress(egress[switch], hop, trace["outward_hops"], hops)
+                ):
                     passed[switch] += point < reached
                     missed[switch] += point < reached and not seen >> point & 1
 

@@ -91,10 +91,14 @@ class Inquiry:
         self._counts = np.array([clue.count for clue in clues], np.float64)
         self._shares = SHARES[least_share <= SHARES]
 
-    def explain(self, allowed: np.ndarray, penalty: np.ndarray | None = None, most: int = MOST_FAULTS) -> tuple[float, list[Fault]]:
+    def explain(
+        self, allowed: np.ndarray, penalty: np.ndarray | None = None, most: int = MOST_FAULTS
+    ) -> tuple[float, list[Fault]]:
         """The best net gain that the allowed theories reach, and the faults that reach it."""
         penalty = np.where(allowed, self.penalty if penalty is None else penalty, np.inf)
-        score, chosen = _explain(self.weights, self.exposures, self._counts, self.innocent, penalty, self._shares, most)
+        score, chosen = best_explanation(
+            self.weights, self.exposures, self._counts, self.innocent, penalty, self._shares, most
+        )
         return score, [Fault(int(row), share, int(since), gain) for row, share, since, gain in chosen.tolist()]
 
     def strongest(self, allowed: np.ndarray) -> Fault | None:
@@ -128,7 +132,7 @@ def _best_fit(weights, exposures, counts, rates, shares):
 
 
 @kernel
-def _explain(weights, exposures, counts, innocent, penalty, shares, most):
+def best_explanation(weights, exposures, counts, innocent, penalty, shares, most):
     rates, chosen, faults, score = innocent.copy(), np.zeros((most, 4)), 0, 0.0
     ceiling = np.full(len(weights), np.inf)  # a theory's gain only falls as others are added
     while faults < most:

@@ -60,7 +60,9 @@ class Path:
             for point in (2 * at, 2 * at + 1)
             if point % 2 == 0
             or trail.copies[point]
-            or (hop.switch >= 0 and mirrors_egress.py_func(fabric.egress[hop.switch], at, self._outward, len(self.hops)))
+            or (
+                hop.switch >= 0 and mirrors_egress.py_func(fabric.egress[hop.switch], at, self._outward, len(self.hops))
+            )
         ]
         self.by_switch: dict[int, tuple[int, int]] = {}  # copies that were due, and missing
         for point in self.points:
@@ -141,7 +143,9 @@ class Clue:
         """The switches at the last mirror point that showed the probes well, and at the one after."""
         path, point = self.path, self.found.point
         following = self.found.until or next((later for later in path.points if later > point), None)
-        return path.switch_at(point) if point >= 0 else UNKNOWN, UNKNOWN if following is None else path.switch_at(following)
+        return path.switch_at(point) if point >= 0 else UNKNOWN, UNKNOWN if following is None else path.switch_at(
+            following
+        )
 
 
 def _fill_gaps(fabric: Fabric, trail: Trail, is_dark: Callable[[int], bool]) -> list[int]:

@@ -112,7 +112,11 @@ class Surveyor:
     def _notices(self, unseen_loss: list[int], last_hop: np.ndarray, now: float) -> list[Notice]:
         names, first_tor = self._site.fabric.names, self._site.fabric.first_tor
         notices = [
-            Notice(kind="unobserved_loss", switch=names[s], text=f"probes are lost at or beside {names[s]}, whose mirror shows nothing")
+            Notice(
+                kind="unobserved_loss",
+                switch=names[s],
+                text=f"probes are lost at or beside {names[s]}, whose mirror shows nothing",
+            )
             for s in unseen_loss
         ]
         for tor in np.flatnonzero(last_hop)[:MOST_NOTICES].tolist():

@@ -115,7 +115,12 @@ class Detective:
         if not shown and any(c.path.by_switch[switch][1] < 0.9 * c.path.by_switch[switch][0] for c in finding.clues):
             return False  # it is in view, and more evidence will come
         share = 1.0 if finding.symptom is Symptom.DEAD_FLOW else finding.share
-        sides = {p.side for c in finding.clues for p in c.places if p.weight >= LIKELY and c.path.hops[p.hop].switch == switch}
+        sides = {
+            p.side
+            for c in finding.clues
+            for p in c.places
+            if p.weight >= LIKELY and c.path.hops[p.hop].switch == switch
+        }
         culprit = self.culprits.setdefault(switch, Culprit(switch, share, now, set(), finding.peer))
         culprit.sides |= sides
         culprit.losing_at, culprit.clean_probes = now, 0
@@ -128,7 +133,9 @@ class Detective:
 
     def _pursue(self, inquiry: Inquiry, fault: Fault, now: float) -> None:
         theory, weights = inquiry.theories[fault.theory], inquiry.weights[fault.theory]
-        clues = [clue for clue, w in zip(inquiry.clues[fault.since :], weights[fault.since :], strict=True) if w >= LIKELY]
+        clues = [
+            clue for clue, w in zip(inquiry.clues[fault.since :], weights[fault.since :], strict=True) if w >= LIKELY
+        ]
         if fault.gain < self._thresholds.pursue or not clues or now - clues[-1].at > COLD_S:
             return
         clue, trail = clues[-1], clues[-1].path.trail
@@ -144,7 +151,9 @@ class Detective:
         hop = clue.path.hops[clue.places[0].hop]
         linger = not hop.outward and clue.path.hops[trail.outward_hops].switch in self._surveyor.starved_racks()
         case.rounds, case.ordered_at = case.rounds + 1, now
-        case.busy_until = now + (LINGER_WAIT_S if linger else SLOW_ROUND_S if case.rounds > QUICK_ROUNDS else ROUND_WAIT_S)
+        case.busy_until = now + (
+            LINGER_WAIT_S if linger else SLOW_ROUND_S if case.rounds > QUICK_ROUNDS else ROUND_WAIT_S
+        )
         if case.rounds > QUICK_ROUNDS and fault.gain > self._thresholds.fault:
             self._surveyor.unlocated_at[list(clue.switches() - {UNKNOWN})] = now
         if bursts:

@@ -129,14 +129,18 @@ class Dossier:
             background = self.background()
             innocent += [background * max(1, sum(p.weight for p in clue.places if p.side == AFTER)) for clue in ordered]
             least_share = 8 * background
-        return Inquiry(ordered, innocent, suspects, self.traits, lambda *args: self._exposure(symptom, *args), least_share)
+        return Inquiry(
+            ordered, innocent, suspects, self.traits, lambda *args: self._exposure(symptom, *args), least_share
+        )
 
     def _reread(self, clue: Clue, known: set[int], now: float) -> Clue | None:
         """A dead flow cannot measure the mirrors beyond its end, so it is read in the light of other bursts."""
         if clue.symptom is not Symptom.DEAD_FLOW:
             return clue
         path = clue.path
-        reach = path.reach(clue.found.point, lambda point: float(not self._mirrors.clear(path.switch_at(point), clue.at)))
+        reach = path.reach(
+            clue.found.point, lambda point: float(not self._mirrors.clear(path.switch_at(point), clue.at))
+        )
         places = [place for place in reach.places if place.weight]
         unknown = next((place for place in places if path.hops[place.hop].switch == UNKNOWN), None)
         if not unknown:

@@ -25,7 +25,9 @@ LONGEST_RECHECK, STARVED_RACK_DROPS, MOST_STARVED_RACKS = 4000, 3, 40
 
 
 class Localizer:
-    def __init__(self, site: Site, post: Post, clerk: Clerk, notary: Clerk, thresholds: Thresholds | None = None) -> None:
+    def __init__(
+        self, site: Site, post: Post, clerk: Clerk, notary: Clerk, thresholds: Thresholds | None = None
+    ) -> None:
         """`notary` is kept for alerts, so that they never queue behind coverage."""
         self._site, self._post, self._clerk, self._thresholds = site, post, clerk, thresholds or Thresholds()
         self.counters: Counter[str] = Counter()
@@ -137,7 +139,9 @@ class Localizer:
         for tor in self._random.sample(tors, min(len(tors), MOST_STARVED_RACKS)):
             nic = self._random.randrange(*fabric.rack_start[tor - fabric.first_tor :][:2].tolist())
             flow = Flow(self._random.randrange(LOWEST_PORT, 65536), ID_BYTES, nic)
-            orders[tor % len(fabric.prober_names)].append(Burst(flow, int(STARVED_RACK_DROPS / self._site.promise.loss)))
+            orders[tor % len(fabric.prober_names)].append(
+                Burst(flow, int(STARVED_RACK_DROPS / self._site.promise.loss))
+            )
         for prober, bursts in orders.items():
             self._order(prober, Order(bursts, linger=True))
 

@@ -67,7 +67,9 @@ def decide(inquiry: Inquiry, score: float, fault: Fault, thresholds: Thresholds)
     if len(ends) != 2 or theory.trait < blame.CHIP_IN or len({clue.at for clue in clues}) < LINK_SIGHTINGS:
         return None
     wider = inquiry.trait < blame.PORT_IN
-    peer, switch = sorted(ends, key=lambda end: inquiry.explain(inquiry.about(end) & wider, inquiry.penalty / 100, 1)[0])
+    peer, switch = sorted(
+        ends, key=lambda end: inquiry.explain(inquiry.about(end) & wider, inquiry.penalty / 100, 1)[0]
+    )
     margin = score - inquiry.explain(~inquiry.about(switch) & ~inquiry.port_to(peer, switch))[0]
     return Finding(theory, switch, peer, clues, crossed, margin) if margin >= thresholds.switch else None
 
@@ -126,7 +128,9 @@ def _kind(finding: Finding, down: bool):
 def _direction(finding: Finding, shown: list[Clue]):
     """What all the harmed probes had in common. A direction that no probe has tested is not claimed to be clean."""
     places = [(clue.path.hops[place.hop], place) for clue in shown for place in clue.places]
-    ways = {(hop.from_below, hop.to_below) for hop, place in places if hop.switch == finding.switch and place.weight >= 0.2}
+    ways = {
+        (hop.from_below, hop.to_below) for hop, place in places if hop.switch == finding.switch and place.weight >= 0.2
+    }
     if ways == {(True, True)}:
         return "across"
     if not any(from_below for from_below, _ in ways) or all(to_below for _, to_below in ways):

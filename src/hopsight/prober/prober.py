@@ -208,7 +208,9 @@ class Prober:
                 self._conclude(batch, [])
         if now >= batch.ended_at + REPORT_AFTER_S:
             missing, late = unanswered(batch.rows)
-            report = messages.Report(batch.id, batch.encoded, missing, late, self._own_drops() == batch.own_drops, False)
+            report = messages.Report(
+                batch.id, batch.encoded, missing, late, self._own_drops() == batch.own_drops, False
+            )
             live = self._post.live(ANALYZER)
             heirs = batch.owners + (owners(live, self._number, batch.id) if live else [])
             for rank, owner in enumerate([owner for owner in dict.fromkeys(heirs) if owner in live][:2]):

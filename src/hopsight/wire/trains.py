@@ -162,3 +162,10 @@ class TrainReceiver:
 
     def close(self) -> None:
         self.socket.close()
+
+
+def rehearse() -> None:
+    """Compiles this file's loops."""
+    messages, vectors, control = _message_table(1)
+    _describe(np.zeros(0, TRAIN), 0, 0, 0, 1, messages, vectors, control)
+    _read_back(0, messages, control, 0.0, np.zeros(0, TRAIN))

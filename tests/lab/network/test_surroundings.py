@@ -98,7 +98,9 @@ def test_only_the_switches_of_a_lost_analyzer_move(rig):
     rig.network.steer(["analyzer-0", "analyzer-2"])
     after = homes()
     assert len(dict(before)) == len(before) and {node for _, node in before} == set(rig.network.analyzers)
-    assert all(node != "analyzer-1" and dict(before).get(switch, node) in (node, "analyzer-1") for switch, node in after)
+    assert all(
+        node != "analyzer-1" and dict(before).get(switch, node) in (node, "analyzer-1") for switch, node in after
+    )
 
 
 def test_garbage_is_truncated_random_and_replayed(rig):

@@ -147,10 +147,14 @@ def test_corruption_changes_the_payload_between_a_switch_s_two_copies(rig, keeps
         replies, copies = rig.send([probe])
         outward = [copy for copy in copies if len(copy) == FRAME_AT + len(probe)]
         changed = [copy for copy in outward if copy[FRAME_AT + 20 :] != probe[20:]]
-        assert [(rig.source(copy), copy[FRAME_AT + 20 : FRAME_AT + 40]) for copy in changed] == [("tor-0-0", probe[20:40])]
+        assert [(rig.source(copy), copy[FRAME_AT + 20 : FRAME_AT + 40]) for copy in changed] == [
+            ("tor-0-0", probe[20:40])
+        ]
         assert len(replies) == keeps_checksum
     rig.send([rig.probe("prober-0", ["tor-0-0"])])
-    assert set(rig.fates()) == {("corrupted_answered" if keeps_checksum else "corrupted_dropped", "tor-0-0", "probe", 0)}
+    assert set(rig.fates()) == {
+        ("corrupted_answered" if keeps_checksum else "corrupted_dropped", "tor-0-0", "probe", 0)
+    }
     assert rig.network.events.matched(index) == 41  # a reset has no payload
 
 
