@@ -80,7 +80,7 @@ class Archive(Strict):
     file_seconds: float = Field(30, gt=0, description="outcomes move from the ledger to the archive this often")
     backlog_mb: int = Field(1024, gt=0, description="probing stops while the ledger holds this much")
     backlog_seals: int = Field(100_000, gt=0, description="or while this many batches wait to be archived")
-    min_free_mb: int = Field(512, ge=0, description="or while a store has less free disk than this")
+    min_free_mb: int = Field(256, ge=0, description="or while a store has less free disk than this")
 
 
 class Config(Strict):

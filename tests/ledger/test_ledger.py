@@ -9,6 +9,7 @@ import pytest
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.history import NotOpen
+from hopsight.ledger.keys import HINT_SLACK
 from hopsight.records import Coverage, Intent, Notice, Outcome, batch_id
 
 pytestmark = pytest.mark.cluster
@@ -40,6 +41,16 @@ def test_a_batch_is_sealed_once_whatever_arrives_late(stores):
         assert stores.feed() == ([first.intent.batch], 1)
         assert stores.history().find_seal(first.intent.batch).usual == Outcome.answered
         Archiver(stores.config, ledger).archive_next()
+
+
+def test_a_reader_finds_the_seal_of_a_writer_that_is_far_behind(stores):
+    history, (late,) = stores.history(), stores.open_batches(1, "prober-1")
+    for how_many in (HINT_SLACK - 1, HINT_SLACK + 1):
+        stores.seal_batches(how_many)
+        _, cursor = stores.feed(history=history)
+        assert stores.connect().seal(late)
+        assert stores.feed(cursor, history) == ([late.intent.batch], cursor + 1)
+        (late,) = stores.open_batches(1, "prober-1")
 
 
 def test_racing_writers_keep_each_switchs_alerts_in_order(stores):
@@ -84,7 +95,9 @@ def test_members_and_coverage_read_back(stores):
     assert stores.ledger.members() == {"analyzer-0": "127.0.0.1:9"}
     notices, nodes = [Notice(kind="hosts_silent", switch="tor", text="…")], {"a": {"copies": np.int64(3)}}
     stores.ledger.publish_coverage("a", Coverage(np.array([1], np.uint8), np.array([0.5], np.float32), notices, nodes))
-    _, read = stores.ledger.read_coverage()["a"]
+    revision, read = stores.ledger.read_coverage()["a"]
+    stores.connect().publish_coverage("a", read)
+    assert stores.ledger.read_coverage()["a"][0] > revision, "a restarted localizer takes over its own entry"
     assert (read.reasons.tolist(), read.floors.tolist(), read.notices, read.nodes) == ([1], [0.5], notices, nodes)
 
 

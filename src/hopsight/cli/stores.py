@@ -17,7 +17,8 @@ def give_up_store(
 ) -> None:
     """Let the other stores form a quorum without waiting for this one. Run it on one of their machines.
 
-    Whatever only the lost stores held is gone. A new machine under the same name joins by itself.
+    A new machine under the same name joins by itself. If only one store is left, the last writes may be
+    lost, so restart the other nodes afterwards.
     """
     from hopsight.ledger.store.gone import give_up
 

@@ -63,8 +63,10 @@ class Archiver:
         while not self._stopped.wait(self._settings.file_seconds / CHECKS_PER_FILE * random.uniform(0.5, 1.5)):
             trouble = None
             try:
-                while self._is_due() and self.archive_next():
+                is_due = self._is_due() or self.trouble is not None
+                while is_due and self.archive_next():
                     self.expire(time.time())
+                    is_due = self._is_due()
             except LedgerUnavailable as error:
                 trouble = f"outcomes are not being archived: {error}"
             if bool(trouble) != bool(self.trouble) and not self._stopped.is_set():
@@ -77,18 +79,18 @@ class Archiver:
         order = self._backlog.order()
         segment = Segment.model_validate_json(last_segment[0].value) if last_segment else None
         if segment is None or segment.last <= order.trimmed:
-            if not order.batches:
+            if not order.entries:
                 return False
-            segment = Segment.of(order.trimmed + 1, order.batches[:SEALS_PER_FILE])
+            segment = Segment.of(order.trimmed + 1, order.batches_after(order.trimmed, SEALS_PER_FILE))
             if not self._agree(segment, times_written(last_segment)):
                 return False
-        batches = order.batches[: segment.last - order.trimmed]
+        left = segment.last - order.trimmed
         if order.trimmed < segment.first:
             try:
-                self._archive.write(segment, self._backlog.seals(batches))
+                self._archive.write(segment, self._backlog.seals(order.batches_after(order.trimmed, left)))
             except Trimmed:
                 return False
-        self._trim(order.trimmed, batches)
+        self._trim(order.trimmed, order.entries[:left])
         return True
 
     def expire(self, now: float) -> None:
@@ -118,9 +120,10 @@ class Archiver:
         record.append(put(keys.TRIMMED, keys.digits(segment.first - 1)))  # as it is, but now sure to exist
         return self._etcd.txn([written(keys.LAST_SEGMENT, segments_before)], record).succeeded
 
-    def _trim(self, trimmed: int, batches: Sequence[int]) -> None:
-        for offset in range(0, len(batches), SEALS_PER_TRIM):
-            chunk = batches[offset : offset + SEALS_PER_TRIM]
+    def _trim(self, trimmed: int, entries: Sequence[bytes]) -> None:
+        for offset in range(0, len(entries), SEALS_PER_TRIM):
+            chunk = entries[offset : offset + SEALS_PER_TRIM]
             floor = keys.digits(trimmed + offset + len(chunk))
-            drop = [delete(keys.numbered(prefix, batch)) for batch in chunk for prefix in (keys.SEAL, keys.SEAL_ORDER)]
+            seals = [keys.numbered(keys.SEAL, keys.number_in(entry)) for entry in chunk]
+            drop = [delete(key) for key in (*chunk, *seals)]
             self._etcd.txn([holds_less_than(keys.TRIMMED, floor)], [*drop, put(keys.TRIMMED, floor)])

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd import Etcd, get, get_under, times_written
+from hopsight.ledger.etcd import Etcd, LedgerUnavailable, get, get_under, times_written
 from hopsight.records import Seal
 
 SEALS_PER_READ = 64
@@ -17,15 +17,18 @@ class Trimmed(Exception):
 
 @dataclass(frozen=True)
 class Order:
-    """The batches at positions trimmed + 1 to last, as of a revision."""
+    """The SEAL_ORDER keys of positions trimmed + 1 to last, as of a revision."""
 
     trimmed: int = 0
-    batches: tuple[int, ...] = ()
+    entries: tuple[bytes, ...] = ()
     revision: int = 0
 
     @property
     def last(self) -> int:
-        return self.trimmed + len(self.batches)
+        return self.trimmed + len(self.entries)
+
+    def batches_after(self, position: int, limit: int) -> list[int]:
+        return [keys.number_in(entry) for entry in self.entries[position - self.trimmed :][:limit]]
 
 
 class Backlog:
@@ -33,6 +36,7 @@ class Backlog:
 
     A writer does not know its seal's position: choosing one would make all analyzers race for the same key.
     Readers work it out. Seals are trimmed oldest first, so those in etcd are always the last ones counted.
+    The writers' hints keep the search for new ones short, however many there are.
     """
 
     def __init__(self, etcd: Etcd) -> None:
@@ -42,17 +46,20 @@ class Backlog:
 
     def order(self) -> Order:
         known = self._order
+        lowest_hint = keys.numbered(keys.SEAL_ORDER, max(0, known.last - keys.HINT_SLACK))
         new, counter, floor = self._etcd.read(
-            get_under(keys.SEAL_ORDER, min_mod_revision=known.revision + 1), get(keys.SEAL_COUNTER), get(keys.TRIMMED)
+            get_under(keys.SEAL_ORDER, lowest_hint, min_mod_revision=known.revision + 1),
+            get(keys.SEAL_COUNTER),
+            get(keys.TRIMMED),
         )
         trimmed = keys.number_held(floor)
-        batches = known.batches[trimmed - known.trimmed :] + tuple(
-            keys.number_in(entry.key) for entry in sorted(new, key=lambda entry: entry.mod_revision)
+        entries = known.entries[trimmed - known.trimmed :] + tuple(
+            entry.key for entry in sorted(new, key=lambda entry: entry.mod_revision)
         )
-        order = Order(trimmed, batches, counter[0].mod_revision if counter else 0)
+        order = Order(trimmed, entries, counter[0].mod_revision if counter else 0)
         if order.last != times_written(counter):
-            self._order = Order()
-            raise RuntimeError(f"the ledger counts {times_written(counter)} seals, but accounts for {order.last}")
+            self._order = Order()  # it was restored from a backup, or salvaged: read it afresh next time
+            raise LedgerUnavailable(f"the ledger counts {times_written(counter)} seals, but lists {order.last}")
         with self._lock:
             self._order = max(self._order, order, key=lambda candidate: (candidate.last, candidate.trimmed))
         return order

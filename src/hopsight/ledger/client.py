@@ -22,6 +22,7 @@ from hopsight.ledger.etcd import (
     put,
     times_written,
     written,
+    written_less_than,
 )
 from hopsight.ledger.room import Room, measure_room
 from hopsight.records import AlertEvent, Coverage, Intent, Seal, epoch_of
@@ -46,6 +47,8 @@ class Ledger:
         self._latest: dict[str, AlertEvent] = {}
         self._latest_position: int | None = None  # how far into the alert feed `_latest` reaches
         self._last_alert_position = 0  # only a guess: a wrong one costs a retry
+        self._seals_seen = 0  # likewise
+        self._views_published: dict[str, int] = {}  # likewise
 
     def close(self) -> None:
         self.etcd.close()
@@ -87,14 +90,18 @@ class Ledger:
         """Whether this seal is the batch's. Sealing uses up the intent, so the first writer wins for ever."""
         batch, value = seal.intent.batch, codec.encode_seal(seal)
         intent_key, key = keys.numbered(keys.OPEN, batch), keys.numbered(keys.SEAL, batch)
-        close = [
-            delete(intent_key),
-            put(key, value),
-            put(keys.numbered(keys.SEAL_ORDER, batch)),
-            put(keys.SEAL_COUNTER),
-        ]
-        reply = self.etcd.txn([written(intent_key, 1)], close, [get(key)])
-        return reply.succeeded or any(stored.value == value for stored in found(reply)[0])
+        while True:
+            hint = self._seals_seen
+            order_key = keys.order_entry(hint, batch)
+            reply = self.etcd.txn(
+                [written(intent_key, 1), written_less_than(keys.SEAL_COUNTER, hint + keys.HINT_SLACK)],
+                [delete(intent_key), put(key, value), put(order_key), put(keys.SEAL_COUNTER), get(keys.SEAL_COUNTER)],
+                [get(key), get(intent_key, keys_only=True), get(keys.SEAL_COUNTER)],
+            )
+            sealed, still_open, *_, counter = found(reply)
+            self._seals_seen = times_written(counter)
+            if reply.succeeded or not still_open:
+                return reply.succeeded or any(stored.value == value for stored in sealed)
 
     def append_alert(self, event: AlertEvent) -> bool:
         """False unless `event.seq` follows the switch's last."""
@@ -142,7 +149,14 @@ class Ledger:
         return {keys.name_in(keys.MEMBER, member.key): member.value.decode() for member in members}
 
     def publish_coverage(self, name: str, coverage: Coverage) -> None:
-        self.etcd.write(put(keys.named(keys.COVERAGE, name), codec.encode_coverage(coverage)))
+        """A view that was held up on its way never replaces a later one."""
+        key, value = keys.named(keys.COVERAGE, name), codec.encode_coverage(coverage)
+        while True:
+            before = self._views_published.get(name, 0)
+            reply = self.etcd.txn([written(key, before)], [put(key, value)], [get(key, keys_only=True)])
+            self._views_published[name] = before + 1 if reply.succeeded else times_written(found(reply)[0])
+            if reply.succeeded:
+                return
 
     def read_coverage(self) -> dict[str, tuple[int, Coverage]]:
         """Each localizer's last view, with the revision at which it was published."""

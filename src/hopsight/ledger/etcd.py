@@ -123,6 +123,10 @@ def written(key: bytes, times: int) -> Message:
     return rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.EQUAL, version=times)
 
 
+def written_less_than(key: bytes, times: int) -> Message:
+    return rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.LESS, version=times)
+
+
 def holds_less_than(key: bytes, value: bytes) -> Message:
     """False if the key does not exist."""
     return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.LESS, value=value)

@@ -140,7 +140,7 @@ class History:
 
     def _recent(self, cursor: int, order: Order, selection: Selection) -> Iterator[tuple[int, Seal | None]]:
         """Each position after the cursor, with its seal if that is in the reader's partition."""
-        batches = order.batches[cursor - order.trimmed :]
+        batches = order.batches_after(cursor, PAGE_SEALS)
         seals = self._backlog.seals([batch for batch in batches if selection.wants(batch)])
         for position, batch in enumerate(batches, cursor + 1):
             yield position, next(seals) if selection.wants(batch) else None

@@ -14,7 +14,8 @@ OPEN = b"hopsight/open/"  # batch -> Intent, until it is sealed
 
 SEAL_COUNTER = b"hopsight/seals"  # the position of the last seal: positions count from 1, without gaps
 SEAL = b"hopsight/seal/"  # batch -> Seal, until it is trimmed
-SEAL_ORDER = b"hopsight/order/"  # batch -> nothing; its revision orders the seals, and is cheap to scan
+SEAL_ORDER = b"hopsight/order/"  # hint/batch -> nothing; its revision orders the seals, and is cheap to scan
+HINT_SLACK = 64  # a hint is a count of seals that its writer had seen, at most this far below the seal's position
 TRIMMED = b"hopsight/trimmed"  # the position up to which seals are only in the archive
 SEGMENT = b"hopsight/segment/"  # last position -> Segment, the archive's table of contents
 LAST_SEGMENT = b"hopsight/last-segment"  # a copy of the newest Segment
@@ -36,6 +37,10 @@ def digits(number: int) -> bytes:
 
 def numbered(prefix: bytes, number: int) -> bytes:
     return prefix + digits(number)
+
+
+def order_entry(hint: int, batch: int) -> bytes:
+    return numbered(numbered(SEAL_ORDER, hint) + b"/", batch)
 
 
 def named(prefix: bytes, name: str) -> bytes:

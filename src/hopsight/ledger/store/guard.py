@@ -23,7 +23,8 @@ from hopsight.ledger.transport import CallFailed
 
 BUSY_POLL_S = 0.1
 CALM_POLL_S = 1.0
-STATUS_S = 0.5
+STATUS_S = 0.25
+WRITE_S = 1.0
 LEADERLESS_S = 1.5  # longer than an election takes
 UPKEEP_S = 5.0
 COMPLAIN_AFTER_S = 3.0
@@ -110,24 +111,25 @@ class Guard:
     def _watch(self) -> None:
         """Returns when etcd has died, or must stop."""
         led_at = upkept_at = time.monotonic()
+        may_restart = self._node.is_learner
         while self._node.is_running:
-            status = self._status()
-            is_serving = status is not None and not status.isLearner
-            if status is None:
-                if time.monotonic() - led_at > LEADERLESS_S and rules.must_stop(self._gather(), self._report.round):
-                    log.warning("no quorum: stopping etcd so that the stores can compare their logs")
-                    return
-            elif status.isLearner:
-                # etcd answers only once it has applied its own announcement, which follows all that it missed.
-                led_at = time.monotonic()
-                self._membership.promote(status.header.member_id)
-            else:
-                led_at = time.monotonic()
-                self._note_serving()
-                if led_at - upkept_at > UPKEEP_S:
+            if status := self._status():
+                led_at, may_restart = time.monotonic(), False
+                if self._report.state != "serving":
+                    self._take_up_service(status)
+                elif led_at - upkept_at > UPKEEP_S:
                     self._upkeep(status)
                     upkept_at = led_at
-            time.sleep(CALM_POLL_S if is_serving else BUSY_POLL_S)
+            elif may_restart and self._node.has_snapshot:
+                # etcd answers once it sees its own announcement applied. If that came inside a snapshot, it
+                # misses it and announces itself again only 6 s later, or when it is restarted.
+                self._node.stop()
+                self._node.start(peer_urls(self._config), joining=True)
+                may_restart = False
+            elif time.monotonic() - led_at > LEADERLESS_S and rules.must_stop(self._gather(), self._report.round):
+                log.warning("no quorum: stopping etcd so that the stores can compare their logs")
+                return
+            time.sleep(CALM_POLL_S if status and self._report.state == "serving" else BUSY_POLL_S)
         self._failed_starts += self._report.state != "serving"
         log.error("etcd has exited")
         time.sleep(min(self._failed_starts * BUSY_POLL_S, CALM_POLL_S))
@@ -139,18 +141,21 @@ class Guard:
         except CallFailed:
             return None
 
-    def _note_serving(self) -> None:
-        if self._report.state != "serving":
-            if self._node.is_learner:
-                # etcd saves how much of its log is committed only along with a later entry. Without one, it would
-                # restart as a learner, and a bare majority that counted on its vote would never elect a leader.
-                try:
-                    self._own.call("KV/DeleteRange", rpc.DeleteRangeRequest(key=keys.NOTHING), STATUS_S)
-                except CallFailed:
-                    return
-                self._node.mark_promoted()
-            self._report, self._failed_starts = Report(state="serving", round=self._report.round), 0
-            log.info("serving")
+    def _take_up_service(self, status: Message) -> None:
+        """One step. Its announcement follows all that it had missed, so an etcd that answers has caught up."""
+        if status.isLearner:
+            self._membership.promote(status.header.member_id)
+            return
+        if self._node.is_learner:
+            # etcd saves how much of its log is committed only along with a later entry. Without one, it would
+            # restart as a learner, and a bare majority that counted on its vote would never elect a leader.
+            try:
+                self._own.call("KV/DeleteRange", rpc.DeleteRangeRequest(key=keys.NOTHING), WRITE_S)
+            except CallFailed:
+                return
+            self._node.mark_promoted()
+        self._report, self._failed_starts = Report(state="serving", round=self._report.round), 0
+        log.info("serving")
 
     def _upkeep(self, status: Message) -> None:
         reports = self._gather()

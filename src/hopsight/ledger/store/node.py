@@ -60,6 +60,12 @@ class Node:
         """Whether the disk is that of a member not yet known to be promoted."""
         return self._learner_mark.exists()
 
+    @property
+    def has_snapshot(self) -> bool:
+        """Whether the disk holds a snapshot that has been applied."""
+        names = [path.name for path in self.data_dir.glob("member/snap/*.snap*")]
+        return bool(names) and all(name.endswith(".snap") for name in names)
+
     def mark_promoted(self) -> None:
         self._learner_mark.unlink()
         sync(self.data_dir)
