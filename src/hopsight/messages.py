@@ -55,6 +55,7 @@ class Heard(NamedTuple):
 
     batch: int
     missing: np.ndarray
+    smooth: bool  # nothing suggests that probes were held up or dropped before the first switch
 
 
 class Report(NamedTuple):
@@ -65,6 +66,7 @@ class Report(NamedTuple):
     missing: np.ndarray
     late: np.ndarray
     sound: bool  # the prober itself dropped nothing
+    smooth: bool
     standby: bool
 
 

@@ -55,8 +55,8 @@ class Analyzer:
             match message:
                 case messages.Sent(batch) if batch in self._owned:
                     self._set_aside(sender, batch)
-                case messages.Heard(batch, missing) if batch in self._owned:
-                    self._tell_trails(batch, missing)
+                case messages.Heard(batch, missing, smooth) if batch in self._owned:
+                    self._tell_trails(batch, missing, smooth)
                 case messages.Report():
                     self._seal(sender, message, now)
         self._sealer.tick(now)
@@ -99,11 +99,11 @@ class Analyzer:
         paths = tracer_paths(self._site.fabric, owned.plan, owned.traces)
         self._post.send(PROBER, prober, messages.Traced(batch, paths))
 
-    def _tell_trails(self, batch: int, missing: np.ndarray) -> None:
+    def _tell_trails(self, batch: int, missing: np.ndarray, smooth: bool) -> None:
         owned = self._owned[batch]
         traces, owned.set_aside = owned.set_aside, None
         if traces is not None:
-            trails = trails_of(self._site.fabric, batch, owned.plan, traces, _mask(missing, len(traces)))
+            trails = trails_of(self._site.fabric, batch, owned.plan, traces, _mask(missing, len(traces)), smooth)
             self._tell_localizers(messages.Trails(trails))
 
     def _seal(self, prober: str, report: messages.Report, now: float) -> None:
@@ -130,7 +130,18 @@ class Analyzer:
         routes, lost = plan.route_table(self._site.tours.table), report.missing[report.missing < len(traces)]
         unanswered, (passed, missed) = _mask(lost, len(traces)), np.zeros((2, len(fabric)), np.uint32)
         tally_mirrors(traces, unanswered, routes, fabric.egress, fabric.levels, passed, missed)
-        judge(traces, unanswered, lost, report.sound, fabric.egress, fabric.levels, passed, missed, outcomes)
+        judge(
+            traces,
+            unanswered,
+            lost,
+            report.sound,
+            report.smooth,
+            fabric.egress,
+            fabric.levels,
+            passed,
+            missed,
+            outcomes,
+        )
         by_network = outcomes[: len(lost)] == Outcome.network_timeout
         changed = np.flatnonzero(traces["checked"] & ~traces["intact"]).astype(np.uint32)
         harmed = np.union1d(lost[by_network], changed)

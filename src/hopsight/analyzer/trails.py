@@ -28,7 +28,9 @@ def tracer_paths(fabric: Fabric, plan: Plan, traces: np.ndarray) -> list[list[in
     return [path_of(traces[starts[at] : starts[at + 1]], plan.routes, fabric.levels) or [] for at in tracers]
 
 
-def trails_of(fabric: Fabric, batch: int, plan: Plan, traces: np.ndarray, unanswered: np.ndarray) -> list[Trail]:
+def trails_of(
+    fabric: Fabric, batch: int, plan: Plan, traces: np.ndarray, unanswered: np.ndarray, smooth: bool
+) -> list[Trail]:
     trails, routes = [], plan.routes
     for at, (kind, marked, payload, port, count, first, _, _, tag) in enumerate(plan.segments.tolist()):
         span = slice(plan.starts[at], plan.starts[at + 1])
@@ -42,7 +44,7 @@ def trails_of(fabric: Fabric, batch: int, plan: Plan, traces: np.ndarray, unansw
         points, casualties = np.zeros((3, 2 * len(path)), np.int64), np.empty(count, CASUALTY)
         tor = fabric.nic_switch[flow.nic]
         numbered = bool(flow.nic >= 0 and fabric.erspan[tor] >= 2 and fabric.egress[tor])
-        sent, found, pairs, false_skips = _tally(traces[span], unanswered[span], numbered, points, casualties)
+        sent, found, pairs, false_skips = _tally(traces[span], unanswered[span], numbered, smooth, points, casualties)
         breaks: dict[tuple[int, int, bool], list[int]] = {}
         for point, until, skipped, index in casualties[:found].tolist():
             breaks.setdefault((point, until, skipped), []).append(batch + span.start + index)
@@ -74,7 +76,7 @@ def _find_path(traces, routes, levels, path):
 
 
 @hot
-def _tally(traces, unanswered, numbered, points, casualties):
+def _tally(traces, unanswered, numbered, smooth, points, casualties):
     """Returns the probes that entered the fabric, the casualties among them, `numbered` and `false_skips`."""
     count, tor_in = len(traces), 2 * np.int64(traces[0]["outward_hops"]) - 2
     traceless = 0
@@ -83,6 +85,8 @@ def _tally(traces, unanswered, numbered, points, casualties):
     sent = found = pairs = false_skips = 0
     for i in range(count):
         trace, seen = traces[i], np.int64(traces[i]["seen"])
+        if unanswered[i] and not seen and not smooth:
+            continue
         if unanswered[i] and not seen and traceless < count:
             # Neighbours with no trace at all were dropped together on our side, before any switch had them.
             before = i > 0 and unanswered[i - 1] and not traces[i - 1]["seen"]

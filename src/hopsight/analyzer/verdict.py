@@ -42,13 +42,13 @@ def tally_mirrors(traces, unanswered, routes, egress, levels, passed, missed):
 
 
 @step
-def _ending(traces, unanswered, i, sound, egress, levels, passed, missed):
+def _ending(traces, unanswered, i, sound, smooth, egress, levels, passed, missed):
     trace = traces[i]
     last, tor = last_point(trace["seen"]), trace["tor"]
     host_side = 2 * np.int64(trace["outward_hops"]) - 1
     if last < 0:
         for neighbour in (max(i - 1, 0), min(i + 1, len(traces) - 1)):
-            if not sound or (unanswered[neighbour] and not traces[neighbour]["seen"] and neighbour != i):
+            if not (sound and smooth) or (unanswered[neighbour] and not traces[neighbour]["seen"] and neighbour != i):
                 return NEVER_ENTERED
         return BEFORE_SURE_MIRROR
     if last_point(trace["checked"]) > last_point(trace["intact"]):
@@ -65,8 +65,8 @@ def _ending(traces, unanswered, i, sound, egress, levels, passed, missed):
 
 
 @hot
-def judge(traces, unanswered, indexes, sound, egress, levels, passed, missed, outcomes):
+def judge(traces, unanswered, indexes, sound, smooth, egress, levels, passed, missed, outcomes):
     """The outcome of each marked probe in `indexes`, none of which was answered."""
     for at in range(len(indexes)):
-        ending = _ending(traces, unanswered, np.int64(indexes[at]), sound, egress, levels, passed, missed)
+        ending = _ending(traces, unanswered, np.int64(indexes[at]), sound, smooth, egress, levels, passed, missed)
         outcomes[at] = OUTCOME_OF[ending]

@@ -125,6 +125,7 @@ class Surveyor:
         for rack in np.flatnonzero(self._troubled_for >= 2.0)[:MOST_NOTICES].tolist():
             name, slow = names[first_tor + rack], now - self._slow_at[rack] < 3
             share = 1 - self._racks[rack, PROMPT] / self._racks[rack, SENT]
-            text = f"hosts under {name} are {'overloaded' if slow else 'silent'}: {share:.0%} of probes get no prompt reply"
+            state = "overloaded" if slow else "silent"
+            text = f"hosts under {name} are {state}: {share:.0%} of probes get no prompt reply"
             notices.append(Notice(kind="hosts_overloaded" if slow else "hosts_silent", switch=name, text=text))
         return notices[:MOST_NOTICES]

@@ -51,6 +51,7 @@ class Flights:
         self.ring = Ring(FLIGHT, 5 * probing.max_rate)
         self.sent_at = np.zeros((SLOTS, MAX_SLICES))
         self.horizon = 0.0  # when the newest answered probe was sent: the network has had time for all before it
+        self.slow_tours = 0  # tours that came home overdue; no host delayed them, so the wire itself is slow
         self.slow_at = np.full(len(fabric.nic_address), -np.inf)  # each NIC's last reply to an overdue probe
         self.slow_replies = np.zeros(len(fabric.nic_address), np.int32)
         self._data, self._trains = np.zeros(BUFFER_BYTES + 2 * MTU, np.uint8), np.zeros(4096, TRAIN)
@@ -91,11 +92,11 @@ class Flights:
                 *packets, train, packet, self._address, self._probing.port, self._tickets, self._replies
             )
             decipher(self._tokens.keys, self._tickets[:count])
-            found, self.horizon = _match_replies(
+            found, slow_tours, self.horizon = _match_replies(
                 self._tickets[:count], self._replies, self.ring.slots, self.ring.rows, self.sent_at,
                 self._fabric.nic_address, self.horizon, self.slow_at, self.slow_replies,
             )  # fmt: skip
-            matched += found
+            matched, self.slow_tours = matched + found, self.slow_tours + slow_tours
         return matched, int(packets.trains["count"].sum()) - matched
 
 
@@ -163,7 +164,7 @@ def _read_replies(data, trains, train, packet, address, closed_port, tokens, rep
 
 @hot
 def _match_replies(tickets, replies, slots, rows, sent_at, nics, horizon, slow_at, slow_replies):
-    matched = 0
+    matched = slow_tours = 0
     for i in range(len(tickets)):
         ticket, reply = np.int64(tickets[i]), replies[i]
         at = find_row(slots, 0, ticket)
@@ -178,10 +179,11 @@ def _match_replies(tickets, replies, slots, rows, sent_at, nics, horizon, slow_a
         if nic >= 0 and row["state"] == OVERDUE:
             slow_at[nic] = reply["arrived_at"]
             slow_replies[nic] += 1
+        slow_tours += nic < 0 and row["state"] == OVERDUE
         sent = sent_at[ticket >> INDEX_BITS, row["slice"]]
         row["state"] = LATE if reply["arrived_at"] - sent > HOST_TIMEOUT_S else ANSWERED
         horizon, matched = max(horizon, sent), matched + 1
-    return matched, horizon
+    return matched, slow_tours, horizon
 
 
 @hot

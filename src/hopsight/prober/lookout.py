@@ -13,6 +13,7 @@ from hopsight.topology.routes import LENGTH, SOLO_VARIANTS, WAYPOINTS, waypoints
 
 DISTRUST_S = 0.5  # after a slow reply, a NIC's silences mean nothing for this long
 MOST_SUSPECTS = 4096  # from one slice
+SHORTEST_TRAIN = 16
 DOWN, UP, ACROSS = range(3)
 
 # `gap` is the ring row of a missing reply that followed a prompt one, or -1. The next probe settles it.
@@ -26,6 +27,7 @@ class Lookout:
         self._nics = np.zeros(len(fabric.nic_address), NIC_STATE)
         self._tours_home = np.zeros(len(tours), np.int32)
         self._suspects = np.zeros(MOST_SUSPECTS, SUSPECT)
+        self.vanished_trains = 0
         self.forget()
 
     def forget(self) -> None:
@@ -41,7 +43,9 @@ class Lookout:
         )  # fmt: skip
         suspects = self._suspects[: min(found, MOST_SUSPECTS)]
         if found > 1:  # neighbours in a train vanish together when a buffer overflows: one lead does for them all
-            suspects = suspects[np.diff(suspects["row"], prepend=-2) != 1]
+            firsts = np.flatnonzero(np.diff(suspects["row"], prepend=-2) != 1)
+            lengths, suspects = np.diff(firsts, append=len(suspects)), suspects[firsts]
+            self.vanished_trains += np.count_nonzero((lengths >= SHORTEST_TRAIN) & (suspects["target"] >= 0))
         return suspects.copy(), max(0, found - MOST_SUSPECTS)
 
     def flow(self, target: int, port: int, payload: int) -> Flow:

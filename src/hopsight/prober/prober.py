@@ -27,6 +27,7 @@ FOCUS_GAP_S = 0.04  # between focus batches, each of which is two writes to the 
 COMMIT_AHEAD_S, SEND_WITHIN_S = 0.2, 2.0
 NOTICE_S = 0.04  # a probe is overdue once one sent this much later has been answered
 GIVE_UP_S = 0.5  # or after this long in any case
+LAGGING_S = 0.15
 TRACE_WAIT_S, LINGER_S, REPORT_AFTER_S, SETTLE_S = 0.1, 1.7, 2.0, 0.7
 
 
@@ -61,6 +62,7 @@ class Prober:
         self._commits = 0  # calls to the ledger that have not come back
         self._ready_at = self._watch_ends_at = self._focus_at = self._reported_at = self._advised_at = 0.0
         self._watched_s, self._pace = 0.0, 1.0
+        self._notice_s, self._hiccup_at, self._hiccups = NOTICE_S, -np.inf, 0
         self.counters: Counter[str] = self._pursuit.counters
 
     def tick(self, letters: list[tuple[str, tuple]]) -> float:
@@ -69,6 +71,7 @@ class Prober:
             matched, useless = self._flights.hear(packets)
             self.counters.update(replies=matched, replies_discarded=useless)
         now = self._wire.now()
+        self._mind_the_wire(now)
         for sender, message in letters:
             self._read(sender, message, now)
         for batch in list(self._batches.values()):
@@ -79,13 +82,26 @@ class Prober:
             self._report_watch(now)
         return min(now + SLICE_S, np.inf if self._pursuit.idle else max(self._focus_at, now + SLICE_S / 4), *due)
 
+    def _mind_the_wire(self, now: float) -> None:
+        """A probe that leaves no trace at all may have been held up or dropped on our side of the first switch."""
+        hiccups = self._flights.slow_tours + self._lookout.vanished_trains
+        if hiccups > self._hiccups and now - self._hiccup_at > self._notice_s:
+            self._notice_s = min(1.3 * self._notice_s, GIVE_UP_S / 2)
+        if hiccups > self._hiccups or now - self._flights.horizon > LAGGING_S:
+            self._hiccups, self._hiccup_at = hiccups, now
+
+    def _was_smooth(self, batch: Batch) -> bool:
+        return self._hiccup_at < batch.starts_at - WATCH_S
+
     def _read(self, sender: str, message: tuple, now: float) -> None:
         in_charge = [sender] == self._post.live(LOCALIZER)[:1]
         match message:
             case messages.Traced(batch, paths) if batch in self._batches:
-                rows = self._batches[batch].rows[: self._batches[batch].plan.marked]
-                self._post.send(ANALYZER, sender, messages.Heard(batch, unanswered(rows)[0]))
-                self._conclude(self._batches[batch], paths)
+                sent = self._batches[batch]
+                missing, _ = unanswered(sent.rows[: sent.plan.marked])
+                if self._own_drops() == sent.own_drops:
+                    self._post.send(ANALYZER, sender, messages.Heard(batch, missing, self._was_smooth(sent)))
+                self._conclude(sent, paths)
             case messages.Hints(flows):
                 for flow in flows:
                     self._pursuit.suspect(flow, now, loss=3 / GLANCE)
@@ -202,15 +218,14 @@ class Prober:
             waited = now >= batch.ended_at + LINGER_S * errand.focus.linger
             if errand.back_at == np.inf and waited and self._had_time(batch, batch.slices - 1, now):
                 errand.back_at = now
-                if batch.plan.marked and self._own_drops() == batch.own_drops:
+                if batch.plan.marked:
                     self._post.send(ANALYZER, batch.owners[0], messages.Sent(batch.id))
             if now >= errand.back_at + TRACE_WAIT_S * (TRACER_TAG in batch.plan.segments["tag"]):
                 self._conclude(batch, [])
         if now >= batch.ended_at + REPORT_AFTER_S:
             missing, late = unanswered(batch.rows)
-            report = messages.Report(
-                batch.id, batch.encoded, missing, late, self._own_drops() == batch.own_drops, False
-            )
+            sound = self._own_drops() == batch.own_drops
+            report = messages.Report(batch.id, batch.encoded, missing, late, sound, self._was_smooth(batch), False)
             live = self._post.live(ANALYZER)
             heirs = batch.owners + (owners(live, self._number, batch.id) if live else [])
             for rank, owner in enumerate([owner for owner in dict.fromkeys(heirs) if owner in live][:2]):
@@ -220,7 +235,7 @@ class Prober:
     def _had_time(self, batch: Batch, part: int, now: float) -> bool:
         """Measured against later probes' replies, so that a slow network or a slow prober raises no suspicion."""
         sent_at = self._flights.sent_at[slot_of(batch.id), part]
-        return self._flights.horizon >= sent_at + NOTICE_S - SLICE_S / 4 or now >= sent_at + GIVE_UP_S
+        return self._flights.horizon >= sent_at + self._notice_s - SLICE_S / 4 or now >= sent_at + GIVE_UP_S
 
     def _look_over(self, batch: Batch, now: float) -> None:
         suspects, overflow = self._lookout.look_over(batch, now)
@@ -250,6 +265,7 @@ class Prober:
     def _report_watch(self, now: float) -> None:
         elapsed, self._reported_at = now - self._reported_at, now
         self._pursuit.age(elapsed)
+        self._notice_s = max(NOTICE_S, 0.8 * self._notice_s)
         if now - self._advised_at > 5:
             self._pursuit.losing = set()
         self.counters["replies_overflowed"] = self._wire.overflows()

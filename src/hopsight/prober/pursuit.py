@@ -63,7 +63,7 @@ class Pursuit:
         self._fabric, self._promised_loss, self._random = fabric, promised_loss, Random(seed)
         probers = len(fabric.prober_address)
         self.probes = Allowance(rates.focus / probers, 10.0 if rates.capped else 0.5)
-        self._marked = Allowance(rates.marked_focus / probers, 2.0)
+        self._marked = Allowance(rates.marked_focus / probers, 1.0)
         self._admissions, self._patience = Allowance(LEADS_PER_S, 0.1), Allowance(PATIENT_PER_S, 1.0)
         self._explained_tours = Allowance(EXPLAINED_PER_S, 1.0)
         self.losing: set[int] = set()
@@ -201,7 +201,7 @@ class Pursuit:
 
     def _pay(self, bursts: list[Burst], reserve: float = SPARE) -> bool:
         probes = sum(burst.probes for burst in bursts)
-        marked = sum(b.probes * (1 + b.flow.payload / 512) for b in bursts if b.marked and b.tag != TRACER_TAG)
+        marked = sum(b.probes * _mirror_cost(b.flow) for b in bursts if b.marked and b.tag != TRACER_TAG)
         if not self.probes.covers(probes, reserve) or (marked and not self._marked.spend(marked, reserve)):
             return False
         return self.probes.spend(probes, reserve)
@@ -227,3 +227,9 @@ class Pursuit:
         level, warm = self._fabric.level, self._heat > 0.1
         usual = (np.bincount(level, self._heat) / np.maximum(np.bincount(level, warm), 1))[level]
         self._hot = set(np.flatnonzero(self._heat > usual + 3 * np.sqrt(usual) + 1).tolist())
+
+
+def _mirror_cost(flow: Flow) -> float:
+    """What one marked probe costs the mirrors and the analyzers, where a small one to a host costs 1."""
+    layers = len(flow.waypoints)
+    return max(1.0, layers / 8) * (1 + (flow.payload + 10 * layers) / 512)

@@ -1,6 +1,7 @@
 """The steady probes: one prober's share of the census, the scouts and the tours, half a second at a time."""
 
 from collections import defaultdict
+from itertools import pairwise
 
 import numpy as np
 
@@ -69,4 +70,4 @@ def _equal_runs(rates: np.ndarray, switches: range) -> list[range]:
         return []
     edges = switches.start + 1 + np.flatnonzero(np.diff(rates[switches.start : switches.stop]))
     bounds = [switches.start, *edges.tolist(), switches.stop]
-    return [range(start, stop) for start, stop in zip(bounds, bounds[1:], strict=False) if rates[start] > 0]
+    return [range(start, stop) for start, stop in pairwise(bounds) if rates[start] > 0]
