@@ -46,7 +46,7 @@ class Run(BaseModel):
     peak_rss_mb: dict[str, float]
     ready_after_s: float = 0
     crashes: list[str] = []  # the log of each process that ended by itself, and was started again
-    lab: dict[str, float] = {}  # the lab's own counters
+    lab: dict[str, float] = {}  # the lab's own counters, from its start to `ended_at`
 
 
 @dataclass

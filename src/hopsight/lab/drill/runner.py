@@ -66,6 +66,7 @@ class _Drill:
                     ready_after_s = time.time() - launched_at
                     self._failures.save_old_disks()
                     cpu_s = self._play(pool)
+                    lab_counters = cluster.lab.counters()
                     wire = pool.submit(cluster.lab.write_wire, self._out / files.WIRE)
                     peaks_mb = cluster.nodes.peak_rss_mb() | {"lab": peak_rss_mb(self._lab_processes())}
                     self._watch_until(length_s(self._scenario), "waiting for late outcomes and alerts")
@@ -82,7 +83,7 @@ class _Drill:
                 peak_rss_mb=peaks_mb,
                 ready_after_s=ready_after_s,
                 crashes=self._crashes + [log.name for log in cluster.nodes.crashed()],
-                lab=asdict(cluster.lab.counters()),
+                lab=asdict(lab_counters),
             )
         (self._out / files.RUN).write_text(run.model_dump_json(indent=2))
 
