@@ -2,9 +2,12 @@
 
 import hashlib
 import os
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import numba
+import numpy as np
 
 PACKAGE = Path(__file__).parent
 
@@ -38,3 +41,6 @@ step = numba.njit(nogil=True, error_model="numpy", _nrt=False, forceinline=True)
 
 # A step that Python never calls. With many arrays for arguments, a way in from Python takes longest to compile.
 inner = numba.njit(error_model="numpy", _nrt=False, forceinline=True, no_cpython_wrapper=True, no_cfunc_wrapper=True)
+
+# Numba makes a float of a sum of unsigned and signed 64-bit numbers, so unsigned fields are read through this.
+signed: Callable[[Any], int] = np.int64  # type: ignore[assignment]

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgpack
 import numpy as np
 
-from hopsight.jit import hot
+from hopsight.jit import hot, signed
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import LENGTH, MAX_HOPS, NIC, WAYPOINTS, route_table, waypoints_of
 from hopsight.wire.octets import mix
@@ -135,18 +135,18 @@ def expand(segments, seed, part, parts, start, stop, rack_start, routes, out):
     segment. Returns how many."""
     filled, base = 0, 0
     for segment in segments:
-        count, span, kind = np.int64(segment["count"]), np.int64(segment["span"]), segment["kind"]
+        count, span, kind = signed(segment["count"]), signed(segment["span"]), segment["kind"]
         low = max(base + (count * part + parts - 1) // parts, start)
         high = min(base + (count * (part + 1) + parts - 1) // parts, stop)
         lap, step = divmod(segment["cursor"] + low - base, span)
         for index in range(low, high):
             item, probe = segment["first"] + step, out[filled]
-            nic, route, payload = item, -1, np.int64(segment["payload"])
+            nic, route, payload = item, -1, signed(segment["payload"])
             if kind == RACKS:
                 size = np.uint32(rack_start[item + 1] - rack_start[item])
-                nic = rack_start[item] + np.int64(np.uint32(lap + item) % size)
+                nic = rack_start[item] + signed(np.uint32(lap + item) % size)
             elif kind == ROUTES:
-                nic, route = np.int64(routes[item, NIC]), item
+                nic, route = signed(routes[item, NIC]), item
                 payload = min(payload, MAX_PAYLOAD - IP_BYTES * routes[item, LENGTH])
             probe["index"], probe["nic"], probe["route"] = index, nic, route
             probe["port"] = segment["port"] or LOWEST_PORT + ((mix(seed + index) & 0xFFFF) * 3 >> 2)

@@ -92,7 +92,7 @@ class Node:
 
     def _wait(self, until: float) -> list[tuple[str, tuple]]:
         """Sleeps until then, or until there is something to do. Returns the letters that came."""
-        ready = dict(self._poller.poll(max(0.0, min(until - time.monotonic(), 0.1) * 1000 + 0.5)))
+        ready = dict(self._poller.poll(max(0, round(min(until - time.monotonic(), 0.1) * 1000 + 0.4))))
         if self._wake in ready:
             with contextlib.suppress(BlockingIOError):
                 os.eventfd_read(self._wake)

@@ -160,10 +160,8 @@ class Analyzer:
             self._post.send(PROBER, prober, messages.Hints(flows))
 
     def _tell_health(self) -> None:
-        counts = self._join.copies, self._passed, self._missed
-        self._tell_localizers(messages.MirrorHealth(*(count.copy() for count in counts), dict(self.counters)))
-        for count in counts:
-            count[:] = 0
+        self._tell_localizers(messages.MirrorHealth(self._join.copies, self._passed, self._missed, dict(self.counters)))
+        self._join.copies, self._passed, self._missed = np.zeros((3, len(self._passed)), np.uint32)
 
     def _tell_localizers(self, message: tuple) -> None:
         for localizer in messages.active_localizers(self._post):

@@ -4,7 +4,7 @@ from collections import Counter
 
 import numpy as np
 
-from hopsight.jit import hot
+from hopsight.jit import hot, signed
 from hopsight.messages import COPY, EGRESS, LAYERS, REPLY, WHOLE
 from hopsight.records import INDEX_BITS
 from hopsight.shards import ranking, shard_of
@@ -59,7 +59,7 @@ class Capture:
 @hot
 def read_copies(data, trains, switches, macs, probers, closed_port, records, tokens, held, discards):
     for train in trains:
-        size = np.int64(train["size"])
+        size = signed(train["size"])
         for packet in range(train["count"]):
             at = train["offset"] + packet * size
             end = at + size
@@ -93,11 +93,11 @@ def read_copies(data, trains, switches, macs, probers, closed_port, records, tok
 @hot
 def _sort_by_owner(records, tickets, ranks, ends, out):
     for i in range(len(records)):
-        ends[ranks[shard_of(np.int64(records[i]["prober"]), np.int64(tickets[i] >> INDEX_BITS)), 0] + 1] += 1
+        ends[ranks[shard_of(signed(records[i]["prober"]), signed(tickets[i] >> INDEX_BITS)), 0] + 1] += 1
     for owner in range(1, len(ends)):
         ends[owner] += ends[owner - 1]
     for i in range(len(records)):
-        owner = ranks[shard_of(np.int64(records[i]["prober"]), np.int64(tickets[i] >> INDEX_BITS)), 0]
+        owner = ranks[shard_of(signed(records[i]["prober"]), signed(tickets[i] >> INDEX_BITS)), 0]
         out[ends[owner]] = records[i]
         out[ends[owner]]["ticket"] = tickets[i]
         ends[owner] += 1

@@ -9,7 +9,7 @@ from collections import Counter
 
 import numpy as np
 
-from hopsight.jit import hot, step
+from hopsight.jit import hot, signed, step
 from hopsight.messages import EGRESS, LAYERS, REPLY, WHOLE
 from hopsight.plan import Plan
 from hopsight.ring import Ring, find_row
@@ -66,9 +66,9 @@ def _start_traces(probes, batch, prober_address, nic_address, nic_switch, levels
     for i in range(len(probes)):
         probe, trace = probes[i], traces[i]
         nic, route = probe["nic"], probe["route"]
-        target = np.int64(nic_address[nic]) if nic >= 0 else prober_address
-        trace["flow"] = flow_check(target, np.int64(probe["port"]))
-        trace["digest"] = digest_as_sent(batch + i, np.int64(probe["payload"]))
+        target = signed(nic_address[nic]) if nic >= 0 else prober_address
+        trace["flow"] = flow_check(target, signed(probe["port"]))
+        trace["digest"] = digest_as_sent(batch + i, signed(probe["payload"]))
         trace["seen"], trace["checked"], trace["intact"], trace["sequence"] = 0, 0, 0, 0
         trace["tor"], trace["route"] = nic_switch[nic] if nic >= 0 else -1, route
         trace["outward_hops"] = routes[route, LENGTH] if route >= 0 else levels
@@ -78,22 +78,22 @@ def _start_traces(probes, batch, prober_address, nic_address, nic_switch, levels
 
 @hot
 def join_copies(records, slots, traces, level, copies):
-    joined, last_level = 0, np.int64(level[-1])
+    joined, last_level = 0, signed(level[-1])
     for record in records:
-        switch, flags = record["switch"], np.int64(record["flags"])
+        switch, flags = record["switch"], signed(record["flags"])
         if record["prober"] >= len(slots) or not 0 <= switch < len(level):
             continue
-        row = find_row(slots, record["prober"], np.int64(record["ticket"]))
+        row = find_row(slots, record["prober"], signed(record["ticket"]))
         if row < 0 or traces[row]["flow"] != record["flow"]:
             continue
         trace, egress = traces[row], int(flags & EGRESS != 0)
-        outward, chosen = np.int64(trace["outward_hops"]), -1
+        outward, chosen = signed(trace["outward_hops"]), -1
         if flags & REPLY:
             hop, chosen = outward + last_level - level[switch], MAX_LEVELS + last_level - level[switch]
         elif trace["route"] >= 0:
             hop = outward - (flags & LAYERS) - egress
         else:
-            hop = chosen = np.int64(level[switch])
+            hop = chosen = signed(level[switch])
         if not 0 <= hop < (MAX_HOPS if flags & REPLY else outward):
             continue
         if chosen >= 0:
@@ -112,23 +112,23 @@ def join_copies(records, slots, traces, level, copies):
 
 @step
 def hop_count(trace, levels):
-    return np.int64(trace["outward_hops"]) + levels * (trace["tor"] >= 0)
+    return signed(trace["outward_hops"]) + levels * (trace["tor"] >= 0)
 
 
 @step
 def planned_switch(trace, hop, routes):
     """The switch at a hop if the plan fixes it, else -1."""
-    outward = np.int64(trace["outward_hops"])
+    outward = signed(trace["outward_hops"])
     if trace["tor"] >= 0 and outward - 1 <= hop <= outward:
-        return np.int64(trace["tor"])
-    return np.int64(routes[trace["route"], WAYPOINTS + hop]) if trace["route"] >= 0 and hop < outward else -1
+        return signed(trace["tor"])
+    return signed(routes[trace["route"], WAYPOINTS + hop]) if trace["route"] >= 0 and hop < outward else -1
 
 
 @step
 def switch_at(trace, hop, routes):
     """The switch at a hop, by the plan or by a copy; -1 if neither says."""
-    switch, back = planned_switch(trace, hop, routes), hop - np.int64(trace["outward_hops"])
-    return switch if switch >= 0 else np.int64(trace["switches"][hop if back < 0 else MAX_LEVELS + back])
+    switch, back = planned_switch(trace, hop, routes), hop - signed(trace["outward_hops"])
+    return switch if switch >= 0 else signed(trace["switches"][hop if back < 0 else MAX_LEVELS + back])
 
 
 @step
@@ -140,7 +140,7 @@ def mirrors_egress(egress, hop, outward_hops, hops):
 @step
 def last_point(mask):
     """The highest bit that is set, or -1."""
-    point, mask = -1, np.int64(mask)
+    point, mask = -1, signed(mask)
     for shift in (16, 8, 4, 2, 1):
         if mask >> shift:
             point, mask = point + shift, mask >> shift

@@ -5,7 +5,7 @@ import ipaddress
 import numpy as np
 
 from hopsight.analyzer.join import hop_count, switch_at
-from hopsight.jit import hot
+from hopsight.jit import hot, signed
 from hopsight.plan import Plan
 from hopsight.records import Seal
 from hopsight.topology.fabric import Fabric
@@ -36,7 +36,7 @@ def _copy_paths(traces, indexes, routes, levels, paths):
         trace, path = traces[indexes[at]], paths[at]
         path["index"], path["seen"], path["changed"] = indexes[at], trace["seen"], trace["checked"] & ~trace["intact"]
         path["outward_hops"], path["hops"] = trace["outward_hops"], hop_count(trace, levels)
-        for hop in range(np.int64(path["hops"])):
+        for hop in range(signed(path["hops"])):
             path["switches"][hop] = switch_at(trace, hop, routes)
 
 

@@ -5,7 +5,7 @@ from itertools import pairwise
 import numpy as np
 
 from hopsight.analyzer.join import hop_count, last_point, switch_at
-from hopsight.jit import hot
+from hopsight.jit import hot, signed
 from hopsight.messages import Break, Trail
 from hopsight.plan import TRACER_TAG, Flow, Plan
 from hopsight.topology.fabric import Fabric
@@ -24,6 +24,7 @@ def path_of(traces: np.ndarray, routes: np.ndarray, levels: int) -> list[int] | 
 
 
 def tracer_paths(fabric: Fabric, plan: Plan, traces: np.ndarray) -> list[list[int]]:
+    assert plan.routes is not None
     tracers, starts = np.flatnonzero(plan.segments["tag"] == TRACER_TAG).tolist(), plan.starts
     return [path_of(traces[starts[at] : starts[at + 1]], plan.routes, fabric.levels) or [] for at in tracers]
 
@@ -31,6 +32,7 @@ def tracer_paths(fabric: Fabric, plan: Plan, traces: np.ndarray) -> list[list[in
 def trails_of(
     fabric: Fabric, batch: int, plan: Plan, traces: np.ndarray, unanswered: np.ndarray, smooth: bool
 ) -> list[Trail]:
+    assert plan.routes is not None
     trails, routes = [], plan.routes
     for at, (kind, marked, payload, port, count, first, _, _, tag) in enumerate(plan.segments.tolist()):
         span = slice(plan.starts[at], plan.starts[at + 1])
@@ -48,10 +50,11 @@ def trails_of(
         breaks: dict[tuple[int, int, bool], list[int]] = {}
         for point, until, skipped, index in casualties[:found].tolist():
             breaks.setdefault((point, until, skipped), []).append(batch + span.start + index)
+        copies, passed, missed = points.tolist()
         trails.append(
             Trail(
                 plan.prober, flow, tag, sent, count - int(np.count_nonzero(unanswered[span])), path,
-                int(traces[span.start]["outward_hops"]), *points.tolist(),
+                int(traces[span.start]["outward_hops"]), copies, passed, missed,
                 [_break(*where, ids) for where, ids in breaks.items()], pairs, false_skips,
             )
         )  # fmt: skip
@@ -78,13 +81,13 @@ def _find_path(traces, routes, levels, path):
 @hot
 def _tally(traces, unanswered, numbered, smooth, points, casualties):
     """Returns the probes that entered the fabric, the casualties among them, `numbered` and `false_skips`."""
-    count, tor_in = len(traces), 2 * np.int64(traces[0]["outward_hops"]) - 2
+    count, tor_in = len(traces), 2 * signed(traces[0]["outward_hops"]) - 2
     traceless = 0
     for i in range(count):
         traceless += unanswered[i] and not traces[i]["seen"]
     sent = found = pairs = false_skips = 0
     for i in range(count):
-        trace, seen = traces[i], np.int64(traces[i]["seen"])
+        trace, seen = traces[i], signed(traces[i]["seen"])
         if unanswered[i] and not seen and not smooth:
             continue
         if unanswered[i] and not seen and traceless < count:
@@ -102,11 +105,11 @@ def _tally(traces, unanswered, numbered, smooth, points, casualties):
             points[MISSED, point] += (point < reached) & (1 - copied)
         # If the next probe's ingress copy has the very next number, the ToR made no copy in between.
         skipped = False
-        if numbered and i + 1 < count and (seen & np.int64(traces[i + 1]["seen"])) >> tor_in & 1:
-            skipped = (np.int64(traces[i + 1]["sequence"]) - np.int64(trace["sequence"])) & 0xFFFF == 1
+        if numbered and i + 1 < count and (seen & signed(traces[i + 1]["seen"])) >> tor_in & 1:
+            skipped = (signed(traces[i + 1]["sequence"]) - signed(trace["sequence"])) & 0xFFFF == 1
             if seen >> (tor_in + 1):
                 pairs, false_skips = pairs + 1, false_skips + skipped
-        good, changed = last_point(trace["intact"]), np.int64(trace["checked"] & ~trace["intact"])
+        good, changed = last_point(trace["intact"]), signed(trace["checked"] & ~trace["intact"])
         casualty = casualties[found]
         if changed >> (good + 1):
             first_bad = changed >> (good + 1) << (good + 1)

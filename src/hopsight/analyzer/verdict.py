@@ -3,7 +3,7 @@
 import numpy as np
 
 from hopsight.analyzer.join import hop_count, last_point, mirrors_egress, planned_switch
-from hopsight.jit import hot, step
+from hopsight.jit import hot, signed, step
 from hopsight.records import Outcome
 from hopsight.topology.fabric import EGRESS_NONE
 
@@ -29,7 +29,7 @@ def tally_mirrors(traces, unanswered, routes, egress, levels, passed, missed):
     """For each switch that the plan put on a probe's way, counts the copies that are known to have been due."""
     for i in range(len(traces)):
         trace = traces[i]
-        hops, seen = hop_count(trace, levels), np.int64(trace["seen"])
+        hops, seen = hop_count(trace, levels), signed(trace["seen"])
         reached = last_point(seen) if unanswered[i] else 2 * hops
         for hop in range(hops):
             switch = planned_switch(trace, hop, routes)
@@ -45,7 +45,7 @@ def tally_mirrors(traces, unanswered, routes, egress, levels, passed, missed):
 def _ending(traces, unanswered, i, sound, smooth, egress, levels, passed, missed):
     trace = traces[i]
     last, tor = last_point(trace["seen"]), trace["tor"]
-    host_side = 2 * np.int64(trace["outward_hops"]) - 1
+    host_side = 2 * signed(trace["outward_hops"]) - 1
     if last < 0:
         for neighbour in (max(i - 1, 0), min(i + 1, len(traces) - 1)):
             if not (sound and smooth) or (unanswered[neighbour] and not traces[neighbour]["seen"] and neighbour != i):
@@ -68,5 +68,5 @@ def _ending(traces, unanswered, i, sound, smooth, egress, levels, passed, missed
 def judge(traces, unanswered, indexes, sound, smooth, egress, levels, passed, missed, outcomes):
     """The outcome of each marked probe in `indexes`, none of which was answered."""
     for at in range(len(indexes)):
-        ending = _ending(traces, unanswered, np.int64(indexes[at]), sound, smooth, egress, levels, passed, missed)
+        ending = _ending(traces, unanswered, signed(indexes[at]), sound, smooth, egress, levels, passed, missed)
         outcomes[at] = OUTCOME_OF[ending]

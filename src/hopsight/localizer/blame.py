@@ -81,8 +81,8 @@ class Inquiry:
         groups = [[Theory(switch, *key) for key in keys] for switch, keys in found.items() if keys]
         self.theories = [theory for group in groups for theory in group]
         self.weights = np.zeros((len(self.theories), len(clues)))
-        for row, weights in enumerate(weights for keys in found.values() for weights in keys.values()):
-            self.weights[row, list(weights)] = list(weights.values())
+        for number, row in enumerate(row for keys in found.values() for row in keys.values()):
+            self.weights[number, list(row)] = list(row.values())
         times = np.array([clue.at for clue in clues])
         self.exposures = np.concatenate([np.zeros((0, len(clues))), *(exposure(group, times) for group in groups)])
         table = np.array(self.theories, np.int64).reshape(-1, 5)

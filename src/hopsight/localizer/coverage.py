@@ -64,7 +64,7 @@ class Surveyor:
         for watch in watches:
             steady += watch.sweeps
             solos += watch.solos
-        self.carrying = (steady + solos).any(axis=1) | (not watches)
+        self.carrying = ((steady + solos).sum(axis=1) > 0) | (not watches)
         self.carrying[self._tors] |= prompt > 0
         steady[:, :2] += self._spread(prompt)[:, None]
         steady[self._tors] = prompt[:, None]  # a bounce does not test a ToR's ports to its hosts

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from hopsight.config import Probing
-from hopsight.jit import hot
+from hopsight.jit import hot, signed
 from hopsight.plan import PROBE, Plan, expand
 from hopsight.records import INDEX_BITS
 from hopsight.ring import Ring, find_row
@@ -116,20 +116,20 @@ def _write_probes(probes, tokens, done, batch, source, mark, closed_port, nics, 
     at, filled, last_size = 0, 0, 0
     while done < len(probes) and at < BUFFER_BYTES and filled < len(trains):
         probe = probes[done]
-        route, payload, dscp = probe["route"], np.int64(probe["payload"]), mark * np.int64(probe["marked"])
-        layers = np.int64(routes[route, LENGTH]) if route >= 0 else 0
+        route, payload, dscp = probe["route"], signed(probe["payload"]), mark * signed(probe["marked"])
+        layers = signed(routes[route, LENGTH]) if route >= 0 else 0
         size = IP_BYTES * (layers + 1) + TCP_BYTES + payload
         if size != last_size:
             trains[filled]["offset"], trains[filled]["size"], trains[filled]["count"] = at, size, 0
             filled, last_size = filled + 1, size
         trains[filled - 1]["count"] += 1
         for layer in range(layers):
-            waypoint = np.int64(switches[routes[route, WAYPOINTS + layer]])
+            waypoint = signed(switches[routes[route, WAYPOINTS + layer]])
             write_layer(data, at + IP_BYTES * layer, size - IP_BYTES * layer, dscp, source, waypoint)
-        target = np.int64(nics[probe["nic"]]) if probe["nic"] >= 0 else source
+        target = signed(nics[probe["nic"]]) if probe["nic"] >= 0 else source
         write_syn(
-            data, at + IP_BYTES * layers, batch + probe["index"], np.int64(tokens[done]), payload, dscp,
-            source, target, np.int64(probe["port"]), closed_port,
+            data, at + IP_BYTES * layers, batch + probe["index"], signed(tokens[done]), payload, dscp,
+            source, target, signed(probe["port"]), closed_port,
         )  # fmt: skip
         at, done = at + size, done + 1
     return done, filled
@@ -140,7 +140,7 @@ def _read_replies(data, trains, train, packet, address, closed_port, tokens, rep
     """Reads resets, and tours that came home whole, until `tokens` is full. Returns how many, and where to go on."""
     filled = 0
     while train < len(trains):
-        size, count = np.int64(trains[train]["size"]), trains[train]["count"]
+        size, count = signed(trains[train]["size"]), trains[train]["count"]
         while packet < count:
             if filled == len(tokens):
                 return filled, train, packet
@@ -166,7 +166,7 @@ def _read_replies(data, trains, train, packet, address, closed_port, tokens, rep
 def _match_replies(tickets, replies, slots, rows, sent_at, nics, horizon, slow_at, slow_replies):
     matched = slow_tours = 0
     for i in range(len(tickets)):
-        ticket, reply = np.int64(tickets[i]), replies[i]
+        ticket, reply = signed(tickets[i]), replies[i]
         at = find_row(slots, 0, ticket)
         if at < 0:
             continue

@@ -5,7 +5,7 @@ A busy host makes a run of late replies. A bad switch makes one missing reply be
 
 import numpy as np
 
-from hopsight.jit import hot
+from hopsight.jit import hot, signed
 from hopsight.plan import Flow
 from hopsight.prober.flight import ANSWERED, OUT, OVERDUE, Batch, Flights
 from hopsight.topology.fabric import Fabric
@@ -45,7 +45,7 @@ class Lookout:
         if found > 1:  # neighbours in a train vanish together when a buffer overflows: one lead does for them all
             firsts = np.flatnonzero(np.diff(suspects["row"], prepend=-2) != 1)
             lengths, suspects = np.diff(firsts, append=len(suspects)), suspects[firsts]
-            self.vanished_trains += np.count_nonzero((lengths >= SHORTEST_TRAIN) & (suspects["target"] >= 0))
+            self.vanished_trains += int(((lengths >= SHORTEST_TRAIN) & (suspects["target"] >= 0)).sum())
         return suspects.copy(), max(0, found - MOST_SUSPECTS)
 
     def flow(self, target: int, port: int, payload: int) -> Flow:
@@ -67,7 +67,7 @@ class Lookout:
 def _look_over(segments, part, parts, base, rows, slow_at, trusted_before, nics, tours_home, suspects):
     found = 0
     for segment in segments:
-        count = np.int64(segment["count"])
+        count = signed(segment["count"])
         for at in range(base + (count * part + parts - 1) // parts, base + (count * (part + 1) + parts - 1) // parts):
             row, suspect, payload = rows[at], -1, segment["payload"]
             target, prompt = row["target"], row["state"] >= ANSWERED

@@ -40,7 +40,7 @@ class WatchPlanner:
         streams = [("scouts", RACKS, self.racks, rates.scouts * len(self.racks))]
         for level, rows in enumerate(self._tours.sweeps):
             mine, switches = share_of(rows, position, probers), np.count_nonzero(fabric.level == level)
-            rate = rates.across[level] * switches / self._tours.crossings_per_sweep[level] * len(mine) / len(rows)
+            rate = rates.across[level] * int(switches) / self._tours.crossings_per_sweep[level] * len(mine) / len(rows)
             streams.append((f"sweeps {level}", ROUTES, mine, rate))
         tors = range(fabric.first_tor + self.racks.start, fabric.first_tor + self.racks.stop)
         for run in (*_equal_runs(top_up, upper), *_equal_runs(top_up, tors)):
