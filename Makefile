@@ -7,6 +7,7 @@ INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no
 .PHONY: setup runtime demo lint test bench chaos
 
 setup: runtime .venv/dev-installed
+	$(BIN)/hopsight compile
 
 runtime: .venv/installed $(BIN)/etcd
 

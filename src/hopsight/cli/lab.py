@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 import yaml
 
+from hopsight.cli.queries import LOCAL_CONFIG
 from hopsight.inputs import BadInput
 
 if TYPE_CHECKING:
@@ -18,7 +19,7 @@ if TYPE_CHECKING:
 app = typer.Typer(help="Break things in the stand-in network, while it runs.", no_args_is_help=True)
 
 Folder = Annotated[Path, typer.Option(envvar="HOPSIGHT_LAB", help="The folder that the lab was started in.")]
-HERE = Path()
+LOCAL_LAB = LOCAL_CONFIG.parent
 
 
 @contextmanager
@@ -46,7 +47,7 @@ def inject(
     kind: Annotated[str, typer.Argument(help="Any kind of a scenario's events that is not a process failure.")],
     fields: Annotated[list[str], typer.Argument(help="Its fields as in a scenario, each as FIELD=VALUE.")],
     seconds: Annotated[float | None, typer.Option("--for", help="End it after this long.")] = None,
-    folder: Folder = HERE,
+    folder: Folder = LOCAL_LAB,
 ) -> None:
     """Start an event now, such as: loss switch=tor-0-1 rate=0.001 direction=down --for 20"""
     from hopsight.lab.scenario import ProcessFailure, parse_event
@@ -59,7 +60,7 @@ def inject(
 
 
 @app.command()
-def end(index: int, folder: Folder = HERE) -> None:
+def end(index: int, folder: Folder = LOCAL_LAB) -> None:
     """End an event."""
     with _lab(folder) as lab:
         report = lab.end(index)
@@ -67,7 +68,7 @@ def end(index: int, folder: Folder = HERE) -> None:
 
 
 @app.command()
-def events(folder: Folder = HERE) -> None:
+def events(folder: Folder = LOCAL_LAB) -> None:
     """List the events that are under way."""
     with _lab(folder) as lab:
         for index, fields in lab.active().items():
@@ -76,7 +77,7 @@ def events(folder: Folder = HERE) -> None:
 
 
 @app.command()
-def counters(folder: Folder = HERE) -> None:
+def counters(folder: Folder = LOCAL_LAB) -> None:
     """Print what the lab has carried, and what it has lost through its own fault, as JSON."""
     with _lab(folder) as lab:
         print(json.dumps(dataclasses.asdict(lab.counters()), indent=2))
