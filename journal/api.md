@@ -19,7 +19,7 @@ drops a losing answer whole and never compares events. We kept it. A stream with
 the first design's trade.
 
 What it broke: with 5 s polls waiting, a node took over 3 s to end on SIGTERM and was killed. It now closes its
-ledger connection first, and the polls end with 503.
+ledger connection first, and the polls return at once.
 
 Everything else asks one node at a time. When every node times out, the next try at that path waits twice as long,
 or a large page from a slow node could never arrive. A follower of outcomes rests 0.4 s once it has caught up, since
@@ -44,6 +44,7 @@ for etcd. Alerts last known to be open stay `faulty` while blind.
 | --- | --- |
 | an idle node | 0.024 to 0.029 cores, 250 to 280 MB |
 | two nodes, a client following both (empty) feeds and reading coverage and status each second | 0.082 cores; 0.094 with the first design |
+| the same two, once the ledger was called on plain sockets instead of through grpcio | 0.007 cores; 0.035 cores |
 | `/coverage`, `/status` | 2.7 and 2.4 ms at p50, client included |
 | `/alerts` with 50 open | 7.9 ms |
 | `/switches`, all 12,000 rows | 296 ms, client included: too slow to poll, so poll `/coverage` |

@@ -1,3 +1,4 @@
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -156,3 +157,12 @@ def test_the_outcome_feed_has_each_sealed_probe_once(desk, client, sample, parti
 )
 def test_status_codes(desk, path, code):
     assert httpx.get(f"http://{desk.addresses[0]}{path}", trust_env=False).status_code == code
+
+
+def test_a_waiting_poll_does_not_hold_up_a_nodes_exit(desk):
+    (pid,) = (pid for pid, node in desk.supervisor.process_groups().items() if node == "api-0")
+    with Client(desk.addresses[:1]) as client, ThreadPoolExecutor() as pool:
+        pool.submit(client.alert_page, client.alerts().cursor, 10)
+        time.sleep(0.2)
+        os.kill(pid, signal.SIGTERM)
+        desk.until(desk.supervisor.revive, 2)

@@ -17,7 +17,7 @@ from hopsight.topology.load import load_fabric
 
 
 class _Server(uvicorn.Server):
-    """Lets go of the ledger first, so that waiting polls end with a 503 instead of holding up the exit."""
+    """Lets go of the ledger first, so that waiting polls return at once instead of holding up the exit."""
 
     def __init__(self, settings: uvicorn.Config, leave_ledger: Callable[[], None]) -> None:
         super().__init__(settings)

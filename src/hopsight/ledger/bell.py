@@ -25,10 +25,16 @@ class Bell:
 
     def wait(self, after_revision: int, timeout_s: float) -> None:
         with self._rung:
-            self._rung.wait_for(lambda: self.revision > after_revision, timeout_s)
+            self._rung.wait_for(lambda: self.revision > after_revision or self.closed, timeout_s)
+
+    @property
+    def closed(self) -> bool:
+        return self._closed.is_set()
 
     def close(self) -> None:
         self._closed.set()
+        with self._rung:
+            self._rung.notify_all()
         for connection in list(self._connections.values()):
             connection.close()
 

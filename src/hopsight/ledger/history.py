@@ -68,7 +68,7 @@ class History:
             rung = self._bell.revision
             events = self._ledger.alerts_after(cursor, limit)
             left_s = give_up_at - time.monotonic()
-            if events or left_s <= 0:
+            if events or left_s <= 0 or self._bell.closed:
                 return AlertPage(events, cursor + len(events))
             self._bell.wait(rung, min(left_s, ALERT_RECHECK_S))
 
