@@ -19,14 +19,14 @@ from hopsight.inputs import BadInput
 from hopsight.lab.network.anycast import CHECK_EVERY_S, HealthCheck
 from hopsight.lab.network.control import EventReport, LabError, Recording
 from hopsight.lab.network.dataplane.tables import TRUTH
-from hopsight.lab.network.model import Network, compile_kernels
+from hopsight.lab.network.model import Network
 from hopsight.lab.network.worker import fork_worker
 from hopsight.lab.scenario import Event, ProcessFailure, Scenario, parse_event
 from hopsight.topology.load import load_fabric
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 
 NICS_PER_WORKER = 12_500  # at the rates that the promise needs, these keep one core about half busy
-TRAINS_AT_ONCE = 8  # what is read in one go should stay in the cache
+TRAINS_AT_ONCE = 16
 ROWS_AT_ONCE = 1 << 20
 
 
@@ -40,7 +40,7 @@ class Director:
         self._scenario, self._nics = scenario, len(fabric.nic_host)
         self._network = Network(scenario, fabric, config.probing.dscp, time.monotonic(), each * len(probers))
         self._gateways = [TrainReceiver(str(config.probers[name].gateway), slots=TRAINS_AT_ONCE) for name in probers]
-        _load_kernels(self._gateways[0])
+        _load_socket_kernels(self._gateways[0])
         self.workers = [
             fork_worker(self._network, config, number, probers[number // each], self._gateways[number // each])
             for number in range(each * len(probers))
@@ -157,9 +157,8 @@ class Director:
             yield np.frombuffer(os.pread(self._spool.fileno(), size, offset), TRUTH)
 
 
-def _load_kernels(gateway: TrainReceiver) -> None:
+def _load_socket_kernels(gateway: TrainReceiver) -> None:
     """Before the fork, so that every worker starts with them."""
-    compile_kernels()
     sender = TrainSender("{}:{}".format(*gateway.socket.getsockname()))
     sender.send(pack([b"warm-up"]))
     sender.close()

@@ -1,8 +1,10 @@
 """The whole stand-in network, without sockets or clocks: packets and the time go in, and packets come out."""
 
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
+from typing import Any
 
+import numba
 import numpy as np
 
 from hopsight.config import Probing
@@ -17,7 +19,7 @@ from hopsight.lab.network.wiring import build_tables, zeros
 from hopsight.lab.scenario import Scenario, Shape
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import build_fabric
-from hopsight.wire.trains import Packets, pack
+from hopsight.wire.trains import TRAIN, Packets, pack
 
 DEFAULT_DSCP = Probing.model_fields["dscp"].default
 
@@ -42,6 +44,9 @@ class Network:
         self._is_cut = zeros(len(self._number), bool, shared=True)
         self._liking = np.random.default_rng([scenario.seed, 0, 1]).random((len(fabric), len(self.analyzers)))
         self.become(0)
+        self._carry = _compiled(forwarding.carry, self._tables, 0, *pack([b"example"]), 0.0)
+        self._release_replies = _compiled(forwarding.release_replies, self._tables, 0.0)
+        self._release_copies = _compiled(forwarding.release_copies, self._tables, 0.0)
         self.steer(self.analyzers)
 
     def become(self, worker: int) -> None:
@@ -51,12 +56,13 @@ class Network:
     def carry(self, prober: str, packets: Packets, now: float) -> None:
         """Takes a prober's packets into the fabric. They were sent at their `arrived_at`, or now if that is 0."""
         if not self.is_cut(prober):
-            forwarding.carry(self._tables, self._number[prober], packets.data, packets.trains, float(now))
+            data, trains = np.ascontiguousarray(packets.data, np.uint8), np.ascontiguousarray(packets.trains, TRAIN)
+            self._carry(self._tables, self._number[prober], data, trains, now)
 
     def due(self, now: float) -> Iterator[tuple[str, Packets]]:
         """All that reaches a prober or an analyzer by now, replies first. Each lot is valid until the next is taken."""
         garbage_per_second = float(self.events.garbage_per_second[0]) / len(self._workers)
-        for receiver, packets in self._released(float(now)):
+        for receiver, packets in self._released(now):
             if garbage_per_second:
                 self._garbage.overhear(receiver, packets)
             if not self.is_cut(receiver):
@@ -66,11 +72,11 @@ class Network:
             self.next_due_at = min(self.next_due_at, now + PERIOD_S)
 
     def _released(self, now: float) -> Iterator[tuple[str, Packets]]:
-        forwarding.release_replies(self._tables, now)
+        self._release_replies(self._tables, now)
         yield from _empty(self._tables.to_probers, self.probers)
         self.next_due_at = -math.inf
         while self.next_due_at <= now:
-            self.next_due_at = forwarding.release_copies(self._tables, now)
+            self.next_due_at = self._release_copies(self._tables, now)
             yield from _empty(self._tables.to_analyzers, self.analyzers)
 
     def steer(self, analyzers: Collection[str]) -> None:
@@ -93,6 +99,11 @@ class Network:
         return Counters(**totals | {"overflows": overflows, "worst_wait_ms": tallies["worst_wait_ms"].max().item()})
 
 
+def _compiled(kernel: Any, *examples: object) -> Callable[..., Any]:
+    """The kernel for arguments like these. Calling it directly skips working out the types of some 50 arrays."""
+    return kernel.compile(tuple(map(numba.typeof, examples)))
+
+
 def _empty(outbox: Outbox, names: list[str]) -> Iterator[tuple[str, Packets]]:
     if count := outbox.used[1]:
         outbox.used[:] = 0
@@ -105,6 +116,4 @@ def compile_kernels() -> None:
     """Compiles the data plane, or loads it from the cache."""
     shape = Shape(pods=1, tors_per_pod=1, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=(1, 1))
     scenario = Scenario(duration=1, fabric=shape)
-    network = Network(scenario, build_fabric(topology_of(scenario)))
-    network.carry("prober-0", pack([b"no probe"]), 0.0)
-    list(network.due(0.0))
+    Network(scenario, build_fabric(topology_of(scenario)))

@@ -1,4 +1,4 @@
-"""Two instructions that Numba does not offer."""
+"""Instructions that Numba does not offer."""
 
 from llvmlite import ir
 from numba import types
@@ -12,18 +12,23 @@ def _element(context, builder, signature, args):
     return builder.gep(context.make_array(signature.args[0])(context, builder, args[0]).data, [args[1]])
 
 
-@intrinsic
-def expect(_, array, index):
-    """Starts to fetch an element that will be needed soon. An index out of range does no harm."""
+def _prefetcher(to_write):
+    def typed(_, array, index):
+        def build(context, builder, signature, args):
+            shape = ir.FunctionType(ir.VoidType(), [BYTE_POINTER, INT32, INT32, INT32])
+            prefetch = cgutils.get_or_insert_function(builder.module, shape, "llvm.prefetch.p0")
+            pointer = builder.bitcast(_element(context, builder, signature, args), BYTE_POINTER)
+            builder.call(prefetch, [pointer, INT32(to_write), INT32(3), INT32(1)])
+            return context.get_dummy_value()
 
-    def build(context, builder, signature, args):
-        shape = ir.FunctionType(ir.VoidType(), [BYTE_POINTER, INT32, INT32, INT32])
-        prefetch = cgutils.get_or_insert_function(builder.module, shape, "llvm.prefetch.p0")
-        pointer = builder.bitcast(_element(context, builder, signature, args), BYTE_POINTER)
-        builder.call(prefetch, [pointer, INT32(0), INT32(3), INT32(1)])
-        return context.get_dummy_value()
+        return types.void(array, types.int64), build
 
-    return types.void(array, types.int64), build
+    return intrinsic(typed)
+
+
+# Start to fetch an element that will be needed soon; `claim` takes it from the other cores, for writing.
+# An index out of range does no harm.
+expect, claim = _prefetcher(0), _prefetcher(1)
 
 
 @intrinsic

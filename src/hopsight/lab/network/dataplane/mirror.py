@@ -10,7 +10,7 @@ from hopsight.jit import inner
 from hopsight.lab.network.dataplane.dice import between, happens, roll
 from hopsight.lab.network.dataplane.faults import event_in
 from hopsight.lab.network.dataplane.headers import GRE, IP_BYTES, write_ip
-from hopsight.lab.network.dataplane.memory import expect, take_number
+from hopsight.lab.network.dataplane.memory import claim, expect, take_number
 from hopsight.lab.network.dataplane.routing import link_to
 from hopsight.lab.network.dataplane.tables import (
     EVENTS_PER_NODE,
@@ -87,7 +87,7 @@ def stamp_copies(net):
     for number in range(-STAMP_AHEAD, count):
         if number + STAMP_AHEAD < count:
             coming = net.unstamped[number + STAMP_AHEAD]
-            expect(net.sessions, coming.switch * SESSION_WORDS)
+            claim(net.sessions, coming.switch * SESSION_WORDS)
             expect(net.links, coming.link)
         if number < 0:
             continue
