@@ -17,6 +17,7 @@ from hopsight.config import Config, split_address
 from hopsight.inputs import BadInput
 from hopsight.lab.network.control import Lab, LabError
 from hopsight.lab.scenario import parse_event
+from hopsight.wire.trains import TrainSender, pack
 
 pytestmark = pytest.mark.cluster
 
@@ -126,6 +127,22 @@ def test_a_cut_prober_reaches_nothing(rig, outside, lab):
     assert outside.exchange([rig.probe()]) == {}
     lab.reconnect("prober-0")
     assert outside.exchange([rig.probe()])["prober-0"] == 1
+
+
+def test_the_lab_s_own_overflows_are_counted_and_never_enter_the_fabric(rig, outside, lab):
+    probe, workers = rig.probe(marked=False, payload_bytes=1460), [psutil.Process(pid) for pid in lab.pids[1:]]
+    sender, flood = TrainSender(outside.config.probers["prober-0"].gateway), pack([probe] * 40)
+    flood.trains["count"] = [40] + [0] * 39
+    for worker in workers:
+        worker.suspend()
+    for _ in range(5000):
+        sender.send(flood)
+    sender.close()
+    for worker in workers:
+        worker.resume()
+    outside.exchange(seconds=1.5)
+    counters = lab.counters()
+    assert counters.overflows > 0 and 0 < counters.slow_probes <= counters.probes_sent < 5000 * 40
 
 
 def test_the_command_line_injects_an_event_that_ends_by_itself(rig, outside, lab, tmp_path):

@@ -17,6 +17,7 @@ from hopsight.lab.network.dataplane.headers import (
     payload_start,
     protocol,
     tcp_checksum_holds,
+    ttl,
 )
 from hopsight.lab.network.dataplane.hosts import RESET_BYTES, answer, become_reply
 from hopsight.lab.network.dataplane.mirror import mirror, send_copies, stamp_copies
@@ -91,13 +92,29 @@ def _cross(net, here, behind, ahead, leaving_at, now):
         blame(net, SWITCH_DROPPED, here, NONE)
         return False
     current.start = leaving_at
-    if ahead == NONE or not lower_ttl(net.frame, leaving_at):
+    if ahead == NONE or ttl(net.frame, leaving_at) <= 1:
         net.tally[0].undeliverable += 1
         blame(net, SWITCH_DROPPED, here, NONE)
         return False
+    lower_ttl(net.frame, leaving_at, 1)
     if _is_mirrored(net, here) and _copies_leaving(net, here, ahead):
         mirror(net, here, ahead, True, now)
     return True
+
+
+@inner
+def _coast(net, here, behind, goal, flow):
+    """Nearly every hop: an unmarked packet passes switches that do nothing but route it. Says where that ends."""
+    current, hops = net.current[0], 0
+    if goal == NONE or dscp(net.frame, current.start) == net.settings[0].dscp:
+        return here, behind
+    most = min(ttl(net.frame, current.start), current.hops_until_loss) - 1
+    while hops < most and here < net.settings[0].first_nic and here != goal and not net.nodes[here].events:
+        here, behind, hops = next_hop(net, here, goal, flow), here, hops + 1
+    if hops:
+        lower_ttl(net.frame, current.start, hops)
+        current.hops_until_loss -= hops
+    return here, behind
 
 
 @inner
@@ -174,7 +191,7 @@ def _travel(net, sender, now):
             ahead = NONE if goal == NONE or goal == here else next_hop(net, here, goal, flow)  # noqa: SIM109
             if not _cross(net, here, behind, ahead, leaving_at, now):
                 break
-        here, behind = ahead, here
+        here, behind = _coast(net, ahead, here, goal, flow)
     _forget_stored(net)
     settle(net)
 

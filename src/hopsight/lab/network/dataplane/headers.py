@@ -35,13 +35,17 @@ def flow_hash(data, at):
 
 
 @inner
-def lower_ttl(data, at):
-    """Takes 1 off the TTL and mends the checksum. False if the packet may go no further."""
+def ttl(data, at):
+    return get8(data, at + 8)
+
+
+@inner
+def lower_ttl(data, at, hops):
+    """Takes that many off the TTL, and mends the checksum."""
     word = get32(data, at + 8)
-    checksum = (word & 0xFFFF) + 0x100
+    checksum = (word & 0xFFFF) + (hops << 8)
     checksum = (checksum + (checksum >= 0xFFFF)) & 0xFFFF
-    put32(data, at + 8, (word & 0xFFFF0000) - (1 << 24) | checksum)
-    return word >> 24 > 1
+    put32(data, at + 8, (word & 0xFFFF0000) - (hops << 24) | checksum)
 
 
 @inner
