@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from hopsight.cli import drill, lab, local, queries, roles, stores
+from hopsight.cli import drill, lab, local, queries, roles, simulate, stores
 from hopsight.inputs import BadInput
 
 app = typer.Typer(
@@ -17,6 +17,7 @@ app = typer.Typer(
 app.add_typer(queries.app)
 app.add_typer(local.app)
 app.add_typer(drill.app)
+app.add_typer(simulate.app)
 app.add_typer(roles.app)
 app.add_typer(stores.app)
 app.add_typer(lab.app, name="lab")

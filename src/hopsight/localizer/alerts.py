@@ -44,7 +44,7 @@ class AlertBook:
             self._changed(event)
 
     def _write(self) -> None:
-        for switch in self.wanted.keys() - self._writing if self._loaded else ():
+        for switch in sorted(self.wanted.keys() - self._writing) if self._loaded else ():
             if self.is_open(switch) == (self.wanted[switch].state == "firing"):
                 del self.wanted[switch]
                 continue

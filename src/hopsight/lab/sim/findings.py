@@ -1,0 +1,50 @@
+"""What a simulated run showed: each fault's time to alert, and whatever the drill's checks find wrong."""
+
+import math
+from dataclasses import dataclass
+
+from hopsight.lab.drill.checks import coverage, detection, evidence, hosts
+from hopsight.lab.drill.record import Alert, Fault, Record, blames
+from hopsight.lab.scenario import SwitchFault
+
+CHECKS = (evidence.check, hosts.check, detection.check, coverage.check)
+
+
+@dataclass(frozen=True)
+class Timing:
+    fault: SwitchFault
+    seconds: float  # infinite if it was never alerted
+    named: str
+    required: bool
+
+    def __str__(self) -> str:
+        fields = self.fault.model_dump(exclude_defaults=True, exclude={"kind", "switch", "at"})
+        found = f"{self.seconds:6.2f} s  {self.named}" if self.named else "   never" if self.required else "   (none)"
+        details = " ".join(f"{name}={value}" for name, value in fields.items())
+        return f"at {self.fault.at:6.1f}  {self.fault.kind} on {self.fault.switch} ({details}): {found}"
+
+
+@dataclass(frozen=True)
+class Findings:
+    timings: list[Timing]
+    false_alerts: int
+    problems: list[str]
+
+
+def findings_of(record: Record) -> Findings:
+    required = {fault.index for fault, _ in detection.times_to_alert(record)}
+    timings = [_timing(record, fault, fault.index in required) for fault in record.faults]
+    problems = [problem for check in CHECKS for problem in check(record)]
+    return Findings(timings, len(evidence.false_alerts(record)), problems)
+
+
+def _timing(record: Record, fault: Fault, required: bool) -> Timing:
+    for alert in record.firing:
+        if alert.seen_at >= fault.start and blames(alert, fault):
+            return Timing(fault.spec, alert.seen_at - fault.start, _named(alert), required)
+    return Timing(fault.spec, math.inf, "", required)
+
+
+def _named(alert: Alert) -> str:
+    narrowed = f" chip {alert.chip}" * (alert.chip is not None) + f" with {alert.peer}" * bool(alert.peer)
+    return f"{alert.kind} on {alert.switch}{narrowed}"

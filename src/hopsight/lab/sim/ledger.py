@@ -1,0 +1,52 @@
+"""A ledger in memory, with the calls that probers, analyzers and localizers make of the real one."""
+
+from collections.abc import Callable
+
+from hopsight.lab.sim.agenda import Agenda
+from hopsight.records import AlertEvent, Coverage, Intent, Seal
+
+
+class MemoryLedger:
+    """Seals are handed to `sealed` and not kept."""
+
+    def __init__(self, agenda: Agenda, sealed: Callable[[float, Seal], None]) -> None:
+        self._agenda, self._sealed = agenda, sealed
+        self._epochs = 0
+        self._open: dict[int, Intent] = {}
+        self._latest: dict[str, AlertEvent] = {}
+        self.alerts: list[tuple[float, AlertEvent]] = []  # each with the moment at which it became durable
+        self.views: dict[str, tuple[int, Coverage]] = {}
+        self._revision = 0
+
+    def new_epoch(self, prober: str) -> int:
+        self._epochs += 1
+        return self._epochs
+
+    def commit_intent(self, intent: Intent) -> bool:
+        self._open[intent.batch] = intent
+        return True
+
+    def open_batches(self) -> list[int]:
+        return list(self._open)
+
+    def read_intent(self, batch: int) -> Intent | None:
+        return self._open.get(batch)
+
+    def seal(self, seal: Seal) -> bool:
+        if first := self._open.pop(seal.intent.batch, None) is not None:
+            self._sealed(self._agenda.now, seal)
+        return first
+
+    def append_alert(self, event: AlertEvent) -> bool:
+        last = self._latest.get(event.switch)
+        if follows := event.seq == (last.seq if last else 0) + 1:
+            self._latest[event.switch] = event
+            self.alerts.append((self._agenda.now, event))
+        return follows
+
+    def latest_alerts(self) -> dict[str, AlertEvent]:
+        return dict(self._latest)
+
+    def publish_coverage(self, name: str, coverage: Coverage) -> None:
+        self._revision += 1
+        self.views[name] = self._revision, coverage

@@ -1,0 +1,62 @@
+"""The nodes' sockets: what the network has delivered waits here until it is read."""
+
+from collections import defaultdict, deque
+
+import numpy as np
+
+from hopsight.jit import kernel
+from hopsight.lab.network.model import Network
+from hopsight.lab.sim.agenda import Agenda
+from hopsight.wire.octets import copy_bytes
+from hopsight.wire.trains import Packets
+
+
+class Ports:
+    def __init__(self, agenda: Agenda, network: Network) -> None:
+        self.agenda, self._network, self._emptied_at = agenda, network, 0.0
+        self._waiting: defaultdict[str, deque[Packets]] = defaultdict(deque)
+
+    def send(self, prober: str, packets: Packets) -> None:
+        self._network.carry(prober, packets, self.agenda.now)
+        self._emptied_at = 0.0
+
+    def receive(self, node: str) -> Packets | None:
+        if (now := self.agenda.now) > self._emptied_at:
+            self._emptied_at = now
+            for receiver, packets in self._network.due(now):
+                self._waiting[receiver].append(Packets(*_keep(*packets, now)))
+        return self._waiting[node].popleft() if self._waiting[node] else None
+
+
+class SimulatedWire:
+    """A prober's Wire, which never overflows."""
+
+    def __init__(self, ports: Ports, prober: str) -> None:
+        self._ports, self._prober = ports, prober
+
+    def now(self) -> float:
+        return self._ports.agenda.now
+
+    def send(self, packets: Packets) -> bool:
+        self._ports.send(self._prober, packets)
+        return True
+
+    def receive(self) -> Packets | None:
+        return self._ports.receive(self._prober)
+
+    def overflows(self) -> int:
+        return 0
+
+
+@kernel
+def _keep(data, trains, now):
+    """A copy of the trains' bytes alone, since the network uses its buffer again."""
+    total = 0
+    for train in trains:
+        total += train["size"] * train["count"]
+    kept, moved, at = np.empty(total + 64, np.uint8), trains.copy(), 0
+    for train in moved:
+        length = train["size"] * train["count"]
+        copy_bytes(kept, at, data, train["offset"], length)
+        train["offset"], train["arrived_at"], at = at, now, at + length
+    return kept, moved

@@ -1,0 +1,115 @@
+"""One scenario in virtual time. It leaves the same Record as a drill, so the drill's checks can judge it."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+from random import Random
+
+import numpy as np
+
+from hopsight.analyzer.analyzer import Analyzer
+from hopsight.config import Probing, Promise
+from hopsight.console import coverage as console
+from hopsight.inputs import BadInput
+from hopsight.lab.drill.checks.coverage import READ_AFTER_END_S
+from hopsight.lab.drill.layout import Layout
+from hopsight.lab.drill.record import NULL, Alert, Episode, Reading, Record, Run, SeenOutcomes, Wire
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.network.model import Network
+from hopsight.lab.scenario import ProcessFailure, Scenario
+from hopsight.lab.sim.agenda import Agenda
+from hopsight.lab.sim.ledger import MemoryLedger
+from hopsight.lab.sim.nodes import Letters, SimulatedClerk, SimulatedNode
+from hopsight.lab.sim.ports import Ports, SimulatedWire
+from hopsight.localizer.localizer import Localizer
+from hopsight.messages import ANALYZER, LOCALIZER, PROBER
+from hopsight.prober.prober import Prober
+from hopsight.records import Seal
+from hopsight.site import Site
+from hopsight.topology.load import build_fabric
+
+BOOT, WARM_UP_S = 1000.0, 3.0  # a monotonic clock does not start at 0 either
+ZERO = BOOT + WARM_UP_S
+SAMPLE = 211  # of the probes that no switch harmed, the ground truth keeps one in so many
+
+
+class Simulation:
+    """`sealed` is shown every seal, with its time from second 0."""
+
+    def __init__(self, scenario: Scenario, sealed: Callable[[float, Seal], None] = lambda at, seal: None) -> None:
+        self.scenario = scenario = scenario.model_copy(deep=True)
+        scenario.record.sample = SAMPLE
+        fabric, secret = build_fabric(topology_of(scenario)), f"seed {scenario.seed}".encode()
+        self.site = Site.of(fabric, Promise(), Probing(budget=scenario.probe_budget), secret)
+        self._agenda, self._random = Agenda(BOOT), Random(scenario.seed)
+        self._network = Network(scenario, fabric, origin=BOOT)
+        self._ledger = MemoryLedger(self._agenda, lambda at, seal: sealed(at - ZERO, seal))
+        self._start_nodes()
+        self._plan_events()
+
+    def _start_nodes(self) -> None:
+        agenda, site, ports = self._agenda, self.site, Ports(self._agenda, self._network)
+        roster: dict[str, dict[str, SimulatedNode]] = {}
+
+        def clerk(node: SimulatedNode) -> SimulatedClerk:
+            return SimulatedClerk(agenda, self._ledger, node, self._random)
+
+        def with_clock(tick: Callable[[Letters, float], float]) -> Callable[[Letters], float]:
+            return lambda letters: tick(letters, agenda.now)
+
+        for number, name in enumerate(self._network.probers):
+            node = SimulatedNode(agenda, roster, PROBER, name)
+            node.serve(Prober(site, number, SimulatedWire(ports, name), node, clerk(node)).tick)
+        for name in self._network.analyzers:
+            node = SimulatedNode(agenda, roster, ANALYZER, name)
+            node.serve(with_clock(Analyzer(site, partial(ports.receive, name), node, clerk(node)).tick))
+            node = SimulatedNode(agenda, roster, LOCALIZER, name)
+            node.serve(with_clock(Localizer(site, node, clerk(node), clerk(node)).tick))
+
+    def _plan_events(self) -> None:
+        network, duration = self._network, self.scenario.duration
+        for index, event in enumerate(self.scenario.events):
+            if isinstance(event, ProcessFailure):
+                raise BadInput(f"events.{index}.kind: only a drill can {event.kind} a process")
+            self._agenda.at(ZERO + event.at, partial(network.events.begin, index, event, ZERO + event.at))
+            self._agenda.at(ZERO + event.ends_at(duration), partial(network.events.end, index))
+        network.recorder.start(ZERO)
+        network.recorder.stop(ZERO + duration)
+
+    def run(self) -> Record:
+        truth, readings, view = [], [], console.Reading()
+        for second in range(-1, math.ceil(self.scenario.duration) + READ_AFTER_END_S + 1):
+            self._agenda.run_until(now := ZERO + second)
+            truth.append(self._network.recorder.drain())
+            view = view.followed_by(self._ledger.views, now)
+            alerting = [name for name, event in self._ledger.latest_alerts().items() if event.state != "resolved"]
+            report = console.Picture(self.site.fabric, view, alerting, now).report()
+            readings.append(Reading(second, *map(frozenset, (report.faulty, report.unobserved, report.partial))))
+        return self._record(np.concatenate(truth), readings)
+
+    def _record(self, truth: np.ndarray, readings: list[Reading]) -> Record:
+        scenario, network, layout = self.scenario, self._network, Layout(self.scenario.fabric)
+        truth = truth[np.argsort(truth["probe_id"])]
+        wire = Wire(**{name: truth[name].copy() for name in Wire.__annotations__})
+        wire.sent_at -= ZERO
+        wire.switch = np.array([*(layout.number[name] for name in self.site.fabric.names), NULL])[wire.switch]
+        episodes = [
+            Episode(index, e, e.at, e.ends_at(scenario.duration), layout.place_of(e), network.events.matched(index))
+            for index, e in enumerate(scenario.events)
+        ]
+        alerts = [
+            Alert(e.switch, e.seq, e.state, e.kind, e.peer, e.chip, e.evidence, at - ZERO)
+            for at, e in self._ledger.alerts
+        ]
+        run = Run(
+            started_at=0,
+            ended_at=scenario.duration,
+            nics=len(self.site.fabric.nic_address),
+            probes_sent=network.recorder.total("recorded_probes"),
+            copies_sent=network.recorder.total("recorded_copies"),
+            copies_received=0,
+            cpu_seconds={},
+            peak_rss_mb={},
+        )
+        no_outcomes = SeenOutcomes(*np.zeros((3, 0)))
+        return Record(scenario, layout, run, episodes, wire, no_outcomes, no_outcomes, alerts, alerts, [], readings)
