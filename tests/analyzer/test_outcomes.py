@@ -1,0 +1,107 @@
+"""Real probes cross the lab's network; some of their copies and replies are withheld, and the rest shuffled."""
+
+from collections import Counter
+from random import Random
+
+import numpy as np
+import pytest
+
+from hopsight.analyzer.capture import Capture
+from hopsight.analyzer.join import Join
+from hopsight.analyzer.trails import trails_of
+from hopsight.analyzer.verdict import judge, tally_mirrors
+from hopsight.lab.network.model import Network
+from hopsight.plan import Burst, Flow, Plan
+from hopsight.prober.flight import Batch, Flights
+from hopsight.records import Outcome, batch_id
+from hopsight.wire.trains import pack, unpack
+
+BATCH, PROBES, VICTIM = batch_id(2, 5), 40, 17
+PLAN = Plan.of_bursts(0, [Burst(Flow(20000, 512, 3), PROBES)])
+
+
+@pytest.fixture(scope="module")
+def copies(site, small_scenario) -> list[list[bytes]]:
+    """Each probe's twelve copies, in the order of its hops."""
+    network, flights = (
+        Network(small_scenario, site.fabric),
+        Flights(site.fabric, site.tours.table, site.probing, site.tokens, 0),
+    )
+    batch, found = Batch(BATCH, PLAN, b"", 1, flights.claim(BATCH, PROBES), 0.0), []
+    for number, probe in enumerate(unpack(next(flights.write(batch)))):
+        network.carry("prober-0", pack([probe]), number + 1.0)
+        own = [copy for name, packets in network.due(number + 1.5) if "analyzer" in name for copy in unpack(packets)]
+        found.append(sorted(own, key=lambda copy: int(traces_of(site, [copy])["seen"].max())))
+    return found
+
+
+def traces_of(site, packets: list[bytes], counters: Counter | None = None) -> np.ndarray:
+    counters = Counter() if counters is None else counters
+    capture, join = Capture(site, counters), Join(site, counters)
+    traces = join.expect(BATCH, PLAN)
+    capture.read(pack(packets))
+    for _, records in capture.shuffle(["a", "b"]):
+        join.add(records)
+    return traces
+
+
+def outcome_of(site, packets: list[bytes], sound: bool = True) -> Outcome:
+    fabric, traces, silent = site.fabric, traces_of(site, packets), np.arange(PROBES) == VICTIM
+    (passed, missed), outcomes = np.zeros((2, len(fabric)), np.uint32), np.zeros(1, np.uint8)
+    tally_mirrors(traces, silent, PLAN.routes, fabric.egress, fabric.levels, passed, missed)
+    victims = np.array([VICTIM], np.uint32)
+    judge(traces, silent, victims, sound, sound, fabric.egress, fabric.levels, passed, missed, outcomes)
+    return Outcome(outcomes[0])
+
+
+def cut_short(copies: list[list[bytes]], kept: int) -> list[bytes]:
+    return [copy for index, own in enumerate(copies) for copy in (own[:kept] if index == VICTIM else own)]
+
+
+def test_order_and_repeats_make_no_difference(site, copies):
+    packets = cut_short(copies, 12)
+    jumbled = Random(1).sample(packets + packets[::3], len(packets) + len(packets[::3]))
+    assert len(packets) == 12 * PROBES
+    assert traces_of(site, jumbled).tobytes() == traces_of(site, packets).tobytes()
+
+
+@pytest.mark.parametrize("kept", range(13))
+def test_where_the_copies_stop_decides_the_outcome(site, copies, kept):
+    expected = {6: Outcome.host_timeout, 12: Outcome.insufficient_evidence}.get(kept, Outcome.network_timeout)
+    assert outcome_of(site, cut_short(copies, kept)) == expected
+
+
+@pytest.mark.parametrize("kept", [4, 5, 6])
+def test_a_lossy_mirror_at_the_tor_decides_nothing(site, copies, kept):
+    thinned = [own[:4] + own[7:] if index % 3 == 0 else own for index, own in enumerate(copies)]
+    assert outcome_of(site, cut_short(thinned, kept)) == Outcome.insufficient_evidence
+
+
+@pytest.mark.parametrize("kept", [0, 9])
+def test_the_probers_own_drops_are_not_the_networks(site, copies, kept):
+    assert outcome_of(site, cut_short(copies, kept), sound=False) == Outcome.insufficient_evidence
+
+
+def test_a_change_that_keeps_the_checksum_is_found_at_its_boundary(site, copies):
+    def swapped(copy: bytes) -> bytes:
+        return (
+            copy[:-512]
+            + copy[-510:-508]
+            + copy[-512:-510]
+            + copy[-508:-506]
+            + copy[-504:-502]
+            + copy[-506:-504]
+            + copy[-502:]
+        )
+
+    own = copies[VICTIM]
+    packets = [*cut_short(copies, 3), *map(swapped, own[3:6]), *own[6:]]
+    (trail,) = trails_of(site.fabric, BATCH, PLAN, traces_of(site, packets), np.zeros(PROBES, bool), True)
+    assert [(found.point, found.until, found.probe_ids) for found in trail.breaks] == [(3, 4, [BATCH + VICTIM])]
+
+
+def test_copies_from_strangers_or_for_probes_never_sent_are_counted_and_dropped(site, copies):
+    copy, counters = copies[0][0], Counter()
+    stranger, other_token = copy[:12] + bytes([192, 0, 2, 1]) + copy[16:], copy[:-528] + b"junk" + copy[-524:]
+    assert not traces_of(site, [stranger, other_token, copy[:30]], counters)["seen"].any()
+    assert [counters[name] for name in ("copies_from_strangers", "copies_unmatched", "copies_malformed")] == [1, 1, 1]

@@ -1,0 +1,20 @@
+import pytest
+
+from hopsight.config import Probing, Promise
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.scenario import Scenario, Shape
+from hopsight.site import Site
+from hopsight.topology.load import build_fabric
+
+
+@pytest.fixture(scope="session")
+def small_scenario() -> Scenario:
+    shape = Shape(
+        pods=2, tors_per_pod=3, leaves_per_pod=2, spines_per_plane=2, borders=2, hosts_per_tor=(2, 9), spine_chips=2
+    )
+    return Scenario(duration=1, fabric=shape)
+
+
+@pytest.fixture(scope="session")
+def site(small_scenario: Scenario) -> Site:
+    return Site.of(build_fabric(topology_of(small_scenario)), Promise(), Probing(max_rate=200_000), b"a test's secret")
