@@ -7,8 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from weakref import WeakSet
 
-import psutil
-
+from hopsight.lab.callers import far_socket, sockets_of
 from hopsight.supervisor import group_members
 
 LOOPBACK = "127.0.0.1"
@@ -19,7 +18,7 @@ CHUNK_BYTES = 1 << 18
 class _Call:
     """One TCP connection."""
 
-    ports: tuple[int, int]  # the caller's, and the advertised one
+    caller_socket: int
     ends: set[str]  # the node that was called; and the caller, once it is known to be a node that was cut
 
 
@@ -61,14 +60,14 @@ class Relay:
     def _accept(self, listener: socket.socket, node: str, port: int) -> None:
         with suppress(OSError):
             while True:
-                caller, (_, source_port) = listener.accept()
-                call = _Call((source_port, listener.getsockname()[1]), {node})
-                threading.Thread(target=self._connect, args=(call, caller, port), daemon=True).start()
+                caller, _ = listener.accept()
+                threading.Thread(target=self._connect, args=(caller, node, port), daemon=True).start()
 
-    def _connect(self, call: _Call, caller: socket.socket, port: int) -> None:
-        with self._changed:
-            self._calls.add(call)
+    def _connect(self, caller: socket.socket, called: str, port: int) -> None:
         with caller, suppress(OSError):
+            call = _Call(far_socket(caller), {called})
+            with self._changed:
+                self._calls.add(call)
             for node in self._cut - call.ends:
                 self._mark_calls_from(node)
             if self._wait_while_cut(call):
@@ -100,13 +99,8 @@ class Relay:
 
     def _mark_calls_from(self, node: str) -> None:
         groups = {group for group, name in self._process_groups().items() if name == node}
-        owned: set[tuple[int, int]] = set()
-        for members in group_members(groups).values():
-            for process in members:
-                with suppress(psutil.Error):
-                    sockets = process.net_connections("tcp")
-                    owned.update((s.laddr.port, s.raddr.port) for s in sockets if s.laddr and s.raddr)
+        owned = sockets_of(process.pid for members in group_members(groups).values() for process in members)
         with self._changed:
             for call in self._calls:
-                if call.ports in owned:
+                if call.caller_socket in owned:
                     call.ends.add(node)
