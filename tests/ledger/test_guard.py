@@ -2,6 +2,7 @@ import subprocess
 import sys
 import time
 
+import psutil
 import pytest
 
 from hopsight.ledger.client import LedgerUnavailable
@@ -13,6 +14,13 @@ pytestmark = pytest.mark.cluster
 
 class DataLost(AssertionError):
     pass
+
+
+def has_ended(process: psutil.Process) -> bool:
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
 
 
 @pytest.mark.parametrize("guard", ["on", pytest.param("off", marks=pytest.mark.xfail(raises=DataLost, strict=True))])
@@ -68,6 +76,16 @@ def test_a_leader_returns_as_a_new_member_that_holds_everything(stores, disk):
     assert stores.status(leader).header.member_id != old_identity
     stores.supervisor.kill(next(name for name in stores.names if name != leader))
     assert stores.eventually(stores.feed)[0] == confirmed
+
+
+def test_a_guard_restarts_its_etcd_and_is_not_outlived_by_it(stores):
+    guard = psutil.Process(next(iter(stores.supervisor.process_groups())))
+    (crashed,) = guard.children()
+    crashed.kill()
+    (etcd,) = stores.eventually(lambda: [child for child in guard.children() if child != crashed])
+    stores.await_serving()
+    guard.kill()
+    stores.eventually(lambda: has_ended(etcd))
 
 
 @pytest.mark.parametrize("failure", ["pause", "cut"])

@@ -41,7 +41,7 @@ class Ledger:
     def __init__(self, config: Config) -> None:
         self.etcd = Etcd(config.etcd_endpoints)
         self._archive = config.archive
-        self._refusal: str | None = None
+        self._was_full = False
         self._room_checked_at = -math.inf
         self._alerts_lock = threading.Lock()  # never held during a call
         self._latest: dict[str, AlertEvent] = {}
@@ -173,7 +173,7 @@ class Ledger:
     def _is_full(self) -> bool:
         if time.monotonic() - self._room_checked_at > ROOM_CHECK_S:
             refusal = self.room().refusal
-            if refusal != self._refusal:
+            if bool(refusal) != self._was_full:
                 log.warning(refusal or "the ledger has room again, so probing resumes")
-            self._refusal, self._room_checked_at = refusal, time.monotonic()
-        return self._refusal is not None
+            self._was_full, self._room_checked_at = bool(refusal), time.monotonic()
+        return self._was_full

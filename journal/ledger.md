@@ -1,0 +1,92 @@
+# The ledger: exactly once on etcd, and what a call costs
+
+The figures come from `pytest -s tests/ledger/measure.py -k cores` (or `latency`, `failures`, `soak`): three etcd 3.4.23
+nodes with fsync on, and the client, all on two cores of a virtual machine that was busy with other work. Each is
+from one run. etcd itself was chosen in the starting design, and no other store was tried here.
+
+## Every write can succeed only once
+
+A client that fails over cannot know whether its first attempt applied, and an attempt held up behind a cut can arrive
+seconds later. So each write is one transaction whose condition it destroys itself.
+
+| write | condition | so a straggler |
+| --- | --- | --- |
+| intent | the epoch's fence holds a lower batch | cannot reopen a batch, nor follow a later batch or a new epoch |
+| seal | the intent exists; the seal deletes it | finds no intent, also after the seal was trimmed |
+| alert | the switch's key was put `seq - 1` times | finds a higher count |
+| coverage | the key was put as often as the writer last saw | cannot pass off an old view as fresh |
+
+The starting design had a seal be create-if-absent, with a retention floor because a trimmed key can be created again.
+Using up the intent needs no floor, and leaves `open/` as just the list of batches that a survivor must finish.
+When a condition fails, the transaction returns what is stored, and equal bytes mean that our own first attempt won.
+
+## A position for every seal, without a race
+
+A cursor must mean the same on every api node and in the archive, and a gap should show. So seals are numbered 1, 2, 3.
+
+- *Writers claim the next number by compare-and-set.* Not built: at 180 seals a second and 4 ms a commit, the key
+  would be contended most of the time. Alerts are rare, and are numbered this way.
+- *Readers work it out.* Each seal also puts a counter, and an empty `order/` key whose revision gives the order. Seals
+  are trimmed oldest first, so those in etcd are the last ones counted. Every read checks that the two agree.
+
+Wrong guess: that asking for the `order/` keys newer than a revision is cheap. etcd loads the whole range and filters
+afterwards. In the soak a poll took 16 ms with 2,700 seals waiting and 131 ms with 18,000, and 45 ms with 20,000 once the
+writers had stopped. Now the key begins with a count that its writer has seen, and the transaction checks that this is
+less than 64 behind, so a reader scans only the tail. A poll no longer grows with the backlog: 1 ms with 20,000 waiting
+and the writers stopped, and 4 to 41 ms while they saturate the same cores and share its interpreter.
+
+## Failing over
+
+A paused or cut-off leader refuses nothing, and a write that a follower has forwarded to it is lost without a word.
+So attempts time out early (0.2, 0.2, 0.2, 0.3, 0.3, 0.8 s), go round the members, and carry etcd's `hasleader` header,
+with which a member in an election refuses at once. The longest time without a seal, for a writer that commits 50
+batches a second, over 8 failures of each kind:
+
+| leader | median | worst |
+| --- | --- | --- |
+| killed (24 times) | 0.68 to 0.98 s | 1.07 s |
+| paused | 0.93 s | 1.25 s |
+| cut off | 1.01 s | 1.74 s |
+
+None reached the 2 s after which a call gives up.
+
+## What a call costs
+
+Cores are the second half of the score, and the first measurement was a surprise: 2 ms of the client's CPU for one write.
+
+| client | CPU for a write |
+| --- | --- |
+| grpcio, blocking calls (19 threads) | 1.82 ms |
+| without its bandwidth pings | 1.87 ms |
+| and with its minimal stack | 1.59 ms |
+| without its event engine, by an experimental switch | 1.22 ms |
+
+| whole calls, encoding included | grpcio | our transport |
+| --- | --- | --- |
+| client's CPU a call, at 40 batches a second | 2.0 ms | 0.88 ms |
+| the same, at about 180 | 1.4 ms | 0.77 ms |
+| alert confirmed, p50 and p99 | 5.2, 10.1 ms | 3.8, 6.1 ms |
+| alert in a waiting reader's hands, from the same start | 7.7, 14.2 ms | 5.4, 8.8 ms |
+| `latest_alerts` with nothing new, p50 | 1.5 ms | 0.7 ms |
+
+(The right column also has etcd on one thread, below.) So `transport.py` speaks gRPC on a blocking socket, one call at
+a time. It is 160 lines that a library would otherwise own, which is the price. It also starts no threads: with grpcio an
+idle guard used 0.9% of a core. I had expected a tenth of grpcio's cost and got half.
+
+| cores for three stores and their guards | idle | 40 batches/s | about 175 |
+| --- | --- | --- | --- |
+| heartbeat 50 ms, backend commit 100 ms, 2 Go threads | 0.115 | 0.45 | 1.17 |
+| heartbeat 100 ms, backend commit 500 ms | 0.074 | 0.43 | 1.20 |
+| and 1 Go thread | 0.073 | 0.34 | 1.06 |
+| and our transport in the guards (chosen) | 0.058 | 0.33 | 1.12 |
+
+`GOMAXPROCS` in the environment overrides the one thread. Writing to the leader rather than a follower saved the
+stores 7% (5.1 against 5.5 ms a write), too little to pay for finding the leader. **A batch is two writes, and costs the
+stores about 6 ms of CPU. The way to a cheaper ledger is fewer, larger batches.**
+
+A seal of 1.7 million probes with 1% of exceptions scattered at random is 18.8 KB, and takes 0.2 ms to encode: gaps
+between the exceptions, a plane for each byte, zstd. Two bits a probe would be 425 KB before compression.
+
+## Not done
+
+No TLS or authentication towards etcd. Only etcd 3.4 was run.
