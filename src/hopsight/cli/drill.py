@@ -87,7 +87,7 @@ def drills(
     out: Records = Path("out/drills"),
     other_seeds: Annotated[int, typer.Option(min=0, help="Run each with this many seeds beside its own.")] = 0,
     seed: Annotated[list[int] | None, typer.Option(min=0, help="In place of each one's own. May be repeated.")] = None,
-    cores: Cores = 4,
+    cores: Cores = 8,
     judge: Judge = None,
     keep: Keep = False,
 ) -> None:
