@@ -7,7 +7,6 @@ import time
 from hopsight.analyzer.analyzer import Analyzer
 from hopsight.config import Config, split_address
 from hopsight.messages import ANALYZER
-from hopsight.rehearsal import rehearse_analyzer
 from hopsight.runtime import Node
 from hopsight.site import Site
 from hopsight.wire.trains import TrainReceiver
@@ -16,7 +15,6 @@ ECHO_S = 0.05
 
 
 def run(config: Config, name: str) -> None:
-    rehearse_analyzer()
     site, own = Site.load(config), config.analyzers[name]
     node, copies = Node(config, ANALYZER, name), TrainReceiver(str(own.capture), buffer_bytes=256 << 20)
     health = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)

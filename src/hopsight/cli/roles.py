@@ -55,6 +55,8 @@ def _add_command(role: str, section: str, module: str, summary: str) -> None:
         nodes = getattr(config, section)
         if name not in nodes:
             raise BadInput(f"{config_file}: {section}: has no {name}, only {', '.join(nodes) or 'nothing'}")
+        if role in ("prober", "analyzer", "localizer"):
+            getattr(importlib.import_module("hopsight.rehearsal"), f"rehearse_{role}")()
         importlib.import_module(module).run(config, name)
 
 

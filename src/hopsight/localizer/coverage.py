@@ -83,6 +83,9 @@ class Surveyor:
         self._last_hop *= np.exp(-seconds / 5)
         self.surveyed_at = now
 
+    def is_troubled(self, tor: int) -> bool:
+        return bool(self._troubled_for[tor - self._site.fabric.first_tor] > 0)
+
     def starved_racks(self) -> np.ndarray:
         """The ToRs whose hosts answer too few probes in time to keep the promise."""
         starved = (self._troubled_for > 0) & (self._rate[self._tors] < self._site.rates.needed)

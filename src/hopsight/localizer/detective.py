@@ -57,7 +57,7 @@ class Detective:
                 culprit.saw_recheck(path)
         news, spoilt = [], set[int]()
         for clue in self.dossier.clues_in(path, now):
-            if explain_away(self.culprits, clue, self.dossier.background(), now):
+            if self._may_be_the_hosts(clue) or explain_away(self.culprits, clue, self.dossier.background(), now):
                 spoilt |= clue.switches()
             else:
                 news.append(clue)
@@ -66,6 +66,15 @@ class Detective:
         for symptom in Symptom if trail.tag else ():
             if (case := self._cases.get((symptom, trail.tag - 1))) and case.rounds <= QUICK_ROUNDS:
                 case.busy_until = now
+
+    def _may_be_the_hosts(self, clue: Clue) -> bool:
+        """Only replies can show that a ToR's copies have stopped altogether. Without them, a probe last seen
+        short of its ToR may well have reached its host, and that stretch is left to the tours."""
+        trail, tor_point = clue.path.trail, 2 * clue.path.trail.outward_hops - 2
+        if trail.flow.nic < 0 or clue.found.point >= tor_point or clue.symptom is Symptom.CORRUPTION:
+            return False
+        silent_host = sum(clue.path.lost_at[tor_point : tor_point + 2]) > trail.answered
+        return silent_host or self._surveyor.is_troubled(clue.path.switch_at(tor_point))
 
     def _note_last_hop(self, path: Path, now: float) -> None:
         trail = path.trail

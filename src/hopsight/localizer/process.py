@@ -5,13 +5,11 @@ import time
 from hopsight.config import Config
 from hopsight.localizer.localizer import Localizer
 from hopsight.messages import LOCALIZER
-from hopsight.rehearsal import rehearse_localizer
 from hopsight.runtime import Node
 from hopsight.site import Site
 
 
 def run(config: Config, name: str) -> None:
-    rehearse_localizer()
     site, node = Site.load(config), Node(config, LOCALIZER, name)
     localizer = Localizer(site, node.mailbox, node.clerk(), node.clerk())
     node.serve(lambda letters: localizer.tick(letters, time.monotonic()), localizer.counters)

@@ -6,8 +6,8 @@ class Allowance:
         self.per_second, self.capacity = per_second, per_second * seconds_saved
         self.level, self._at = self.capacity, 0.0
 
-    def refill(self, now: float) -> None:
-        self.level, self._at = min(self.capacity, self.level + self.per_second * (now - self._at)), now
+    def refill(self, now: float, pace: float = 1.0) -> None:
+        self.level, self._at = min(self.capacity, self.level + pace * self.per_second * (now - self._at)), now
 
     def covers(self, amount: float, reserve: float = 0.0) -> bool:
         """Whether it could be spent and leave `reserve`, a share of the capacity, for more urgent needs."""

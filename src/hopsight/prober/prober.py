@@ -264,7 +264,7 @@ class Prober:
 
     def _report_watch(self, now: float) -> None:
         elapsed, self._reported_at = now - self._reported_at, now
-        self._pursuit.age(elapsed)
+        self._pursuit.age(elapsed, congested=self._notice_s > 3 * NOTICE_S or now - self._flights.horizon > LAGGING_S)
         self._notice_s = max(NOTICE_S, 0.8 * self._notice_s)
         if now - self._advised_at > 5:
             self._pursuit.losing = set()

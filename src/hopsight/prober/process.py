@@ -6,7 +6,6 @@ from hopsight import config as settings
 from hopsight.inputs import BadInput
 from hopsight.messages import PROBER
 from hopsight.prober.prober import Prober
-from hopsight.rehearsal import rehearse_prober
 from hopsight.runtime import Node
 from hopsight.site import Site
 from hopsight.wire.trains import TrainReceiver, TrainSender
@@ -27,7 +26,6 @@ class UdpWire:
 
 
 def run(config: settings.Config, name: str) -> None:
-    rehearse_prober()
     site = Site.load(config)
     if name not in site.fabric.prober_names:
         raise BadInput(f"{config.topology}: probers: has no {name}")

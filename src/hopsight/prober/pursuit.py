@@ -21,7 +21,7 @@ from hopsight.topology.routes import pick, tour_through
 TRACERS, SHORTEST_BURST, GLANCE, QUICK_BURST = 4, 32, 256, 4200
 # Burst lengths, as the probes that a fault at the promised rate would drop from them.
 CONFIRM_DROPS, PATIENT_DROPS, EVIDENCE_DROPS, SIBLING_DROPS = 4, 16, 3, 2
-SIBLINGS, MOST_REROUTES, MOST_BURSTS = 3, 3, 600
+SIBLINGS, MOST_REROUTES, MOST_BURSTS, FLOOD = 3, 3, 600, 24
 LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 30.0
 LEADS_PER_S, PATIENT_PER_S, EXPLAINED_PER_S = 3000, 40_000, 10_000
 URGENT, ORDINARY, SPARE = 0.0, 0.1, 0.5  # how much of an allowance each kind of need must leave
@@ -75,6 +75,7 @@ class Pursuit:
         self._wear = np.zeros(len(fabric))  # marked bursts at each place lately
         self._hot: set[int] = set()
         self._taken = self._shed = 0.0
+        self._pace, self._flooded = 1.0, False
 
     @property
     def idle(self) -> bool:
@@ -107,7 +108,8 @@ class Pursuit:
     def next_batches(self, now: float) -> list[Focus]:
         """Long and lingering bursts get batches of their own, so that they do not hold up the quick ones."""
         for allowance in (self.probes, self._marked, self._patience, self._explained_tours):
-            allowance.refill(now)
+            allowance.refill(now, self._pace)
+        self._flooded = len(self._waiting) > FLOOD
         focus, quick, long, lingering = Focus(), Focus(), Focus(), Focus(linger=True)
         while self._orders and len(focus.bursts) < MOST_BURSTS:
             ordered_at, (bursts, linger) = self._orders.popleft()
@@ -140,7 +142,7 @@ class Pursuit:
         tracer = [Burst(lead.flow, TRACERS, True, TRACER_TAG)] if lead.path is None else []
         confirm = Burst(lead.flow, self._length(CONFIRM_DROPS), False)
         # While the path is unknown, a flood of leads is most likely one known fault: spend little on each.
-        if tracer and (lead.reroutes or not self.probes.covers(confirm.probes, SPARE)):
+        if tracer and (lead.reroutes or self._flooded or not self.probes.covers(confirm.probes, SPARE)):
             confirm = confirm._replace(probes=SHORTEST_BURST if lead.reroutes else min(GLANCE, confirm.probes))
         if not self._pay([*tracer, confirm], SPARE if lead.reroutes or explained else ORDINARY):
             return False
@@ -220,7 +222,9 @@ class Pursuit:
             lead.loss = 0.6 * lost / len(answered) if lost >= 8 else CONFIRM_DROPS / max(len(answered), GLANCE)
         self._waiting.append(lead)
 
-    def age(self, seconds: float) -> None:
+    def age(self, seconds: float, congested: bool) -> None:
+        """A congested wire makes false leads, and following those would congest it further."""
+        self._pace = max(0.1, self._pace / 2) if congested else min(1.0, self._pace + 0.25)
         self._heat *= np.exp(-seconds / HEAT_S)
         self._wear *= np.exp(-seconds / 5)
         self._taken, self._shed = (count * np.exp(-seconds / 5) for count in (self._taken, self._shed))

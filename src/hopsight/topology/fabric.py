@@ -97,7 +97,7 @@ def address_table(addresses: np.ndarray) -> np.ndarray:
 
 @step
 def _home(table, address):
-    return (address * 0x2545F4914F6CDD1D >> 36) & (len(table) - 1)
+    return (address * 0x4F1BBCDD >> 20) & (len(table) - 1)
 
 
 @kernel

@@ -24,7 +24,9 @@ _patterns = _noise(b"patterns", PATTERN_COUNT * MAX_PAYLOAD).reshape(PATTERN_COU
 _patterns[:6] = np.array([0x00, 0xFF, 0x55, 0xAA, 0x0F, 0xF0], np.uint8)[:, None]
 _patterns[:, :ID_BYTES] = 0
 PATTERNS = _patterns.ravel()
-DIGEST_WEIGHTS = _noise(b"digest", MAX_PAYLOAD).view(np.uint32) | np.uint32(1)
+DIGEST_WEIGHTS = _noise(b"digest", MAX_PAYLOAD).view(np.uint32) >> np.uint32(10) | np.uint32(
+    1
+)  # small, so no sum overflows
 
 
 def _running(per_word: np.ndarray) -> np.ndarray:

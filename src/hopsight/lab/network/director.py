@@ -26,6 +26,7 @@ from hopsight.topology.load import load_fabric
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 
 NICS_PER_WORKER = 12_500  # at the rates that the promise needs, these keep one core about half busy
+SPARE_WORKERS = 4  # for each prober, where there are cores for them: a marked burst is far more work than a scout
 TRAINS_AT_ONCE = 16
 ROWS_AT_ONCE = 1 << 20
 
@@ -36,7 +37,8 @@ class Director:
     def __init__(self, scenario: Scenario, config: Config, folder: Path, workers_per_prober: int | None) -> None:
         fabric = load_fabric(config.topology)
         probers = fabric.prober_names
-        each = workers_per_prober or math.ceil(len(fabric.nic_host) / len(probers) / NICS_PER_WORKER)
+        spare = min(SPARE_WORKERS, len(os.sched_getaffinity(0)) // (2 * len(probers)))
+        each = workers_per_prober or max(spare, math.ceil(len(fabric.nic_host) / len(probers) / NICS_PER_WORKER))
         self._scenario, self._nics = scenario, len(fabric.nic_host)
         self._network = Network(scenario, fabric, config.probing.dscp, time.monotonic(), each * len(probers))
         self._gateways = [TrainReceiver(str(config.probers[name].gateway), slots=TRAINS_AT_ONCE) for name in probers]
