@@ -52,3 +52,6 @@ Checking a made-up record of 25.6 million probes took 9.5 s, nearly all of it fo
   the guards start could not elect. A promoted store now makes one more write before it counts itself a voter.
 - `crashes.yaml` and `store-failures.yaml` do not fit in 4 cores with their lab: over 90% of probes waited more than 20 ms
   to enter the fabric, and alerts were missed well before any cut. `hopsight drills` therefore gives each drill 8.
+- The first `hopsight chaos --failures 28 --clusters 2` lost, repeated and changed no outcome or alert, and raised no false
+  one. It did miss one of six faults: with seed 2, 0.1% `up`, `ingress` loss on a ToR, which began while an analyzer was
+  paused and just after a prober's cut had healed. The ToR was reported `partial`, and never alerted.
