@@ -80,6 +80,7 @@ class AlertEvent(BaseModel):
     evidence: list[Evidence] = []
     ruled_out: list[str] = []
     recheck: list[list[int]] = []  # flows that showed the fault, so that any localizer can see it end
+    eats_copies: bool | None = None  # whether the dropped probes' copies went missing with them; null if both ways
     by: str | None = None  # who acknowledged
     note: str | None = None
 

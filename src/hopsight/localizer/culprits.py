@@ -20,7 +20,7 @@ class Culprit:
     switch: int
     share: float  # of the probes in flows that it harms
     losing_at: float
-    sides: set[int] = field(default_factory=lambda: {BEFORE, AFTER})
+    sides: set[int]
     peer: int | None = None
     recheck: list[tuple[int, Flow]] = field(default_factory=list)  # none for a switch that may not be named
     belief: float = MOST_BELIEF
@@ -30,7 +30,8 @@ class Culprit:
     def of_alert(cls, fabric: Fabric, alert: AlertEvent, now: float) -> "Culprit":
         share = alert.loss.estimate if alert.loss and alert.kind in ("loss", "corruption") else 1.0
         flows = [(prober, Flow(port, payload, nic, tuple(way))) for prober, port, payload, nic, *way in alert.recheck]
-        return cls(fabric.number[alert.switch], share, now, peer=fabric.number.get(alert.peer or ""), recheck=flows)
+        sides = {True: {BEFORE}, False: {AFTER}, None: {BEFORE, AFTER}}[alert.eats_copies]
+        return cls(fabric.number[alert.switch], share, now, sides, fabric.number.get(alert.peer or ""), flows)
 
     def weight_in(self, clue: Clue) -> float:
         """The chance that a probe which this fault dropped would leave that clue."""
@@ -40,6 +41,9 @@ class Culprit:
             far_end = hop.switch == self.peer and self.switch == (hop.following if side == AFTER else hop.source)
             weight = max(weight, chance * (far_end or (hop.switch == self.switch and side in self.sides)))
         return weight
+
+    def is_rechecked_by(self, path: Path) -> bool:
+        return any(flow == path.trail.flow for _, flow in self.recheck)
 
     def saw_loss(self, clue: Clue, background: float, now: float) -> None:
         count = clue.found.probes if clue.symptom is Symptom.DEAD_FLOW else clue.count
@@ -61,12 +65,17 @@ class Culprit:
 
 
 def explain_away(culprits: dict[int, Culprit], clue: Clue, background: float, now: float) -> bool:
-    """Whether a known fault is the likely cause. If not, what known faults could spill here is added to `innocent`."""
+    """Whether a known fault is the likely cause. If not, what known faults could spill here is added to `innocent`.
+
+    A fault that seems to have stopped explains nothing, or its open alert would hide its neighbours' faults.
+    """
     near = [culprits[switch] for switch in {hop.switch for hop in clue.path.hops} & culprits.keys()]
     weights = [(culprit, culprit.weight_in(clue)) for culprit in near]
     likely = [culprit for culprit, weight in weights if weight >= LIKELY]
-    if len(likely) == 1:  # if two could have done it, neither's alert is kept open by it
+    # If two could have done it, neither's alert is kept open by it.
+    if len(likely) == 1 and (likely[0].is_rechecked_by(clue.path) or not likely[0].recheck):
         likely[0].saw_loss(clue, background, now)
+    likely = [culprit for culprit in likely if culprit.is_losing(now)]
     if not likely and clue.symptom is Symptom.LOSS:
-        clue.innocent += sum(2 * culprit.share * weight for culprit, weight in weights)
+        clue.innocent += sum(2 * culprit.share * weight for culprit, weight in weights if weight < LIKELY)
     return bool(likely)

@@ -53,7 +53,7 @@ class Detective:
         self._mirrors.watch(path, now)
         self._note_last_hop(path, now)
         for culprit in (self.culprits[switch] for switch in path.by_switch.keys() & self.culprits.keys()):
-            if any(flow == trail.flow for _, flow in culprit.recheck):
+            if culprit.is_rechecked_by(path):
                 culprit.saw_recheck(path)
         news, spoilt = [], set[int]()
         for clue in self.dossier.clues_in(path, now):
@@ -124,14 +124,8 @@ class Detective:
         if not shown and any(c.path.by_switch[switch][1] < 0.9 * c.path.by_switch[switch][0] for c in finding.clues):
             return False  # it is in view, and more evidence will come
         share = 1.0 if finding.symptom is Symptom.DEAD_FLOW else finding.share
-        sides = {
-            p.side
-            for c in finding.clues
-            for p in c.places
-            if p.weight >= LIKELY and c.path.hops[p.hop].switch == switch
-        }
         culprit = self.culprits.setdefault(switch, Culprit(switch, share, now, set(), finding.peer))
-        culprit.sides |= sides
+        culprit.sides |= finding.sides
         culprit.losing_at, culprit.clean_probes = now, 0
         self.dossier.close(switch, share)
         for symptom in Symptom:

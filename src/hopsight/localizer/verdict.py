@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.localizer import blame
 from hopsight.localizer.blame import Fault, Inquiry, Theory
-from hopsight.localizer.boundaries import Clue, Symptom
+from hopsight.localizer.boundaries import BEFORE, LIKELY, Clue, Symptom
 from hopsight.records import AlertEvent, Evidence, Loss
 from hopsight.topology.fabric import Fabric
 
@@ -41,6 +41,11 @@ class Finding:
     @property
     def harmed(self) -> int:
         return sum(1 if clue.symptom is Symptom.DEAD_FLOW else clue.found.probes for clue in self.clues)
+
+    @property
+    def sides(self) -> set[int]:
+        places = ((clue.path.hops[place.hop], place) for clue in self.clues for place in clue.places)
+        return {place.side for hop, place in places if hop.switch == self.switch and place.weight >= LIKELY}
 
     @property
     def share(self) -> float:
@@ -114,6 +119,7 @@ def firing(fabric: Fabric, finding: Finding, shown: list[Clue], down: bool, seq:
         direction=_direction(finding, shown),
         loss=Loss(estimate=finding.share, low=low, high=high, lost=finding.harmed, of=round(finding.crossed)),
         evidence=evidence,
+        eats_copies=finding.sides == {BEFORE} if len(finding.sides) == 1 else None,
         ruled_out=_ruled_out(fabric, finding, shown),
         recheck=[[prober, *flow[:3], *flow.waypoints] for prober, flow in flows][:MOST_RECHECKS],
     )

@@ -23,7 +23,7 @@ TRACERS, SHORTEST_BURST, GLANCE, QUICK_BURST = 4, 32, 256, 4200
 CONFIRM_DROPS, PATIENT_DROPS, EVIDENCE_DROPS, SIBLING_DROPS = 4, 16, 3, 2
 SIBLINGS, MOST_REROUTES, MOST_BURSTS, FLOOD = 3, 3, 600, 24
 LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 30.0
-LEADS_PER_S, PATIENT_PER_S, EXPLAINED_PER_S = 3000, 40_000, 10_000
+LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
 URGENT, ORDINARY, SPARE = 0.0, 0.1, 0.5  # how much of an allowance each kind of need must leave
 
 
@@ -36,6 +36,7 @@ class Lead:
     tried: int = 0  # unmarked probes so far
     loss: float = 0.0  # as they showed it
     reroutes: int = 0
+    insisted: bool = False
 
 
 @dataclass
@@ -65,7 +66,7 @@ class Pursuit:
         self.probes = Allowance(rates.focus / probers, 10.0 if rates.capped else 0.5)
         self._marked = Allowance(rates.marked_focus / probers, 1.0)
         self._admissions, self._patience = Allowance(LEADS_PER_S, 0.1), Allowance(PATIENT_PER_S, 1.0)
-        self._explained_tours = Allowance(EXPLAINED_PER_S, 1.0)
+        self._explained_racks, self._explained_tours = Allowance(4, 1.0), Allowance(1, 2.0)  # leads
         self.losing: set[int] = set()
         self.counters: Counter[str] = Counter()
         self._orders: deque[tuple[float, Order]] = deque(maxlen=MOST_BURSTS)
@@ -107,7 +108,7 @@ class Pursuit:
 
     def next_batches(self, now: float) -> list[Focus]:
         """Long and lingering bursts get batches of their own, so that they do not hold up the quick ones."""
-        for allowance in (self.probes, self._marked, self._patience, self._explained_tours):
+        for allowance in (self.probes, self._marked, self._patience, self._explained_racks, self._explained_tours):
             allowance.refill(now, self._pace)
         self._flooded = len(self._waiting) > FLOOD
         focus, quick, long, lingering = Focus(), Focus(), Focus(), Focus(linger=True)
@@ -129,10 +130,7 @@ class Pursuit:
     def _advance(self, lead: Lead, focus: Focus, now: float) -> bool:
         """Takes the lead's next step. False if it has to wait for its turn."""
         explained = self._explained(lead)
-        if explained and (lead.flow.nic >= 0 or lead.loss == 1):
-            self._reroute(lead)
-            return True
-        if explained and not lead.tried and not self._explained_tours.spend(self._length(EVIDENCE_DROPS)):
+        if explained and not lead.insisted and not self._insist(lead):
             return True
         if lead.loss:
             return self._gather(lead, focus, now, explained)
@@ -156,17 +154,23 @@ class Pursuit:
             path = [*path, *self._fabric.above[last], *self._fabric.below[last]]  # it may have died at any of them
         return not self.losing.isdisjoint(path)
 
-    def _reroute(self, lead: Lead) -> None:
-        """A known fault on the path may hide one at the rack, so try the same NIC by another path."""
+    def _insist(self, lead: Lead) -> bool:
+        """A known fault on the path may hide another. Try the same NIC by other paths; where there are none,
+        follow the lead all the same as far as a small allowance goes. Returns whether to go on with this one."""
         self.counters["leads_explained"] += 1
-        if lead.flow.nic >= 0 and lead.place not in self.losing and lead.loss < 1 and lead.reroutes < MOST_REROUTES:
+        if lead.loss == 1 or (lead.flow.nic >= 0 and lead.place in self.losing):
+            return False
+        if lead.flow.nic >= 0 and lead.reroutes < MOST_REROUTES:
             flow = lead.flow._replace(port=self._port())
             self._waiting.append(Lead(flow, lead.place, lead.born_at, reroutes=lead.reroutes + 1))
+            return False
+        lead.insisted = (self._explained_racks if lead.flow.nic >= 0 else self._explained_tours).spend(1)
+        return lead.insisted
 
     def _be_patient(self, lead: Lead, focus: Focus) -> None:
         """One much longer burst, for loss too quiet for the first. Paths with too many leads always get it."""
         burst = Burst(lead.flow, self._length(PATIENT_DROPS), False)
-        if lead.tried >= burst.probes or lead.reroutes:
+        if lead.tried >= burst.probes or lead.reroutes or lead.insisted:
             return
         if (not self._hot.isdisjoint(lead.path or ()) or self._patience.spend(burst.probes)) and self._pay([burst]):
             focus.add(burst, lead)
