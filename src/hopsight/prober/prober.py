@@ -52,7 +52,7 @@ class Prober:
         fabric, tours = site.fabric, site.tours
         self._flights = Flights(fabric, tours.table, site.probing, site.tokens, number)
         self._lookout = Lookout(fabric, tours.table, self._flights)
-        self._planner = WatchPlanner(fabric, tours, site.rates)
+        self._planner = WatchPlanner(fabric, tours, site.rates, site.probing.mark_all)
         self._pursuit = Pursuit(fabric, site.rates, site.promise.loss, site.tokens.seed(number))
         self._cap = Allowance(site.probing.max_rate, 0.1)
         self._top_up = np.zeros(len(fabric), np.float32)

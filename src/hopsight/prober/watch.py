@@ -21,7 +21,8 @@ def share_of(items: range, position: int, probers: int) -> range:
 
 
 class WatchPlanner:
-    def __init__(self, fabric: Fabric, tours: Tours, rates: Rates) -> None:
+    def __init__(self, fabric: Fabric, tours: Tours, rates: Rates, mark_all: bool) -> None:
+        self._mark_all = mark_all
         self._fabric, self._tours, self._rates = fabric, tours, rates
         self._due: defaultdict[tuple, float] = defaultdict(float)  # each stream's probes so far, with the fraction
         self._rows: list[tuple] = []
@@ -49,8 +50,16 @@ class WatchPlanner:
         wanted = sum(rate for *_, rate in streams)
         pace = min(pace, (most_probes / WATCH_S - census) / max(wanted, 1.0))
         for name, kind, items, rate in streams:
-            self._add(name, kind, items, pace * rate * (1 - LARGE_SHARE), True, CENSUS_PAYLOAD)
-            self._add(name, kind, items, pace * rate * LARGE_SHARE, True, MAX_PAYLOAD)
+            self._add(
+                name,
+                kind,
+                items,
+                pace * rate * (1 - LARGE_SHARE),
+                self._mark_all,
+                CENSUS_PAYLOAD if self._mark_all else ID_BYTES,
+            )
+        for name, kind, items, rate in streams:
+            self._add(name, kind, items, pace * rate * LARGE_SHARE, self._mark_all, MAX_PAYLOAD)
         return np.array(self._rows, SEGMENT)
 
     def _add(self, name: str, kind: int, items: range, rate: float, marked: bool, payload: int) -> None:
