@@ -31,42 +31,47 @@ class Copies(NamedTuple):
 
 
 class Expect(NamedTuple):
-    """Prober to owner, before the batch is sent."""
+    """Prober to owner, before a round is sent. A round is known by its first probe's ID."""
 
-    batch: int
+    first: int
     plan: bytes
 
 
 class Sent(NamedTuple):
-    """Prober to owner: a focus batch has had time to come back."""
+    """Prober to owner: a focus round has had time to come back."""
 
-    batch: int
+    first: int
 
 
 class Traced(NamedTuple):
     """Owner to prober: the copies so far are set aside, and these are the tracers' paths."""
 
-    batch: int
+    first: int
     paths: list[list[int]]
 
 
 class Heard(NamedTuple):
     """Prober to owner. Sent only after `Traced`, so that a reply whose copy was set aside is never missing."""
 
-    batch: int
+    first: int
     missing: np.ndarray
     smooth: bool  # nothing suggests that probes were held up or dropped before the first switch
+
+
+class RoundReport(NamedTuple):
+    first: int
+    plan: bytes
+    missing: np.ndarray
+    late: np.ndarray
+    sound: bool  # the prober itself dropped nothing
+    smooth: bool
 
 
 class Report(NamedTuple):
     """Prober to owner and standby: the last word on a batch's replies."""
 
     batch: int
-    plan: bytes
-    missing: np.ndarray
-    late: np.ndarray
-    sound: bool  # the prober itself dropped nothing
-    smooth: bool
+    rounds: list[RoundReport]
     standby: bool
 
 
@@ -145,7 +150,7 @@ class Advice(NamedTuple):
     top_up: np.ndarray  # for each switch, solo tours a second
 
 
-RECORDS = (Flow, Burst, Break, Trail)
+RECORDS = (Flow, Burst, Break, Trail, RoundReport)
 MESSAGES = (Copies, Expect, Sent, Traced, Heard, Report, Hints, Trails, MirrorHealth, Watch, Order, Advice)
 
 

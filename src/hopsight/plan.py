@@ -1,4 +1,4 @@
-"""A batch's plan: a few rows from which any machine can work out every probe in it."""
+"""A round's plan: a few rows from which any machine can work out every probe in it."""
 
 from dataclasses import dataclass
 from functools import cached_property
@@ -59,7 +59,7 @@ class Burst(NamedTuple):
 class Plan:
     """Marked segments come first, so the marked probes are indexes 0 to `marked` - 1.
 
-    A watch batch sweeps over many targets, and its routes are the fabric's tours. A focus batch is a list
+    A watch round sweeps over many targets, and its routes are the fabric's tours. A focus round is a list
     of bursts, and brings its own routes.
     """
 
@@ -67,6 +67,7 @@ class Plan:
     seed: int
     segments: np.ndarray
     routes: np.ndarray | None = None
+    round: int = 0  # its number in its batch
 
     @classmethod
     def of_bursts(cls, prober: int, bursts: list[Burst]) -> "Plan":
@@ -78,6 +79,26 @@ class Plan:
                 routes.append((flow.nic, flow.waypoints))
             rows.append((kind, marked, flow.payload, flow.port, probes, first, 1, 0, tag))
         return cls(prober, 0, np.array(rows, SEGMENT), route_table(routes))
+
+    @classmethod
+    def joined(cls, rounds: list["Plan"]) -> "Plan":
+        """One plan for a whole batch, as its seal keeps it. Here the marked segments need not come first."""
+        if len(rounds) == 1:
+            return rounds[0]
+        segments, routes = [np.zeros(0, SEGMENT)], [route_table([])]
+        for plan in rounds:
+            segments.append(plan.segments.copy())
+            segments[-1]["first"] += sum(map(len, routes)) * (plan.segments["kind"] == ROUTES)
+            routes.append(plan.route_table(routes[0]))
+        return cls(rounds[0].prober if rounds else 0, 0, np.concatenate(segments), np.concatenate(routes))
+
+    @cached_property
+    def tracers(self) -> list[int]:
+        return [at for at, tag in enumerate(self.segments["tag"].tolist()) if tag == TRACER_TAG]
+
+    @cached_property
+    def has_evidence(self) -> bool:
+        return int(np.count_nonzero(self.segments["marked"])) > len(self.tracers)
 
     @property
     def is_focus(self) -> bool:
@@ -105,13 +126,13 @@ class Plan:
 
     def encode(self) -> bytes:
         routes = None if self.routes is None else self.routes.tobytes()
-        return msgpack.packb([self.prober, self.seed, self.segments.tobytes(), routes])
+        return msgpack.packb([self.prober, self.seed, self.segments.tobytes(), routes, self.round])
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Plan":
-        prober, seed, segments, routes = msgpack.unpackb(encoded)
+        prober, seed, segments, routes, number = msgpack.unpackb(encoded)
         table = None if routes is None else np.frombuffer(routes, np.int32).reshape(-1, WAYPOINTS + MAX_HOPS).copy()
-        return cls(prober, seed, np.frombuffer(segments, SEGMENT).copy(), table)
+        return cls(prober, seed, np.frombuffer(segments, SEGMENT).copy(), table, number)
 
     def fits(self, fabric: Fabric, tours: np.ndarray) -> bool:
         """Whether every item is in this fabric. Compiled loops rely on it."""

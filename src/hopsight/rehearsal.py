@@ -13,7 +13,7 @@ from hopsight.config import Probing, Promise
 from hopsight.localizer import blame
 from hopsight.messages import COPY
 from hopsight.plan import Burst, Flow, Plan
-from hopsight.prober.flight import Batch, Flights, unanswered
+from hopsight.prober.flight import Flights, Round, unanswered
 from hopsight.prober.lookout import Lookout
 from hopsight.site import Site
 from hopsight.topology.load import build_fabric
@@ -35,12 +35,12 @@ def _site() -> Site:
 def rehearse_prober() -> None:
     site = _site()
     flights = Flights(site.fabric, site.tours.table, site.probing, site.tokens, 0)
-    rows = flights.claim(0, PLAN.count)
+    rows = flights.claim(0, PLAN)
     assert rows is not None
-    batch, lookout = Batch(0, PLAN, b"", 1, rows, 0.0), Lookout(site.fabric, site.tours.table, flights)
-    for packets in flights.write(batch):
+    sent, lookout = Round(0, PLAN, 1, rows), Lookout(site.fabric, site.tours.table, flights)
+    for packets, _ in flights.write(sent):
         flights.hear(packets)
-    lookout.look_over(batch, 0.0)
+    lookout.look_over(sent, 0.0)
     lookout.take_counts(range(1))
     unanswered(rows)
     trains.rehearse()

@@ -1,43 +1,48 @@
-"""Room for the probes of the batches now alive, in one array, so that a compiled loop finds any by indexing."""
+"""Room for the probes of the rounds now alive, in one array, so that a compiled loop finds any by indexing."""
 
 import numpy as np
 
 from hopsight.jit import step
 from hopsight.records import INDEX_BITS, MAX_BATCH
-from hopsight.wire.tokens import SLOTS, slot_of
+from hopsight.wire.tokens import SLOTS
 
 OFFSET, COUNT, MASK = range(3)
 
 
 class Ring:
+    """A round is known by its first probe's ID."""
+
     def __init__(self, dtype: np.dtype, capacity: int, probers: int = 1) -> None:
         self.rows = np.zeros(capacity, dtype)
         self.slots = np.zeros((probers, SLOTS, 3), np.int64)
-        self._held: dict[int, tuple[int, int, int]] = {}  # batch: prober, start, stop
+        self._spans: dict[int, tuple[int, int]] = {}
+        self._slot_of: dict[int, tuple[int, int]] = {}
+        self._holder: dict[tuple[int, int], int] = {}
 
-    def claim(self, prober: int, batch: int, count: int, mask: int) -> np.ndarray | None:
-        """The batch's rows, with whatever was in them; None if there is no room."""
-        spans = sorted(span[1:] for span in self._held.values())
+    def claim(self, first: int, prober: int, slot: int, count: int, mask: int) -> np.ndarray | None:
+        """The round's rows, with whatever was in them; None if there is no room."""
         start = 0
-        for taken_from, taken_to in spans:  # the lowest gap, so that few pages are ever touched
+        for taken_from, taken_to in sorted(self._spans.values()):  # the lowest gap, so that few pages are ever touched
             if taken_from - start >= count:
                 break
             start = taken_to
         if start + count > len(self.rows):
             return None
-        for other in [b for b, span in self._held.items() if span[0] == prober and slot_of(b) == slot_of(batch)]:
-            self._held[other] = (-1, *self._held[other][1:])  # keeps its rows, but no longer its slot
-        self._held[batch] = (prober, start, start + count)
-        self.slots[prober, slot_of(batch)] = start, count, mask
+        self._spans[first], self._slot_of[first], self._holder[prober, slot] = (
+            (start, start + count),
+            (prober, slot),
+            first,
+        )
+        self.slots[prober, slot] = start, count, mask
         return self.rows[start : start + count]
 
-    def offset(self, batch: int) -> int:
-        return self._held[batch][1]
+    def offset(self, first: int) -> int:
+        return self._spans[first][0]
 
-    def release(self, batch: int) -> None:
-        prober, _, _ = self._held.pop(batch, (-1, 0, 0))
-        if prober >= 0:
-            self.slots[prober, slot_of(batch)] = 0
+    def release(self, first: int) -> None:
+        del self._spans[first]
+        if self._holder.get(slot := self._slot_of.pop(first)) == first:  # or a restarted prober has the slot now
+            self.slots[slot] = 0
 
 
 @step

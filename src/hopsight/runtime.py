@@ -21,7 +21,7 @@ from hopsight.mailbox import Mailbox
 
 log = structlog.get_logger()
 
-MEMBERS_S = 2.0
+MEMBERS_S = 4.0
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
 
 

@@ -6,7 +6,7 @@ from functools import lru_cache
 import numpy as np
 
 from hopsight.jit import step
-from hopsight.wire.tokens import SLOTS, slot_of
+from hopsight.wire.tokens import ROUNDS_PER_BATCH, SLOTS, slot_of
 
 
 @lru_cache(maxsize=16)
@@ -18,7 +18,7 @@ def ranking(analyzers: tuple[str, ...]) -> np.ndarray:
 
 @step
 def shard_of(prober, slot):
-    return (slot + 131 * prober) % SLOTS
+    return (slot + SLOTS * prober) // ROUNDS_PER_BATCH % SLOTS
 
 
 def owners(analyzers: list[str], prober: int, batch: int) -> list[str]:

@@ -12,7 +12,7 @@ from hopsight.analyzer.trails import trails_of
 from hopsight.analyzer.verdict import judge, tally_mirrors
 from hopsight.lab.network.model import Network
 from hopsight.plan import Burst, Flow, Plan
-from hopsight.prober.flight import Batch, Flights
+from hopsight.prober.flight import Flights, Round
 from hopsight.records import Outcome, batch_id
 from hopsight.wire.trains import pack, unpack
 
@@ -27,8 +27,8 @@ def copies(site, small_scenario) -> list[list[bytes]]:
         Network(small_scenario, site.fabric),
         Flights(site.fabric, site.tours.table, site.probing, site.tokens, 0),
     )
-    batch, found = Batch(BATCH, PLAN, b"", 1, flights.claim(BATCH, PROBES), 0.0), []
-    for number, probe in enumerate(unpack(next(flights.write(batch)))):
+    batch, found = Round(BATCH, PLAN, 1, flights.claim(BATCH, PLAN)), []
+    for number, probe in enumerate(unpack(next(flights.write(batch))[0])):
         network.carry("prober-0", pack([probe]), number + 1.0)
         own = [copy for name, packets in network.due(number + 1.5) if "analyzer" in name for copy in unpack(packets)]
         found.append(sorted(own, key=lambda copy: int(traces_of(site, [copy])["seen"].max())))

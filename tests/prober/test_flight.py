@@ -7,7 +7,7 @@ import pytest
 from scapy.layers.inet import IP, TCP
 
 from hopsight.plan import NICS, SEGMENT, Burst, Flow, Plan
-from hopsight.prober.flight import Batch, Flights, unanswered
+from hopsight.prober.flight import Flights, Round, unanswered
 from hopsight.prober.lookout import Lookout
 from hopsight.records import batch_id
 from hopsight.wire.tokens import slot_of
@@ -18,9 +18,9 @@ BATCH = batch_id(9, 77)
 
 def fly(site, plan):
     flights = Flights(site.fabric, site.tours.table, site.probing, site.tokens, 0)
-    batch = Batch(BATCH, plan, b"", 1, flights.claim(BATCH, plan.count), 0.0)
+    batch = Round(BATCH, plan, 1, flights.claim(BATCH, plan))
     flights.sent_at[slot_of(BATCH), 0] = 100.0
-    return flights, batch, [packet for packets in flights.write(batch) for packet in unpack(packets)]
+    return flights, batch, [packet for packets, _ in flights.write(batch) for packet in unpack(packets)]
 
 
 def reset(probe: bytes, **changes) -> bytes:

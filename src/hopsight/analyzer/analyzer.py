@@ -9,12 +9,12 @@ import numpy as np
 from hopsight import messages
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.join import Join
-from hopsight.analyzer.paths import keep_paths
+from hopsight.analyzer.paths import MOST_PATHS, PATH, keep_paths
 from hopsight.analyzer.sealer import Sealer
 from hopsight.analyzer.trails import tracer_paths, trails_of
 from hopsight.analyzer.verdict import judge, tally_mirrors
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Post
-from hopsight.plan import TRACER_TAG, Plan, flow_of
+from hopsight.plan import Plan, flow_of
 from hopsight.records import Intent, Outcome, Seal
 from hopsight.site import Site
 from hopsight.wire.trains import Packets
@@ -43,7 +43,7 @@ class Analyzer:
 
     def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
         """Returns when it next has something to do."""
-        for _, message in letters:  # before any copy, or the first ones of a batch would find no trace to join
+        for _, message in letters:  # before any copy, or the first ones of a round would find no trace to join
             if isinstance(message, messages.Expect):
                 self._expect(message, now)
         for _, message in letters:
@@ -53,18 +53,18 @@ class Analyzer:
             self._shuffle_at = now + SHUFFLE_S * self._read_copies()
         for sender, message in letters:
             match message:
-                case messages.Sent(batch) if batch in self._owned:
-                    self._set_aside(sender, batch)
-                case messages.Heard(batch, missing, smooth) if batch in self._owned:
-                    self._tell_trails(batch, missing, smooth)
+                case messages.Sent(first) if first in self._owned:
+                    self._set_aside(sender, first)
+                case messages.Heard(first, missing, smooth) if first in self._owned:
+                    self._tell_trails(first, missing, smooth)
                 case messages.Report():
                     self._seal(sender, message, now)
         self._sealer.tick(now)
         if now >= self._health_at:
             self._health_at = now + HEALTH_S
             self._tell_health()
-            for batch in [batch for batch, owned in self._owned.items() if owned.expires_at < now]:
-                self._disown(batch)
+            for first in [first for first, owned in self._owned.items() if owned.expires_at < now]:
+                self._disown(first)
         return self._shuffle_at
 
     def _read_copies(self) -> bool:
@@ -81,53 +81,58 @@ class Analyzer:
 
     def _expect(self, message: messages.Expect, now: float) -> None:
         plan = Plan.decode(message.plan)
-        fits = plan.fits(self._site.fabric, self._site.tours.table) and message.batch not in self._owned
-        if fits and (traces := self._join.expect(message.batch, plan)) is not None:
-            self._owned[message.batch] = Owned(plan, traces, now + KEEP_S)
+        fits = plan.fits(self._site.fabric, self._site.tours.table) and message.first not in self._owned
+        if fits and (traces := self._join.expect(message.first, plan)) is not None:
+            self._owned[message.first] = Owned(plan, traces, now + KEEP_S)
         else:
             self.counters["batches_not_traced"] += 1
 
-    def _disown(self, batch: int) -> None:
-        self._join.release(batch)
-        del self._owned[batch]
+    def _disown(self, first: int) -> None:
+        self._join.release(first)
+        del self._owned[first]
 
-    def _set_aside(self, prober: str, batch: int) -> None:
-        owned = self._owned[batch]
-        segments = owned.plan.segments
-        if (segments["marked"] & (segments["tag"] != TRACER_TAG)).any():
+    def _set_aside(self, prober: str, first: int) -> None:
+        owned = self._owned[first]
+        if owned.plan.has_evidence:
             owned.set_aside = owned.traces.view(np.uint8).copy().view(owned.traces.dtype)
         paths = tracer_paths(self._site.fabric, owned.plan, owned.traces)
-        self._post.send(PROBER, prober, messages.Traced(batch, paths))
+        self._post.send(PROBER, prober, messages.Traced(first, paths))
 
-    def _tell_trails(self, batch: int, missing: np.ndarray, smooth: bool) -> None:
-        owned = self._owned[batch]
+    def _tell_trails(self, first: int, missing: np.ndarray, smooth: bool) -> None:
+        owned = self._owned[first]
         traces, owned.set_aside = owned.set_aside, None
         if traces is not None:
-            trails = trails_of(self._site.fabric, batch, owned.plan, traces, _mask(missing, len(traces)), smooth)
+            trails = trails_of(self._site.fabric, first, owned.plan, traces, _mask(missing, len(traces)), smooth)
             self._tell_localizers(messages.Trails(trails))
 
     def _seal(self, prober: str, report: messages.Report, now: float) -> None:
-        owned = self._owned.get(report.batch)
-        plan = owned.plan if owned else Plan.decode(report.plan)
-        outcomes, paths = np.full(len(report.missing), Outcome.insufficient_evidence, np.uint8), b""
-        if owned:
-            paths = self._judge_marked(prober, owned, report, outcomes)
-            self._disown(report.batch)
-        exceptions = np.concatenate([report.missing, report.late])
-        outcomes = np.concatenate([outcomes, np.full(len(report.late), Outcome.host_timeout, np.uint8)])
-        order = np.argsort(exceptions, kind="stable")
-        seal = Seal(
-            Intent(report.batch, plan.count, report.plan), Outcome.answered, exceptions[order], outcomes[order], paths
-        )
+        plans, exceptions, outcomes, paths = [], [np.zeros(0, np.uint32)], [np.zeros(0, np.uint8)], b""
+        for part in report.rounds:
+            owned, offset = self._owned.get(part.first), part.first - report.batch
+            plans.append(owned.plan if owned else Plan.decode(part.plan))
+            lost = np.full(len(part.missing), Outcome.insufficient_evidence, np.uint8)
+            if owned:
+                paths += self._judge_marked(prober, owned, part, lost, offset)
+                self._disown(part.first)
+            exceptions += [part.missing + offset, part.late + offset]
+            outcomes += [lost, np.full(len(part.late), Outcome.host_timeout, np.uint8)]
+        plan, indexes = Plan.joined(plans), np.concatenate(exceptions)
+        intent, order = Intent(report.batch, plan.count, plan.encode()), np.argsort(indexes, kind="stable")
+        kept = paths[: MOST_PATHS * PATH.itemsize]
+        seal = Seal(intent, Outcome.answered, indexes[order], np.concatenate(outcomes)[order], kept)
         if report.standby:
             self._sealer.stand_by(seal, now)
         else:
             self._sealer.seal(seal)
 
-    def _judge_marked(self, prober: str, owned: Owned, report: messages.Report, outcomes: np.ndarray) -> bytes:
+    def _judge_marked(
+        self, prober: str, owned: Owned, report: messages.RoundReport, outcomes: np.ndarray, offset: int
+    ) -> bytes:
         """Fills in the outcomes of the marked probes with no reply, and returns their paths."""
         fabric, plan, traces = self._site.fabric, owned.plan, owned.traces
         routes, lost = plan.route_table(self._site.tours.table), report.missing[report.missing < len(traces)]
+        if plan.is_focus and not len(lost) and not (traces["checked"] & ~traces["intact"]).any():
+            return b""
         unanswered, (passed, missed) = _mask(lost, len(traces)), np.zeros((2, len(fabric)), np.uint32)
         tally_mirrors(traces, unanswered, routes, fabric.egress, fabric.levels, passed, missed)
         judge(
@@ -149,7 +154,9 @@ class Analyzer:
             self._passed += passed
             self._missed += missed
             self._hint(prober, plan, harmed)
-        return keep_paths(traces, np.concatenate([harmed, np.setdiff1d(lost, harmed, True)]), routes, fabric.levels)
+        return keep_paths(
+            traces, np.concatenate([harmed, np.setdiff1d(lost, harmed, True)]), routes, fabric.levels, offset
+        )
 
     def _hint(self, prober: str, plan: Plan, harmed: np.ndarray) -> None:
         """The prober cannot see these for itself if the whole rack is silent, or if the host still answered."""

@@ -17,6 +17,7 @@ from hopsight.site import Site
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE, MAX_LEVELS
 from hopsight.topology.routes import LENGTH, MAX_HOPS, WAYPOINTS
 from hopsight.wire.probe import digest_as_sent, flow_check
+from hopsight.wire.tokens import slot_of
 
 TRACES_HELD = 16 << 20  # only the part in use takes memory
 
@@ -42,19 +43,19 @@ class Join:
         self._ring = Ring(TRACE, TRACES_HELD, len(site.fabric.prober_address))
         self.copies = np.zeros(len(site.fabric), np.uint32)  # for each switch, since someone last cleared it
 
-    def expect(self, batch: int, plan: Plan) -> np.ndarray | None:
-        """The traces of the batch's marked probes, which copies will fill in; None if there is no room."""
+    def expect(self, first: int, plan: Plan) -> np.ndarray | None:
+        """The traces of the round's marked probes, which copies will fill in; None if there is no room."""
         site, fabric = self._site, self._site.fabric
-        traces = self._ring.claim(plan.prober, batch, plan.marked, site.tokens.mask(batch))
+        traces = self._ring.claim(first, plan.prober, slot_of(first, plan.round), plan.marked, site.tokens.mask(first))
         if traces is not None:
             _start_traces(
-                plan.probes(fabric, site.tours.table, 0, plan.marked), batch, int(fabric.prober_address[plan.prober]),
+                plan.probes(fabric, site.tours.table, 0, plan.marked), first, int(fabric.prober_address[plan.prober]),
                 fabric.nic_address, fabric.nic_switch, fabric.levels, plan.route_table(site.tours.table), traces,
             )  # fmt: skip
         return traces
 
-    def release(self, batch: int) -> None:
-        self._ring.release(batch)
+    def release(self, first: int) -> None:
+        self._ring.release(first)
 
     def add(self, records: np.ndarray) -> None:
         joined = join_copies(records, self._ring.slots, self._ring.rows, self._site.fabric.level, self.copies)
@@ -62,13 +63,13 @@ class Join:
 
 
 @hot
-def _start_traces(probes, batch, prober_address, nic_address, nic_switch, levels, routes, traces):
+def _start_traces(probes, first, prober_address, nic_address, nic_switch, levels, routes, traces):
     for i in range(len(probes)):
         probe, trace = probes[i], traces[i]
         nic, route = probe["nic"], probe["route"]
         target = signed(nic_address[nic]) if nic >= 0 else prober_address
         trace["flow"] = flow_check(target, signed(probe["port"]))
-        trace["digest"] = digest_as_sent(batch + i, signed(probe["payload"]))
+        trace["digest"] = digest_as_sent(first + i, signed(probe["payload"]))
         trace["seen"], trace["checked"], trace["intact"], trace["sequence"] = 0, 0, 0, 0
         trace["tor"], trace["route"] = nic_switch[nic] if nic >= 0 else -1, route
         trace["outward_hops"] = routes[route, LENGTH] if route >= 0 else levels

@@ -24,9 +24,11 @@ PATH = np.dtype(
 )
 
 
-def keep_paths(traces: np.ndarray, indexes: np.ndarray, routes: np.ndarray, levels: int) -> bytes:
+def keep_paths(traces: np.ndarray, indexes: np.ndarray, routes: np.ndarray, levels: int, offset: int = 0) -> bytes:
+    """`offset` is the round's place in its batch."""
     paths = np.zeros(min(len(indexes), MOST_PATHS), PATH)
     _copy_paths(traces, indexes, routes, levels, paths)
+    paths["index"] += offset
     return paths.tobytes()
 
 
@@ -49,8 +51,8 @@ def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
         _tours.clear()
         _tours[id(fabric)] = fabric, Tours(fabric)
     tours, plan, index = _tours[id(fabric)][1].table, Plan.decode(seal.intent.plan), probe_id - seal.intent.batch
-    if not plan.fits(fabric, tours):
-        return {"target": None, "marked": index < plan.marked, "hops": []}
+    if not plan.fits(fabric, tours) or index >= plan.count:  # the latter if its prober died before reporting
+        return {"target": None, "marked": None, "hops": []}
     probe = plan.probes(fabric, tours, index, index + 1)[0]
     nic, route = int(probe["nic"]), int(probe["route"])
     kept = np.frombuffer(seal.paths, PATH)

@@ -25,12 +25,12 @@ def path_of(traces: np.ndarray, routes: np.ndarray, levels: int) -> list[int] | 
 
 def tracer_paths(fabric: Fabric, plan: Plan, traces: np.ndarray) -> list[list[int]]:
     assert plan.routes is not None
-    tracers, starts = np.flatnonzero(plan.segments["tag"] == TRACER_TAG).tolist(), plan.starts
+    tracers, starts = plan.tracers, plan.starts
     return [path_of(traces[starts[at] : starts[at + 1]], plan.routes, fabric.levels) or [] for at in tracers]
 
 
 def trails_of(
-    fabric: Fabric, batch: int, plan: Plan, traces: np.ndarray, unanswered: np.ndarray, smooth: bool
+    fabric: Fabric, first_id: int, plan: Plan, traces: np.ndarray, unanswered: np.ndarray, smooth: bool
 ) -> list[Trail]:
     assert plan.routes is not None
     trails, routes = [], plan.routes
@@ -49,7 +49,7 @@ def trails_of(
         sent, found, pairs, false_skips = _tally(traces[span], unanswered[span], numbered, smooth, points, casualties)
         breaks: dict[tuple[int, int, bool], list[int]] = {}
         for point, until, skipped, index in casualties[:found].tolist():
-            breaks.setdefault((point, until, skipped), []).append(batch + span.start + index)
+            breaks.setdefault((point, until, skipped), []).append(first_id + span.start + index)
         copies, passed, missed = points.tolist()
         trails.append(
             Trail(

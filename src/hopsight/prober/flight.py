@@ -1,7 +1,7 @@
 """Probes in flight: writing them, matching replies to them, and noticing the ones that stay out."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -29,19 +29,23 @@ REPLY = np.dtype([("arrived_at", "f8"), ("address", "u4"), ("port", "u2"), ("kin
 
 
 @dataclass
-class Batch:
-    id: int
+class Round:
+    """Probes with consecutive IDs, sent in equal slices."""
+
+    first: int
     plan: Plan
-    encoded: bytes
     slices: int
     rows: np.ndarray  # FLIGHT
-    deadline: float  # nothing is sent after this, since others may soon seal the batch
-    starts_at: float = np.inf  # set once the ledger has the intent
-    sent: int = 0  # slices
+    deadline: float = np.inf  # nothing is sent after this, since others may soon seal its batch
+    starts_at: float = 0.0
+    owner: str = ""
+    own_drops: int = 0  # the prober's count when it began
+    slices_sent: int = 0
     looked_over: int = 0
     ended_at: float = np.inf
-    owners: list[str] = field(default_factory=list)
-    own_drops: int = 0  # the prober's count when the batch began
+
+    def answered(self, start: int, stop: int) -> np.ndarray:
+        return self.rows["state"][start:stop] >= ANSWERED
 
 
 class Flights:
@@ -58,31 +62,40 @@ class Flights:
         self._probes = np.zeros(0, PROBE)
         self._tickets, self._replies = np.zeros(REPLIES_AT_ONCE, np.uint32), np.zeros(REPLIES_AT_ONCE, REPLY)
 
-    def claim(self, batch: int, count: int) -> np.ndarray | None:
-        rows = self.ring.claim(0, batch, count, self._tokens.mask(batch))
+    def claim(self, first: int, plan: Plan) -> np.ndarray | None:
+        rows = self.ring.claim(first, 0, slot_of(first, plan.round), plan.count, self._tokens.mask(first))
         if rows is not None:
             rows.view(np.uint64).fill(0)
         return rows
 
-    def write(self, batch: Batch) -> Iterator[Packets]:
-        """The batch's next slice, a bufferful at a time."""
-        plan, fabric, slot = batch.plan, self._fabric, slot_of(batch.id)
-        most, routes = plan.count // batch.slices + len(plan.segments), plan.route_table(self._tours)
+    def write(self, sent: Round) -> Iterator[tuple[Packets, int]]:
+        """The round's next slice, a bufferful at a time, each with its number of probes."""
+        plan, fabric, slot = sent.plan, self._fabric, slot_of(sent.first, sent.plan.round)
+        most, routes = plan.count // sent.slices + len(plan.segments), plan.route_table(self._tours)
         if len(self._probes) < most:
             self._probes = np.zeros(2 * most, PROBE)
         count = expand(
-            plan.segments, plan.seed, batch.sent, batch.slices, 0, plan.count, fabric.rack_start, routes, self._probes
+            plan.segments,
+            plan.seed,
+            sent.slices_sent,
+            sent.slices,
+            0,
+            plan.count,
+            fabric.rack_start,
+            routes,
+            self._probes,
         )
         probes, tokens = self._probes[:count], np.empty(count, np.uint32)
-        _take_off(probes, batch.sent, slot << INDEX_BITS | self._tokens.mask(batch.id), batch.rows, tokens)
+        _take_off(probes, sent.slices_sent, slot << INDEX_BITS | self._tokens.mask(sent.first), sent.rows, tokens)
         encipher(self._tokens.keys, tokens)
         done = 0
         while done < count:
+            before = done
             done, trains = _write_probes(
-                probes, tokens, done, batch.id, self._address, self._probing.dscp, self._probing.port,
+                probes, tokens, done, sent.first, self._address, self._probing.dscp, self._probing.port,
                 fabric.nic_address, fabric.address, routes, self._data, self._trains,
             )  # fmt: skip
-            yield Packets(self._data, self._trains[:trains])
+            yield Packets(self._data, self._trains[:trains]), done - before
 
     def hear(self, packets: Packets) -> tuple[int, int]:
         """Returns how many packets answered a probe, and how many were of no use."""
@@ -111,7 +124,7 @@ def _take_off(probes, part, stamp, rows, tickets):
 
 
 @hot
-def _write_probes(probes, tokens, done, batch, source, mark, closed_port, nics, switches, routes, data, trains):
+def _write_probes(probes, tokens, done, first, source, mark, closed_port, nics, switches, routes, data, trains):
     """Returns how many probes are now written in all, and the trains in this bufferful."""
     at, filled, last_size = 0, 0, 0
     while done < len(probes) and at < BUFFER_BYTES and filled < len(trains):
@@ -128,7 +141,7 @@ def _write_probes(probes, tokens, done, batch, source, mark, closed_port, nics, 
             write_layer(data, at + IP_BYTES * layer, size - IP_BYTES * layer, dscp, source, waypoint)
         target = signed(nics[probe["nic"]]) if probe["nic"] >= 0 else source
         write_syn(
-            data, at + IP_BYTES * layers, batch + probe["index"], signed(tokens[done]), payload, dscp,
+            data, at + IP_BYTES * layers, first + probe["index"], signed(tokens[done]), payload, dscp,
             source, target, signed(probe["port"]), closed_port,
         )  # fmt: skip
         at, done = at + size, done + 1

@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.jit import hot, signed
 from hopsight.plan import Flow
-from hopsight.prober.flight import ANSWERED, OUT, OVERDUE, Batch, Flights
+from hopsight.prober.flight import ANSWERED, OUT, OVERDUE, Flights, Round
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import LENGTH, SOLO_VARIANTS, WAYPOINTS, waypoints_of
 
@@ -31,14 +31,14 @@ class Lookout:
         self.forget()
 
     def forget(self) -> None:
-        """After a break in probing, the rows that open gaps point at may belong to other batches."""
+        """After a break in probing, the rows that open gaps point at may belong to other rounds."""
         self._nics["gap"], self._nics["was_prompt"] = -1, False
 
-    def look_over(self, batch: Batch, now: float) -> tuple[np.ndarray, int]:
-        """The suspects in the batch's next slice, and how many more did not fit."""
+    def look_over(self, sent: Round, now: float) -> tuple[np.ndarray, int]:
+        """The suspects in the round's next slice, and how many more did not fit."""
         flights = self._flights
         found = _look_over(
-            batch.plan.segments, batch.looked_over, batch.slices, flights.ring.offset(batch.id), flights.ring.rows,
+            sent.plan.segments, sent.looked_over, sent.slices, flights.ring.offset(sent.first), flights.ring.rows,
             flights.slow_at, now - DISTRUST_S, self._nics, self._tours_home, self._suspects,
         )  # fmt: skip
         suspects = self._suspects[: min(found, MOST_SUSPECTS)]

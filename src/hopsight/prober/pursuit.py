@@ -15,6 +15,7 @@ from hopsight.messages import Order
 from hopsight.plan import LOWEST_PORT, TRACER_TAG, Burst, Flow
 from hopsight.prober.allowance import Allowance
 from hopsight.rates import Rates
+from hopsight.records import MAX_BATCH
 from hopsight.topology.fabric import EGRESS_NONE, Fabric
 from hopsight.topology.routes import pick, tour_through
 
@@ -41,7 +42,7 @@ class Lead:
 
 @dataclass
 class Focus:
-    """The bursts of one batch. `leads` has the lead that waits on each unmarked one and each tracer."""
+    """The bursts of one round. `leads` has the lead that waits on each unmarked one and each tracer."""
 
     bursts: list[Burst] = field(default_factory=list)
     leads: dict[int, Lead] = field(default_factory=dict)
@@ -61,7 +62,7 @@ class Focus:
 
 class Pursuit:
     def __init__(self, fabric: Fabric, rates: Rates, promised_loss: float, seed: int) -> None:
-        self._fabric, self._promised_loss, self._random = fabric, promised_loss, Random(seed)
+        self._fabric, self._promised_loss, self.random = fabric, promised_loss, Random(seed)
         probers = len(fabric.prober_address)
         self.probes = Allowance(rates.focus / probers, 10.0 if rates.capped else 0.5)
         self._marked = Allowance(rates.marked_focus / probers, 1.0)
@@ -77,6 +78,12 @@ class Pursuit:
         self._hot: set[int] = set()
         self._taken = self._shed = 0.0
         self._pace, self._flooded = 1.0, False
+        self.urgent = False  # a step towards an alert is waiting
+
+    @property
+    def most_at_once(self) -> int:
+        """Probes that one call of `next_rounds` can ask for."""
+        return min(MAX_BATCH, int(self.probes.capacity) + 100_000)
 
     @property
     def idle(self) -> bool:
@@ -88,6 +95,7 @@ class Pursuit:
 
     def order(self, order: Order, now: float) -> None:
         self._orders.append((now, order))
+        self.urgent |= bool(order.bursts[0].tag)
 
     def suspect(self, flow: Flow, now: float, loss: float = 0.0) -> None:
         """With a `loss`, the flow is already known to lose probes in the network."""
@@ -106,11 +114,11 @@ class Pursuit:
         self._shed += leads
         self.counters["leads_shed"] += leads
 
-    def next_batches(self, now: float) -> list[Focus]:
-        """Long and lingering bursts get batches of their own, so that they do not hold up the quick ones."""
+    def next_rounds(self, now: float) -> list[Focus]:
+        """Long and lingering bursts get rounds of their own, so that they do not hold up the quick ones."""
         for allowance in (self.probes, self._marked, self._patience, self._explained_racks, self._explained_tours):
             allowance.refill(now, self._pace)
-        self._flooded = len(self._waiting) > FLOOD
+        self._flooded, self.urgent = len(self._waiting) > FLOOD, False
         focus, quick, long, lingering = Focus(), Focus(), Focus(), Focus(linger=True)
         while self._orders and len(focus.bursts) < MOST_BURSTS:
             ordered_at, (bursts, linger) = self._orders.popleft()
@@ -194,16 +202,16 @@ class Pursuit:
     def _siblings(self, lead: Lead) -> list[Flow]:
         fabric, tor = self._fabric, lead.place
         nics = range(*fabric.rack_start[tor - fabric.first_tor :][:2])
-        flows = [Flow(self._port(), lead.flow.payload, pick(nics, self._random)) for _ in range(SIBLINGS)]
+        flows = [Flow(self._port(), lead.flow.payload, pick(nics, self.random)) for _ in range(SIBLINGS)]
         if fabric.egress[tor] == EGRESS_NONE:  # then only a bounce tells the ToR's loss from its hosts'
-            flows[0] = flows[0]._replace(nic=-1, waypoints=tuple(tour_through(fabric, [tor], self._random)))
+            flows[0] = flows[0]._replace(nic=-1, waypoints=tuple(tour_through(fabric, [tor], self.random)))
         return flows
 
     def _length(self, drops: int, loss: float = 0.0) -> int:
         return max(SHORTEST_BURST, int(drops / max(loss or self._promised_loss, self._promised_loss / 4)))
 
     def _port(self) -> int:
-        return self._random.randrange(LOWEST_PORT, 65536)
+        return self.random.randrange(LOWEST_PORT, 65536)
 
     def _pay(self, bursts: list[Burst], reserve: float = SPARE) -> bool:
         probes = sum(burst.probes for burst in bursts)
@@ -224,6 +232,7 @@ class Pursuit:
             lead.loss = 1.0
         elif lost:  # a few drops say little about the rate: then assume the one that this burst was sized for
             lead.loss = 0.6 * lost / len(answered) if lost >= 8 else CONFIRM_DROPS / max(len(answered), GLANCE)
+        self.urgent |= lead.loss > 0 and not self._flooded and not self._explained(lead)
         self._waiting.append(lead)
 
     def age(self, seconds: float, congested: bool) -> None:

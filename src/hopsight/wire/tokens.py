@@ -1,7 +1,7 @@
 """The 32 bits by which a reset or a copy is tied to its probe.
 
-A token is the batch's slot and the probe's index, under the Speck32/64 block cipher. The index is first
-masked with a value keyed by the batch's full ID, epoch included, so a token replayed after its slot has
+A token is the round's slot and the probe's index in it, under the Speck32/64 block cipher. The index is first
+masked with a value keyed by the round's first probe ID, epoch included, so a token replayed after its slot has
 been reused points at some other probe, whose addresses and ports will not match.
 """
 
@@ -13,17 +13,18 @@ from hopsight.jit import hot
 from hopsight.records import INDEX_BITS, MAX_BATCH
 
 SLOTS = 1 << (32 - INDEX_BITS)
-ROUNDS = 22
+ROUNDS_PER_BATCH = 16
+CIPHER_ROUNDS = 22
 
 
-def slot_of(batch: int) -> int:
-    return (batch >> INDEX_BITS) % SLOTS
+def slot_of(probe_id: int, round_number: int = 0) -> int:
+    return ((probe_id >> INDEX_BITS) * ROUNDS_PER_BATCH + round_number) % SLOTS
 
 
 def round_keys(words: list[int]) -> np.ndarray:
     """Speck's key schedule, from four 16-bit words, the least significant first."""
     key, rest, keys = words[0], words[1:], []
-    for number in range(ROUNDS):
+    for number in range(CIPHER_ROUNDS):
         keys.append(key)
         word = rest.pop(0)
         rest.append((((word >> 7 | word << 9) + key) & 0xFFFF) ^ number)

@@ -1,0 +1,115 @@
+"""A prober's batches: each is committed to the ledger before any of it is sent, and reported when all is over.
+
+A watch batch is one round, committed with its plan. A focus batch is a range of IDs committed ahead of need, which
+rounds then fill as leads come up. So no pursuit waits for the ledger, and the ledger sees few writes.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from hopsight.messages import ANALYZER, Clerk, Post, Report, RoundReport
+from hopsight.plan import Plan
+from hopsight.prober.flight import Round
+from hopsight.records import MAX_BATCH, NUMBER_BITS, Intent, batch_id
+from hopsight.shards import owners
+from hopsight.wire.tokens import ROUNDS_PER_BATCH
+
+# Counted from when the commit is asked for. Others may seal the batch from six seconds after they see it.
+RENEW_S, OPEN_S, SEND_WITHIN_S = 0.9, 1.5, 2.2
+REPORT_AFTER_S = 2.0  # from a batch's last probe, for late replies and copies
+
+
+@dataclass
+class Batch:
+    id: int
+    capacity: int
+    asked_at: float
+    owners: list[str]
+    rounds: list[Round] = field(default_factory=list)
+    used: int = 0
+
+    @property
+    def deadline(self) -> float:
+        return self.asked_at + SEND_WITHIN_S
+
+    def has_room(self, probes: int, now: float) -> bool:
+        return (
+            now < self.asked_at + OPEN_S and len(self.rounds) < ROUNDS_PER_BATCH and self.used + probes <= self.capacity
+        )
+
+
+class Batches:
+    def __init__(self, prober: int, post: Post, clerk: Clerk, focus_capacity: int, counters: Counter[str]) -> None:
+        self._prober, self._post, self._clerk, self._counters = prober, post, clerk, counters
+        self.focus_capacity = focus_capacity
+        self._committed: list[Batch] = []
+        self._for_focus: list[Batch] = []
+        self._next_id: int | None = None
+        self._asking, self._resting_until = False, 0.0
+
+    def ready(self, now: float) -> bool:
+        """Whether a batch can be committed now. The ledger takes a prober's batches one at a time, in order."""
+        if self._asking or now < self._resting_until:
+            return False
+        if self._next_id is None:
+            self._asking = True
+            self._clerk.ask("new_epoch", self._post.name, then=self._take_epoch)
+        return not self._asking
+
+    def _take_epoch(self, epoch: int | Exception) -> None:
+        self._asking, self._next_id = False, batch_id(epoch, 0) if isinstance(epoch, int) else None
+
+    def commit(self, plan: Plan, capacity: int, now: float, then: Callable[[Batch], None]) -> None:
+        """Only when `ready`. `then` is called if the ledger takes it."""
+        assert self._next_id is not None
+        batch = Batch(self._next_id, capacity, now, owners(self._post.live(ANALYZER), self._prober, self._next_id))
+        self._asking, self._next_id = True, batch.id + MAX_BATCH
+        if self._next_id // MAX_BATCH % (1 << NUMBER_BITS) == 0:
+            self._next_id = None
+        self._clerk.ask(
+            "commit_intent", Intent(batch.id, capacity, plan.encode()), then=partial(self._answered, batch, then)
+        )
+
+    def _answered(self, batch: Batch, then: Callable[[Batch], None], accepted: bool | Exception) -> None:
+        self._asking = False
+        if accepted is True:
+            self._committed.append(batch)
+            then(batch)
+        else:
+            self._counters["batches_refused"] += 1
+            self._resting_until = batch.asked_at + 0.5
+
+    def keep_focus_room(self, now: float) -> None:
+        """Only when `ready`. A batch whose owner has died is no use for focus: its bursts would never be traced."""
+        live = self._post.live(ANALYZER)
+        self._for_focus[:] = [
+            batch
+            for batch in self._for_focus
+            if batch.has_room(1, now) and batch.owners[0] == owners(live, self._prober, batch.id)[0]
+        ]
+        newest = self._for_focus[-1] if self._for_focus else None
+        if (
+            newest is None
+            or now >= newest.asked_at + RENEW_S
+            or len(newest.rounds) > ROUNDS_PER_BATCH - 6
+            or newest.used > newest.capacity // 2
+        ):
+            self.commit(Plan.of_bursts(self._prober, []), self.focus_capacity, now, self._for_focus.append)
+
+    def room_for(self, probes: int, now: float) -> Batch | None:
+        return next((batch for batch in self._for_focus if batch.has_room(probes, now)), None)
+
+    def report_finished(self, now: float, sum_up: Callable[[Round], RoundReport]) -> None:
+        for batch in list(self._committed):
+            over_at = max([batch.asked_at + OPEN_S, *(sent.ended_at + REPORT_AFTER_S for sent in batch.rounds)])
+            if now >= over_at:
+                self._committed.remove(batch)
+                report, live = (
+                    Report(batch.id, [sum_up(sent) for sent in batch.rounds], False),
+                    self._post.live(ANALYZER),
+                )
+                heirs = batch.owners + (owners(live, self._prober, batch.id) if live else [])
+                for rank, owner in enumerate([owner for owner in dict.fromkeys(heirs) if owner in live][:2]):
+                    self._post.send(ANALYZER, owner, report._replace(standby=rank > 0))
