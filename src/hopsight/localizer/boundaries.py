@@ -80,7 +80,7 @@ class Path:
         passed, missed = self.trail.passed[point], self.trail.missed[point]
         if passed < 30:
             passed, missed = self.by_switch[self.switch_at(point)]
-        return min(1.0, (missed + 1 + 2 * math.sqrt(missed)) / (passed + 1))
+        return min(1.0, (missed + 3 + 2 * math.sqrt(missed)) / (passed + 3))
 
     @property
     def dead_at(self) -> int | None:

@@ -65,6 +65,8 @@ class Dossier:
         trail, dead = path.trail, next((clue for clue in clues if clue.symptom is Symptom.DEAD_FLOW), None)
         if dead and any(_same_flow(dead, old) for switch in dead.switches() for old in self._clues.get(switch, ())):
             return
+        # A clue without the probes that it came from would look like loss at a very high rate.
+        spoilt = spoilt.difference(*(clue.switches(0.0) for clue in clues))
         for at, hop in enumerate(path.hops):
             if hop.switch >= 0 and hop.switch not in spoilt and (probes := path.entered(at)):
                 large = hop.outward and is_large(trail.flow.payload)
