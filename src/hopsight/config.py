@@ -1,18 +1,30 @@
 """The one configuration file. Every machine of a cluster reads the same one."""
 
+import ipaddress
 from pathlib import Path
 from typing import Annotated, Self
+from urllib.parse import urlsplit
 
-from pydantic import AfterValidator, Field, model_validator
+from pydantic import AfterValidator, Field, field_validator, model_validator
 
 from hopsight.inputs import BadInput, Strict, read_model
+
+LOOPBACK = "127.0.0.1"
 
 
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     if not port.isdigit() or not 0 < int(port) < 65536:
         raise ValueError("expected HOST:PORT, or a port alone for loopback")
-    return host or "127.0.0.1", int(port)
+    return host or LOOPBACK, int(port)
+
+
+def is_loopback(address: str) -> bool:
+    host = split_address(address)[0]
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 Address = Annotated[int | str, AfterValidator(lambda value: "{}:{}".format(*split_address(str(value))))]
@@ -32,6 +44,16 @@ class Service(Strict):
     @property
     def reach(self) -> str:
         return str(self.advertise or self.listen)
+
+    @property
+    def local(self) -> str:
+        """Where its own machine reaches it."""
+        host, port = split_address(str(self.listen))
+        return f"{LOOPBACK if host == '0.0.0.0' else host}:{port}"
+
+    @property
+    def is_exposed(self) -> bool:
+        return not (is_loopback(str(self.listen)) and is_loopback(self.reach))
 
 
 class Promise(Strict):
@@ -83,6 +105,39 @@ class Archive(Strict):
     backlog_seals: int = Field(100_000, gt=0, description="or while this many batches wait to be archived")
     min_free_mb: int = Field(256, ge=0, description="or while a store has less free disk than this")
 
+    @field_validator("url")
+    @classmethod
+    def _holds_no_key(cls, url: str | None) -> str | None:
+        if url and "@" in urlsplit(url).netloc:  # the URL shows in logs and in the API's status
+            raise ValueError("give the access key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, not in the URL")
+        return url
+
+
+class Https(Strict):
+    """PEM files. Every machine keeps its own certificate and key under the same paths."""
+
+    certificate: Path
+    key: Path
+    authority: Path | None = Field(None, description="for our clients, if the system does not trust the certificate")
+
+
+class Tls(Https):
+    authority: Path = Field(description="whoever it has certified may read and write the ledger")
+
+
+class Security(Strict):
+    tokens_file: Path | None = Field(None, description="who may use the API; `hopsight keys grant` writes it")
+    https: Https | None = Field(None, description="TLS for the API")
+    tls: Tls | None = Field(None, description="mutual TLS for etcd's clients and peers, and for the stores' guards")
+    encrypt_mail: bool = Field(False, description="between probers, analyzers and localizers, under the secret")
+    trusted_network: bool = Field(False, description="do without those three off loopback; tokens are still needed")
+
+    def anchor(self, folder: Path) -> None:
+        self.tokens_file = self.tokens_file and folder / self.tokens_file
+        for files in filter(None, (self.https, self.tls)):
+            files.certificate, files.key = folder / files.certificate, folder / files.key
+            files.authority = files.authority and folder / files.authority
+
 
 class Config(Strict):
     topology: Path
@@ -96,12 +151,40 @@ class Config(Strict):
     etcd: list[Address] = Field([], description="or the client addresses of an existing etcd cluster")
     apis: dict[str, Api] = Field(min_length=1)
     archive: Archive = Archive()
+    security: Security = Security()
 
     @model_validator(mode="after")
     def _one_ledger(self) -> Self:
         if bool(self.stores) == bool(self.etcd):
             raise ValueError("stores: give either `stores` or `etcd`")
         return self
+
+    @model_validator(mode="after")
+    def _nothing_open_off_loopback(self) -> Self:
+        exposed = [field for field, service in self.services().items() if service.is_exposed]
+        exposed += [f"etcd.{at}" for at, address in enumerate(self.etcd) if not is_loopback(str(address))]
+        for field in exposed:
+            section = field.partition(".")[0]
+            if section == "apis" and not self.security.tokens_file:
+                raise ValueError(f"security.tokens_file: is needed, since {field} is not on loopback")
+            needed = {"apis": "https", "stores": "tls", "etcd": "tls"}.get(section, "encrypt_mail")
+            if not (getattr(self.security, needed) or self.security.trusted_network):
+                raise ValueError(f"security.{needed}: is needed, since {field} is not on loopback (or trusted_network)")
+        return self
+
+    def services(self) -> dict[str, Service]:
+        """Every TCP port, by its place in the file."""
+        return {
+            f"{section}.{name}.{field}": service
+            for section in ("probers", "analyzers", "stores", "apis")
+            for name, node in getattr(self, section).items()
+            for field, service in node
+            if isinstance(service, Service)
+        }
+
+    @property
+    def api_urls(self) -> list[str]:
+        return [f"{'https' if self.security.https else 'http'}://{api.http.reach}" for api in self.apis.values()]
 
     @property
     def etcd_endpoints(self) -> list[str]:
@@ -124,4 +207,5 @@ def load_config(path: Path) -> Config:
     config.state_dir = folder / config.state_dir
     config.secret_file = folder / config.secret_file
     config.archive.path = folder / config.archive.path
+    config.security.anchor(folder)
     return config

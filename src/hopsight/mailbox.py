@@ -3,6 +3,9 @@
 Every letter carries the sender's clock reading and echoes the last one it had from the receiver. A receiver
 so tells a letter's age by its own clock alone, drops what sat in a buffer through a pause or a partition, and
 calls a peer live only while letters pass both ways.
+
+A letter's header is signed, which keeps strangers and other clusters out. Only `security.encrypt_mail` also keeps
+out someone who can read or change the traffic.
 """
 
 import hashlib
@@ -18,6 +21,7 @@ import zmq
 
 from hopsight.config import Config, Service
 from hopsight.messages import ANALYZER, COPY, LOCALIZER, MESSAGES, PROBER, RECORDS
+from hopsight.security.curve import Curve
 
 HEARTBEAT_S, LIVE_S, STALE_S = 0.25, 1.2, 3.0
 QUEUE_LETTERS, MAX_LETTER_BYTES, SEAL_BYTES = 1000, 64 << 20, 16
@@ -81,6 +85,9 @@ class Mailbox:
         self.address = services[self.label].reach
         self.inbox = self._context.socket(zmq.PULL)
         self.inbox.setsockopt(zmq.MAXMSGSIZE, MAX_LETTER_BYTES)
+        self._curve = Curve(self._context, config.secret()) if config.security.encrypt_mail else None
+        if self._curve:
+            self._curve.protect_inbox(self.inbox)
         self.inbox.bind(f"tcp://{services[self.label].listen}")
         self._configured = {label: service.reach for label, service in services.items()}
         self.meet({})
@@ -101,6 +108,8 @@ class Mailbox:
             socket.setsockopt(zmq.HEARTBEAT_TIMEOUT, 3000)
             socket.setsockopt(zmq.CONNECT_TIMEOUT, 1000)
             socket.setsockopt(zmq.HANDSHAKE_IVL, 2000)
+            if self._curve:
+                self._curve.protect_sender(socket)
             socket.connect(f"tcp://{address}")
             self._peers[label] = Peer(address, socket)
 
@@ -157,6 +166,8 @@ class Mailbox:
 
     def _beat(self, now: float) -> None:
         self._beat_at, self._live = now + HEARTBEAT_S / 4, {}
+        if self._curve:
+            self.counters["callers_refused"] += self._curve.answer_door()
         for label in sorted([self.label, *self._peers]):
             peer = self._peers.get(label)
             if peer and now - peer.written_at >= HEARTBEAT_S:

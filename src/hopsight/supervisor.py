@@ -52,11 +52,17 @@ def peak_rss_mb(processes: Iterable[psutil.Process]) -> float:
 class ProcessGroup:
     """A command and all that it starts. None of them outlives this process, however it ends."""
 
-    def __init__(self, command: list[str], log: Path) -> None:
+    def __init__(self, command: list[str], log: Path, environment: Mapping[str, str] | None = None) -> None:
+        """`environment` is added to this process's own."""
         self.log = log
         with log.open("ab") as output:
             self._leader = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                start_new_session=True,
+                env={**os.environ, **(environment or {})},
             )
         self.id = self._leader.pid
         # The kernel's parent-death signal reaches no grandchild. This shell reads a pipe that only we hold open,
@@ -90,7 +96,7 @@ class ProcessGroup:
 class Supervisor:
     """A node is everything that would run on one machine. Safe to call from several threads."""
 
-    def __init__(self, config_path: Path, log_dir: Path) -> None:
+    def __init__(self, config_path: Path, log_dir: Path, environment: Mapping[str, str] | None = None) -> None:
         config = load_config(config_path)
         nodes: dict[str, Iterable[str]] = {
             "store": config.stores,
@@ -99,7 +105,7 @@ class Supervisor:
             "prober": config.probers,
         }
         self.roles = {name: role for role, names in nodes.items() for name in names}
-        self._config_path, self._log_dir = config_path.resolve(), log_dir
+        self._config_path, self._log_dir, self._environment = config_path.resolve(), log_dir, environment
         self._groups: dict[tuple[str, str], ProcessGroup] = {}  # by node and command
         self._cpu_of_dead_s: dict[tuple[str, str], float] = defaultdict(float)
         self._peak_rss_mb: dict[tuple[str, str], float] = defaultdict(float)
@@ -183,7 +189,7 @@ class Supervisor:
     def _spawn(self, name: str, command: str) -> None:
         arguments = [sys.executable, "-m", "hopsight", command, name, "--config", str(self._config_path)]
         log = name if command == self.roles[name] else f"{name}-{command}"
-        self._groups[name, command] = ProcessGroup(arguments, self._log_dir / f"{log}.log")
+        self._groups[name, command] = ProcessGroup(arguments, self._log_dir / f"{log}.log", self._environment)
 
     def _keys(self, names: Collection[str]) -> list[tuple[str, str]]:
         return [key for key in self._groups if not names or key[0] in names]

@@ -21,6 +21,7 @@ Records = Annotated[Path, typer.Option(help="Each record gets a folder here.")]
 Cores = Annotated[int, typer.Option(min=1, help="Cores for each drill. As many run at once as there are cores for.")]
 Judge = Annotated[str | None, typer.Option(help="A command that must also exit 0, given each record's folder.")]
 Keep = Annotated[bool, typer.Option("--keep", help="Keep the records that passed, too.")]
+Secure = Annotated[bool, typer.Option("--secure", help="With tokens, TLS, encrypted mail and an S3 archive.")]
 
 
 @app.command(rich_help_panel=PANEL)
@@ -28,6 +29,7 @@ def drill(
     scenario_file: Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario, such as drills/first.yaml.")],
     out: Annotated[Path, typer.Option(help="The folder for the record.")],
     seed: Annotated[int | None, typer.Option(min=0, help="In place of the scenario's.")] = None,
+    secure: Secure = False,
 ) -> None:
     """Run a scenario on a whole cluster against the lab, record it, and check every promise."""
     from rich import progress
@@ -52,7 +54,13 @@ def drill(
             *columns, console=console, transient=True, refresh_per_second=2, disable=not console.is_terminal
         ) as bar:
             task = bar.add_task("starting", total=length_s(scenario))
-            run_drill(scenario_file, scenario, out, lambda doing, at: bar.update(task, description=doing, completed=at))
+            run_drill(
+                scenario_file,
+                scenario,
+                out,
+                lambda doing, at: bar.update(task, description=doing, completed=at),
+                secure,
+            )
     except (NotReady, LabError, OSError) as error:
         _give_up(f"the drill could not run: {error}")
     except Exception:  # left alone it would exit 1, which says that a promise was broken
@@ -90,6 +98,7 @@ def drills(
     cores: Cores = 8,
     judge: Judge = None,
     keep: Keep = False,
+    secure: Secure = False,
 ) -> None:
     """Run several scenarios and seeds side by side, and print a line for each."""
     from hopsight.lab.drill.suite import Job, Suite
@@ -102,7 +111,7 @@ def drills(
         for first in seed or [scenario.seed]
         for each in range(first, first + 1000 * other_seeds + 1, 1000)
     ]
-    _conclude([_shown(result) for result in Suite(cores, judge, keep).run(jobs)])
+    _conclude([_shown(result) for result in Suite(cores, judge, keep, secure).run(jobs)])
 
 
 @app.command(rich_help_panel=PANEL)
@@ -114,6 +123,7 @@ def chaos(
     cores: Cores = 4,
     judge: Judge = None,
     keep: Keep = False,
+    secure: Secure = False,
 ) -> None:
     """Kill, pause and cut off nodes at random, amid faults and surges, and check every promise."""
     import yaml
@@ -126,7 +136,7 @@ def chaos(
     for job in jobs:
         scenario = draw_scenario(job.seed, math.ceil(failures / clusters))
         job.scenario_file.write_text(yaml.safe_dump(scenario, sort_keys=False, default_flow_style=None, width=200))
-    _conclude([_shown(result) for result in Suite(cores, judge, keep).run(jobs)])
+    _conclude([_shown(result) for result in Suite(cores, judge, keep, secure).run(jobs)])
 
 
 def _shown(result: "Result") -> "Result":

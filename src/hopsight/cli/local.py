@@ -1,5 +1,6 @@
 """Commands that run a whole cluster on this machine, until Ctrl-C."""
 
+import os
 import signal
 import sys
 from pathlib import Path
@@ -7,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from hopsight.cli.queries import TOKEN_VARIABLE
 from hopsight.inputs import BadInput
 
 app = typer.Typer()
@@ -48,8 +50,10 @@ def up(
     _end_on_signals()
     if config_file:
         config = load_config(config_file)
-        addresses = [api.http.reach for api in config.apis.values()]
-        with Supervisor(config_file, config.state_dir / "logs") as nodes, Client(addresses) as client:
+        token = os.environ.get(TOKEN_VARIABLE)
+        if config.security.tokens_file and not token:
+            raise BadInput(f"${TOKEN_VARIABLE}: is needed to print the alerts, since the API asks for tokens")
+        with Supervisor(config_file, config.state_dir / "logs") as nodes, Client.of(config, token) as client:
             nodes.start()
             sandbox.narrate(nodes, client)
     else:

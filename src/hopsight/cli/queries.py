@@ -1,6 +1,7 @@
 """The on-call engineer's commands. Each asks the HTTP API, and prints text or JSON."""
 
 import getpass
+import os
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -19,9 +20,17 @@ app = typer.Typer()
 
 PANEL = "On call"
 LOCAL_CONFIG = Path(".state/hopsight.yaml")  # where `up` and `demo` leave theirs
+# There is no option for the token, since everyone on a machine can read a command line.
+TOKEN_VARIABLE, AUTHORITY_VARIABLE = "HOPSIGHT_TOKEN", "HOPSIGHT_AUTHORITY"
 
 Apis = Annotated[
-    list[str] | None, typer.Option("--api", envvar="HOPSIGHT_API", help="An API node's address; may be repeated.")
+    list[str] | None,
+    typer.Option(
+        "--api",
+        envvar="HOPSIGHT_API",
+        help=f"An API node's address; may be repeated. The token comes from ${TOKEN_VARIABLE}, "
+        f"and the file of a private certificate authority from ${AUTHORITY_VARIABLE}.",
+    ),
 ]
 ConfigFile = Annotated[
     Path, typer.Option("--config", envvar="HOPSIGHT_CONFIG", help="Without --api, ask this configuration's API nodes.")
@@ -37,7 +46,14 @@ def _connect(apis: list[str] | None, config_file: Path) -> Iterator["Client"]:
 
     if not apis and config_file == LOCAL_CONFIG and not config_file.exists():
         raise BadInput("no cluster was started here: run `hopsight up`, or give --api or --config")
-    with Client(apis or [api.http.reach for api in load_config(config_file).apis.values()]) as client:
+    token, authority = os.environ.get(TOKEN_VARIABLE, "").strip(), os.environ.get(AUTHORITY_VARIABLE)
+    if not (token.isascii() and token.isprintable()):
+        raise BadInput(f"${TOKEN_VARIABLE}: is not a token")
+    if apis:
+        client = Client(apis, token, Path(authority) if authority else None)
+    else:
+        client = Client.of(load_config(config_file), token)
+    with client:
         try:
             yield client
         except Refused as error:
@@ -72,7 +88,7 @@ def alerts(
 @app.command(rich_help_panel=PANEL)
 def ack(
     name: SwitchName,
-    by: Annotated[str | None, typer.Option(help="Who takes it; your login name by default.")] = None,
+    by: Annotated[str | None, typer.Option(help="Who takes it, if no token says; your login by default.")] = None,
     note: Annotated[str, typer.Option(help="For whoever reads the alert next.")] = "",
     apis: Apis = None,
     config_file: ConfigFile = LOCAL_CONFIG,

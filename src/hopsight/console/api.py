@@ -14,6 +14,7 @@ from fastapi.responses import JSONResponse
 
 from hopsight.config import Config
 from hopsight.console import arrow
+from hopsight.console.gate import DOCUMENTED, Caller, Gate
 from hopsight.console.schema import (
     Acknowledgement,
     AlertPage,
@@ -30,6 +31,7 @@ from hopsight.ledger.client import ALERTS_PER_READ, LedgerUnavailable
 from hopsight.ledger.history import BadCursor, History, NotOpen
 from hopsight.ledger.outcomes import Selection, outcome_of
 from hopsight.records import AlertEvent
+from hopsight.security.tokens import Roster
 from hopsight.topology.fabric import Fabric
 
 MAX_WAIT_S = 10
@@ -37,6 +39,8 @@ MAX_THREADS = 256  # each long poll holds one
 _STATUS_CODES = {LedgerUnavailable: 503, NotOpen: 409, BadCursor: 410}
 _MEANINGS = {
     400: "The sample or the partition makes no sense.",
+    401: "The token is missing, unknown or revoked.",
+    403: "The token is a viewer's, and this needs an operator's.",
     404: "There is no such switch, or the probe has no outcome yet or is past its retention.",
     409: "There is no such open alert.",
     410: "The cursor is beyond the feed's end or past its retention.",
@@ -73,10 +77,14 @@ def create_app(node: ApiNode) -> FastAPI:
         docs_url=None,  # both pages would load their scripts from the internet
         redoc_url=None,
         lifespan=_lifespan,
+        dependencies=[DOCUMENTED],
+        responses=_problems(401, 403),
         exception_handlers=dict.fromkeys(_STATUS_CODES, _explain),
     )
     app.state.node = node
     app.include_router(router)
+    if tokens_file := node.config.security.tokens_file:
+        app.add_middleware(Gate, roster=Roster(tokens_file))
     return app
 
 
@@ -140,10 +148,10 @@ def open_alerts(node: Node) -> AlertPage:
 
 
 @router.post("/alerts/{switch:path}/ack", responses=_problems(404, 409, 503))
-def acknowledge(node: Node, switch: str, ack: Acknowledgement) -> AlertEvent:
+def acknowledge(node: Node, switch: str, ack: Acknowledgement, caller: Caller) -> AlertEvent:
     """Answers once the acknowledgement is durable. An alert is acknowledged once: a repeat returns the first."""
     _number_of(switch, node.fabric)
-    return node.history.acknowledge(switch, ack.by, ack.note or None, ack.seq)
+    return node.history.acknowledge(switch, caller.name if caller else ack.by, ack.note or None, ack.seq)
 
 
 @router.get("/probes/{probe_id}", responses=_problems(404, 503))

@@ -5,12 +5,15 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
 
 import httpx
 import pyarrow as pa
 
+from hopsight.config import Config
 from hopsight.console import arrow
 from hopsight.console.schema import (
     Acknowledgement,
@@ -22,6 +25,7 @@ from hopsight.console.schema import (
     SwitchReport,
 )
 from hopsight.records import AlertEvent
+from hopsight.security import tls
 
 ALERT_POLL_S, STOP_CHECK_S = 5.0, 0.25
 # How long past its due time an answer may be, before the next node is asked.
@@ -37,7 +41,7 @@ class ApiUnavailable(Exception):
 
 
 class Refused(Exception):
-    """The API said no: an unknown switch or probe, or no alert to acknowledge."""
+    """The API said no: an unknown switch or probe, no alert to acknowledge, or the wrong token."""
 
 
 @dataclass(frozen=True)
@@ -53,11 +57,19 @@ Page = TypeVar("Page", AlertPage, OutcomePage)
 class Client:
     """Thread-safe. A call tries each node once, starting with the last that answered, then raises ApiUnavailable."""
 
-    def __init__(self, addresses: Iterable[str]) -> None:
-        self._urls = [address.rstrip("/") if "://" in address else f"http://{address}" for address in addresses]
+    def __init__(self, addresses: Iterable[str], token: str | None = None, authority: Path | None = None) -> None:
+        """With an `authority`, that alone is trusted, and an address without a scheme means HTTPS."""
+        scheme = "https" if authority else "http"
+        self._urls = [address.rstrip("/") if "://" in address else f"{scheme}://{address}" for address in addresses]
+        self._client_of = partial(Client, token=token, authority=authority)
         self._preferred = 0
         self._stretched_s: dict[str, float] = {}  # by path: the patience for the next try
-        self._http = httpx.Client(trust_env=False)
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._http = httpx.Client(trust_env=False, headers=headers, verify=tls.trusting(authority))
+
+    @classmethod
+    def of(cls, config: Config, token: str | None = None) -> Self:
+        return cls(config.api_urls, token, config.security.https.authority if config.security.https else None)
 
     def __enter__(self) -> Self:
         return self
@@ -109,7 +121,7 @@ class Client:
 
     def follow_alerts(self, cursor: str = "", stop: threading.Event | None = None) -> Iterator[AlertEvent]:
         """Every event after the cursor, once each, through any outage, until `stop` is set."""
-        race = _AlertRace(self._urls, cursor)
+        race = _AlertRace([self._client_of([url]) for url in self._urls], cursor)
         try:
             while stop is None or not stop.is_set():
                 try:
@@ -203,15 +215,15 @@ def _detail(reply: httpx.Response) -> str:
 class _AlertRace:
     """Keeps a poll waiting at every node. A paused node looks like a quiet one, so waiting at one would be late."""
 
-    def __init__(self, urls: list[str], cursor: str) -> None:
+    def __init__(self, nodes: list[Client], cursor: str) -> None:
         self.pages: queue.SimpleQueue[AlertPage | Refused] = queue.SimpleQueue()
         self.over = threading.Event()
         self._cursor, self._lock = cursor, threading.Lock()
-        for url in urls:
-            threading.Thread(target=self._poll, args=(url,), name="alert-poll", daemon=True).start()
+        for node in nodes:
+            threading.Thread(target=self._poll, args=(node,), name="alert-poll", daemon=True).start()
 
-    def _poll(self, url: str) -> None:
-        with Client([url]) as node:
+    def _poll(self, node: Client) -> None:
+        with node:
             while not self.over.is_set():
                 try:
                     self._offer(cursor := self._cursor, node.alert_page(cursor, ALERT_POLL_S))

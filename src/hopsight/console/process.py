@@ -13,6 +13,7 @@ from hopsight.console.tracker import Tracker
 from hopsight.ledger import archiver
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.history import History
+from hopsight.security import tls
 from hopsight.topology.load import load_fabric
 
 
@@ -32,6 +33,7 @@ def run(config: Config, name: str) -> None:
     """Blocks until SIGTERM."""
     fabric = load_fabric(config.topology)
     host, port = split_address(str(config.apis[name].http.listen))
+    https = config.security.https
     with ExitStack() as stack:
         ledger = stack.enter_context(closing(Ledger(config)))
         history = stack.enter_context(closing(History(config, ledger)))
@@ -48,5 +50,6 @@ def run(config: Config, name: str) -> None:
             access_log=False,
             timeout_keep_alive=60,
             timeout_graceful_shutdown=2,
+            ssl_context_factory=(lambda *_: tls.serving(https)) if https else None,
         )
         _Server(settings, stack.close).run()

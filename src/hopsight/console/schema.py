@@ -17,7 +17,7 @@ class AlertPage(BaseModel):
 
 
 class Acknowledgement(Strict):
-    by: str = Field(min_length=1, max_length=100)
+    by: str = Field(min_length=1, max_length=100, description="with a token, its holder is recorded instead")
     note: str = Field("", max_length=2000)
     seq: int | None = Field(None, ge=1, description="of the firing event; if given, no later alert is acknowledged")
 

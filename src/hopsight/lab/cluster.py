@@ -4,6 +4,7 @@ import secrets
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
@@ -11,6 +12,7 @@ import yaml
 
 from hopsight.config import load_config
 from hopsight.console.client import ApiUnavailable, Client
+from hopsight.lab.lockdown import Lockdown
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.control import Lab
 from hopsight.lab.ports import Ports
@@ -41,23 +43,30 @@ class Cluster:
     The folder gets the configuration, the topology, the nodes' disks and the lab's control socket.
     """
 
-    def __init__(self, scenario: Scenario, folder: Path, log_dir: Path | None = None) -> None:
+    def __init__(self, scenario: Scenario, folder: Path, log_dir: Path | None = None, secure: bool = False) -> None:
         self.scenario, self.folder = scenario, folder.resolve()
         self.config_path = self.folder / CONFIG
         self._ports, self._running = Ports(), ExitStack()
         self._relayed: list[tuple[str, int, int]] = []
+        self._log_dir = log_dir or self.folder / "logs"
+        self.lockdown = Lockdown(self.folder, self._ports.take) if secure else None
         self._write_files()
         self.config = load_config(self.config_path)
         self.addresses = [api.http.reach for api in self.config.apis.values()]
         self.lab = Lab(scenario, self.config, self.folder)
-        self.nodes = Supervisor(self.config_path, log_dir or self.folder / "logs")
-        self.client = Client(self.addresses)
+        token, environment = (self.lockdown.token, self.lockdown.objects.environment) if self.lockdown else (None, None)
+        self.nodes = Supervisor(self.config_path, self._log_dir, environment)
+        self.new_client = partial(Client.of, self.config, token)
+        self.client = self.new_client()
         self._relay = Relay(self.nodes.process_groups)
 
     def __enter__(self) -> Self:
         with ExitStack() as started:
             for close in (self._ports.close, self._relay.close, self.client.close, self.lab.stop, self.nodes.kill):
                 started.callback(close)
+            if self.lockdown:
+                started.callback(self.lockdown.objects.stop)
+                self.lockdown.objects.start(self._log_dir / "s3.log")
             for route in self._relayed:
                 self._relay.forward(*route)
             # The ledger forms while the lab loads. Probes sent before the lab listens would be lost for no reason.
@@ -113,6 +122,8 @@ class Cluster:
             services, udp = PORTS[section]
             ports = {name: self._service(node) for name in services} | {name: self._ports.take() for name in udp}
             config.setdefault(section, {})[node] = ports
+        if self.lockdown:
+            config = self.lockdown.secure(config)
         self.config_path.write_text(yaml.safe_dump(config, sort_keys=False))
 
     def _service(self, node: str) -> int | dict[str, int]:

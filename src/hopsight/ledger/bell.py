@@ -4,7 +4,7 @@ import random
 import threading
 from contextlib import closing, suppress
 
-from hopsight.ledger.etcd import Etcd, rpc
+from hopsight.ledger.etcd import Etcd, Member, rpc
 from hopsight.ledger.transport import CallFailed, Connection
 
 WATCH_S = 60.0  # a watch whose machine has vanished would otherwise stay silent for ever
@@ -21,7 +21,7 @@ class Bell:
         self._closed = threading.Event()
         self._connections: dict[str, Connection] = {}
         for member in etcd.members:
-            threading.Thread(target=self._listen, args=(member.address,), name="ledger-bell", daemon=True).start()
+            threading.Thread(target=self._listen, args=(member,), name="ledger-bell", daemon=True).start()
 
     def wait(self, after_revision: int, timeout_s: float) -> None:
         with self._rung:
@@ -38,12 +38,12 @@ class Bell:
         for connection in list(self._connections.values()):
             connection.close()
 
-    def _listen(self, address: str) -> None:
+    def _listen(self, member: Member) -> None:
         request = rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=self._key)).SerializeToString()
         while not self._closed.is_set():
-            self._connections[address] = Connection(address)
+            connection = self._connections[member.address] = Connection(member.address, member.tls)
             watch_s = WATCH_S * random.uniform(0.5, 1)  # so that the watches do not all lapse at once
-            with suppress(CallFailed), closing(self._connections[address]) as connection:
+            with suppress(CallFailed), closing(connection):
                 for reply in connection.replies("/etcdserverpb.Watch/Watch", request, watch_s):
                     for event in rpc.WatchResponse.FromString(reply).events:
                         self._ring(event.kv.mod_revision)

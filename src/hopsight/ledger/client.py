@@ -26,6 +26,7 @@ from hopsight.ledger.etcd import (
 )
 from hopsight.ledger.room import Room, measure_room
 from hopsight.records import AlertEvent, Coverage, Intent, Seal, epoch_of
+from hopsight.security import tls
 
 __all__ = ["Ledger", "LedgerUnavailable"]
 
@@ -39,7 +40,7 @@ class Ledger:
     """Blocking and thread-safe. Any method may raise LedgerUnavailable."""
 
     def __init__(self, config: Config) -> None:
-        self.etcd = Etcd(config.etcd_endpoints)
+        self.etcd = Etcd(config.etcd_endpoints, tls.calling(config.security.tls))
         self._archive = config.archive
         self._was_full = False
         self._room_checked_at = -math.inf

@@ -2,6 +2,7 @@
 
 import contextlib
 import queue
+import ssl
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -29,8 +30,8 @@ class LedgerUnavailable(Exception):
 class Member:
     """One etcd node. Thread-safe: each call in progress has a connection to itself."""
 
-    def __init__(self, address: str) -> None:
-        self.address = address
+    def __init__(self, address: str, tls: ssl.SSLContext | None = None) -> None:
+        self.address, self.tls = address, tls
         self._idle: queue.SimpleQueue[Connection] = queue.SimpleQueue()
 
     def call(self, method: str, request: Message, timeout_s: float) -> Message:
@@ -38,7 +39,7 @@ class Member:
         try:
             connection = self._idle.get_nowait()
         except queue.Empty:
-            connection = Connection(self.address)
+            connection = Connection(self.address, self.tls)
         try:
             (reply,) = connection.replies(f"/etcdserverpb.{method}", request.SerializeToString(), timeout_s)
         except CallFailed:
@@ -57,8 +58,8 @@ class Member:
 class Etcd:
     """Thread-safe. A request may be sent more than once, and arrive late, so each must be harmless to repeat."""
 
-    def __init__(self, addresses: Sequence[str]) -> None:
-        self.members = [Member(address) for address in addresses]
+    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None) -> None:
+        self.members = [Member(address, tls) for address in addresses]
         self._preferred = 0
 
     def call(self, method: str, request: Message) -> Message:

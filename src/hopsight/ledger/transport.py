@@ -7,6 +7,7 @@ With one stream at a time, what is left of HTTP/2 is framing and flow control.
 import contextlib
 import functools
 import socket
+import ssl
 import struct
 import time
 from collections.abc import Iterator
@@ -34,6 +35,13 @@ class CallTimedOut(CallFailed):
     pass
 
 
+def connect(address: str, tls: ssl.SSLContext | None, timeout_s: float) -> socket.socket:
+    host, port = split_address(address)
+    plain = socket.create_connection((host, port), timeout_s)
+    plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return tls.wrap_socket(plain, server_hostname=host) if tls else plain
+
+
 def _frame(kind: int, flags: int, stream: int, payload: bytes = b"") -> bytes:
     return _FRAME_HEAD.pack(len(payload) << 8 | kind, flags, stream) + payload
 
@@ -49,8 +57,8 @@ def _request_headers(path: str) -> bytes:
 class Connection:
     """For one thread at a time, but for `close`. Of no more use once a call has failed."""
 
-    def __init__(self, address: str) -> None:
-        self._address = address
+    def __init__(self, address: str, tls: ssl.SSLContext | None) -> None:
+        self._address, self._tls = address, tls
         self._socket: socket.socket | None = None
         self._stream, self._give_up_at = -1, 0.0
         self._received = bytearray()
@@ -64,7 +72,7 @@ class Connection:
         """Also ends a call that another thread is waiting on."""
         if self._socket:
             with contextlib.suppress(OSError):
-                self._socket.shutdown(socket.SHUT_RDWR)
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)  # beneath TLS, which a reader may be in
             self._socket.close()
 
     def replies(self, path: str, request: bytes, timeout_s: float) -> Iterator[bytes]:
@@ -152,8 +160,7 @@ class Connection:
         # Even past the deadline there is one more look: it may be we who were slow, and the answer is there.
         left_s = max(self._give_up_at - time.monotonic(), 1e-3)
         if self._socket is None:
-            self._socket = socket.create_connection(split_address(self._address), left_s)
-            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._socket = connect(self._address, self._tls, left_s)
         self._socket.settimeout(left_s)
         return self._socket
 

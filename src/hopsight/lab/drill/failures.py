@@ -13,6 +13,7 @@ from hopsight.lab.cluster import Cluster
 from hopsight.lab.scenario import ProcessFailure
 from hopsight.ledger.etcd import Member, rpc
 from hopsight.ledger.transport import CallFailed
+from hopsight.security import tls
 
 ASK_STORE_S = 0.25
 FIND_LEADER_S = 0.5  # an event must start within a second of its time, even during an election
@@ -90,7 +91,8 @@ class Failures:
 
     def _claim_to_lead(self, store: str) -> tuple[bool, int]:
         """Whether it believes that it leads, and in which term."""
-        member = Member(str(self._cluster.config.stores[store].client.listen))
+        config = self._cluster.config
+        member = Member(config.stores[store].client.local, tls.calling(config.security.tls))
         try:
             with closing(member):
                 status = member.call("Maintenance/Status", rpc.StatusRequest(), ASK_STORE_S)

@@ -36,7 +36,7 @@ def length_s(scenario: Scenario) -> float:
     return max(scenario.duration + TAIL_S, recovered_at + OUTCOME_S)
 
 
-def run_drill(scenario_file: Path, scenario: Scenario, out: Path, progress: Progress) -> None:
+def run_drill(scenario_file: Path, scenario: Scenario, out: Path, progress: Progress, secure: bool = False) -> None:
     """`scenario` is that of the file, but maybe with another seed."""
     given = scenario_file.read_text()
     if (fields := yaml.safe_load(given)).get("seed", 0) != scenario.seed:
@@ -46,7 +46,7 @@ def run_drill(scenario_file: Path, scenario: Scenario, out: Path, progress: Prog
         stale.unlink(missing_ok=True)
     (out / files.SCENARIO).write_text(given)
     with TemporaryDirectory(prefix="cluster-", dir=out) as folder:
-        _Drill(Cluster(scenario, Path(folder), out / files.LOGS), out, progress).run()
+        _Drill(Cluster(scenario, Path(folder), out / files.LOGS, secure), out, progress).run()
 
 
 class _Drill:
@@ -61,7 +61,7 @@ class _Drill:
         cluster, sample, launched_at = self._cluster, self._scenario.record.sample, time.time()
         with ThreadPoolExecutor(len(self._scenario.events) + 2) as pool, cluster:
             try:
-                with Watchers(cluster.addresses, self._out, sample):
+                with Watchers(cluster.new_client, self._out, sample):
                     cluster.wait_until_ready(lambda missing: self._progress(f"waiting for {missing}", 0))
                     ready_after_s = time.time() - launched_at
                     self._failures.save_old_disks()

@@ -44,6 +44,7 @@ class Suite:
     cores_each: int
     judge: str | None = None  # a second opinion: a command that is given the record's folder, and exits 0 to agree
     keep_passed: bool = False
+    secure: bool = False
 
     def run(self, jobs: list[Job]) -> Iterator[Result]:
         """Results come as the drills end. Only the cores that this process may use are shared out."""
@@ -62,6 +63,7 @@ class Suite:
 
     def _run_one(self, job: Job) -> Result:
         command = ["-m", "hopsight", "drill", str(job.scenario_file), "--out", str(job.out), "--seed", str(job.seed)]
+        command += ["--secure"] * self.secure
         drill = subprocess.run([sys.executable, *command], capture_output=True, text=True)
         if drill.returncode not in (0, 1) or not (job.out / files.VERDICT).exists():
             return Result(job, None, drill.stderr.splitlines()[-1:] or [f"exit code {drill.returncode}"])

@@ -31,8 +31,8 @@ Job = Callable[[Client, Path, int, threading.Event], None]
 class Watchers:
     """Follows alerts, outcomes and coverage into a record's folder, from entry to exit."""
 
-    def __init__(self, addresses: list[str], folder: Path, sample: int) -> None:
-        self._arguments = addresses, folder, sample
+    def __init__(self, new_client: Callable[[], Client], folder: Path, sample: int) -> None:
+        self._arguments = new_client, folder, sample
         self._running: list[tuple[multiprocessing.process.BaseProcess, Connection]] = []
 
     def __enter__(self) -> Self:
@@ -70,7 +70,7 @@ def read_again(client: Client, folder: Path, sample: int) -> None:
             file.add(page.table)
 
 
-def _work(job: Job, runner: Connection, addresses: list[str], folder: Path, sample: int) -> None:
+def _work(job: Job, runner: Connection, new_client: Callable[[], Client], folder: Path, sample: int) -> None:
     """Runs until the runner closes its end of the pipe, or dies."""
 
     def stop_with_runner() -> None:
@@ -80,7 +80,7 @@ def _work(job: Job, runner: Connection, addresses: list[str], folder: Path, samp
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     stop = threading.Event()
     threading.Thread(target=stop_with_runner, daemon=True).start()
-    with Client(addresses) as client:
+    with new_client() as client:
         runner.send("started")
         job(client, folder, sample, stop)
 

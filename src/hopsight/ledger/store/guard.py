@@ -20,6 +20,7 @@ from hopsight.ledger.store.reports import ask, serve_reports
 from hopsight.ledger.store.rules import Report, Reports, Round
 from hopsight.ledger.store.wal import log_end
 from hopsight.ledger.transport import CallFailed
+from hopsight.security import tls
 
 BUSY_POLL_S = 0.1
 CALM_POLL_S = 1.0
@@ -42,13 +43,15 @@ class Guard:
     def __init__(self, config: Config, name: str) -> None:
         self._config, self._name = config, name
         self._node = Node(config, name)
-        self._own = Member(str(config.stores[name].client.listen))
+        self._tls = tls.calling(config.security.tls)
+        self._own = Member(config.stores[name].client.local, self._tls)
         self._membership = Membership(config, name)
         self._report = Report(state="starting")
         self._failed_starts = 0
 
     def run(self) -> None:
-        serve_reports(str(self._config.stores[self._name].guard.listen), self._current_report)
+        address = str(self._config.stores[self._name].guard.listen)
+        serve_reports(address, tls.answering(self._config.security.tls), self._current_report)
         while True:
             try:
                 self._start_when_safe()
@@ -64,7 +67,7 @@ class Guard:
 
     def _gather(self) -> Reports:
         return {
-            name: self._current_report() if name == self._name else ask(store.guard.reach)
+            name: self._current_report() if name == self._name else ask(store.guard.reach, self._tls)
             for name, store in self._config.stores.items()
         }
 

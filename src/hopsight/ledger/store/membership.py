@@ -7,6 +7,7 @@ from hopsight.ledger import keys
 from hopsight.ledger.etcd import Member, rpc
 from hopsight.ledger.store.node import peer_urls
 from hopsight.ledger.transport import CallFailed
+from hopsight.security import tls
 
 READ_S = 0.4
 CHANGE_S = 2.0
@@ -16,7 +17,8 @@ class Membership:
     def __init__(self, config: Config, name: str) -> None:
         self._url = peer_urls(config)[name]
         self._names = {url: store for store, url in peer_urls(config).items()}
-        self._others = [Member(store.client.reach) for other, store in config.stores.items() if other != name]
+        context = tls.calling(config.security.tls)
+        self._others = [Member(store.client.reach, context) for other, store in config.stores.items() if other != name]
 
     def find_quorum(self) -> Member | None:
         """Another member that a majority stands behind at this moment."""

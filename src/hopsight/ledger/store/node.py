@@ -6,7 +6,7 @@ import subprocess
 from collections.abc import Mapping
 from pathlib import Path
 
-from hopsight.config import Config
+from hopsight.config import Config, Tls
 from hopsight.inputs import BadInput
 from hopsight.ledger.disk import sync
 
@@ -39,7 +39,18 @@ def find_etcd() -> str:
 
 
 def peer_urls(config: Config) -> dict[str, str]:
-    return {name: f"http://{store.peer.reach}" for name, store in config.stores.items()}
+    return {name: _url(store.peer.reach, config.security.tls) for name, store in config.stores.items()}
+
+
+def _url(address: object, tls: Tls | None) -> str:
+    return f"{'https' if tls else 'http'}://{address}"
+
+
+def _tls_flags(tls: Tls) -> dict[str, object]:
+    flags = {"cert-file": tls.certificate, "key-file": tls.key, "trusted-ca-file": tls.authority}
+    return {
+        side + flag: value for side in ("", "peer-") for flag, value in (flags | {"client-cert-auth": "true"}).items()
+    }
 
 
 class Node:
@@ -48,6 +59,7 @@ class Node:
         self.data_dir = self.folder / "etcd"
         self._learner_mark = self.data_dir / "learner"
         self._name, self._store, self._program = name, config.stores[name], find_etcd()
+        self._tls = config.security.tls
         self._process: subprocess.Popen[bytes] | None = None
         self.data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
 
@@ -82,14 +94,15 @@ class Node:
         flags = FLAGS | {
             "name": self._name,
             "data-dir": self.data_dir,
-            "listen-client-urls": f"http://{self._store.client.listen}",
-            "advertise-client-urls": f"http://{self._store.client.reach}",
-            "listen-peer-urls": f"http://{self._store.peer.listen}",
-            "initial-advertise-peer-urls": f"http://{self._store.peer.reach}",
+            "listen-client-urls": _url(self._store.client.listen, self._tls),
+            "advertise-client-urls": _url(self._store.client.reach, self._tls),
+            "listen-peer-urls": _url(self._store.peer.listen, self._tls),
+            "initial-advertise-peer-urls": _url(self._store.peer.reach, self._tls),
             "initial-cluster": ",".join(f"{name}={url}" for name, url in members.items()),
             "initial-cluster-state": "existing" if joining else "new",
             "force-new-cluster": str(alone).lower(),
         }
+        flags |= _tls_flags(self._tls) if self._tls else {}
         # An etcd that outlived its guard would hold the disk and the ports with nobody to stop it.
         command = ["setpriv", "--pdeathsig", "KILL", self._program, *(f"--{k}={v}" for k, v in flags.items())]
         # Go would otherwise wake a spinning thread on an idle core for every message.

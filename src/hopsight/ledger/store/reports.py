@@ -2,6 +2,7 @@
 
 import socket
 import socketserver
+import ssl
 import threading
 from collections.abc import Callable
 
@@ -9,19 +10,24 @@ from pydantic import ValidationError
 
 from hopsight.config import split_address
 from hopsight.ledger.store.rules import Report
+from hopsight.ledger.transport import connect
 
 ANSWER_S = 0.5
 MAX_REPORT_BYTES = 16_384
 
 
-def serve_reports(address: str, report: Callable[[], Report]) -> None:
+def serve_reports(address: str, tls: ssl.SSLContext | None, report: Callable[[], Report]) -> None:
     """From a thread, until the process ends."""
 
     class Answer(socketserver.BaseRequestHandler):
         def handle(self) -> None:
-            self.request.sendall(report().model_dump_json().encode())
+            self.request.settimeout(ANSWER_S)
+            self.request.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            with tls.wrap_socket(self.request, server_side=True) if tls else self.request as connection:
+                connection.sendall(report().model_dump_json().encode())
 
-    class Server(socketserver.TCPServer):
+    class Server(socketserver.ThreadingTCPServer):  # a caller that stalls in its handshake must hold up no other
+        daemon_threads = True
         allow_reuse_address = True
         request_queue_size = 64
 
@@ -32,12 +38,9 @@ def serve_reports(address: str, report: Callable[[], Report]) -> None:
     threading.Thread(target=server.serve_forever, args=(None,), name="reports", daemon=True).start()
 
 
-def ask(address: str) -> Report | None:
+def ask(address: str, tls: ssl.SSLContext | None = None) -> Report | None:
     try:
-        with (
-            socket.create_connection(split_address(address), ANSWER_S) as connection,
-            connection.makefile("rb") as file,
-        ):
+        with connect(address, tls, ANSWER_S) as connection, connection.makefile("rb") as file:
             return Report.model_validate_json(file.read(MAX_REPORT_BYTES))
     except (OSError, ValidationError):
         return None

@@ -1,0 +1,51 @@
+"""Lets a request through only if its token allows it.
+
+It stands in front of the whole application, so a new route is closed unless it is listed here, and no body is
+read from a stranger.
+"""
+
+from typing import Annotated
+
+from fastapi import Depends, Request
+from fastapi.responses import JSONResponse
+from fastapi.security import HTTPBearer
+from starlette.datastructures import Headers
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from hopsight.security.tokens import Holder, Role, Roster
+
+READS = ("GET", "HEAD")
+# The same for every cluster, and a browser needs them before it can ask for a token.
+PUBLIC_PATHS, PUBLIC_FOLDER = ("/", "/openapi.json"), "/static/"
+
+# Only tells OpenAPI of the scheme.
+DOCUMENTED = Depends(HTTPBearer(auto_error=False, description="A viewer's or an operator's, from `hopsight keys`."))
+
+
+class Gate:
+    def __init__(self, app: ASGIApp, roster: Roster) -> None:
+        self._app, self._roster = app, roster
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        refusal = None if scope["type"] == "lifespan" else self._refusal(scope)
+        await (refusal or self._app)(scope, receive, send)
+
+    def _refusal(self, scope: Scope) -> JSONResponse | None:
+        reads = scope.get("method") in READS
+        if reads and (scope["path"] in PUBLIC_PATHS or scope["path"].startswith(PUBLIC_FOLDER)):
+            return None
+        scheme, _, token = Headers(scope=scope).get("authorization", "").partition(" ")
+        holder = self._roster.holder_of(token.strip()) if scheme.lower() == "bearer" else None
+        if holder is None:
+            return JSONResponse({"detail": "this needs a valid token"}, 401, {"WWW-Authenticate": "Bearer"})
+        if not reads and holder.role != Role.operator:
+            return JSONResponse({"detail": f"{holder.name} is a {holder.role}, and this needs an operator"}, 403)
+        scope["user"] = holder
+        return None
+
+
+async def _holder(request: Request) -> Holder | None:
+    return request.scope.get("user")
+
+
+Caller = Annotated[Holder | None, Depends(_holder)]  # None on an API that asks for no tokens

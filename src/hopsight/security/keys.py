@@ -1,0 +1,101 @@
+"""Makes a cluster's secret and its private certificate authority, and a folder of keys for each of its machines."""
+
+import ipaddress
+import secrets
+from collections import defaultdict
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from hopsight.config import LOOPBACK, Config, split_address
+from hopsight.security.files import PRIVATE, PUBLIC, write_whole
+
+SECRET, AUTHORITY, AUTHORITY_KEY = "secret", "authority.pem", "authority.key"
+CERTIFICATE, KEY = "machine.pem", "machine.key"
+AUTHORITY_DAYS, MACHINE_DAYS = 3650, 825  # some browsers refuse a server's certificate that lasts longer
+CLOCK_SLACK = timedelta(days=1)
+PEM = serialization.Encoding.PEM
+
+
+def make_keys(config: Config, folder: Path) -> list[Path]:
+    """Returns each machine's folder. A secret and an authority that are already there stay, so this also renews."""
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if not (folder / SECRET).exists():
+        write_whole(folder / SECRET, secrets.token_hex(32).encode(), PRIVATE)
+    if not (folder / AUTHORITY).exists():
+        _found_authority(folder)
+    machines: defaultdict[str, set[str]] = defaultdict(set)
+    for service in config.services().values():
+        host = split_address(service.reach)[0]
+        machines[host] |= {host, split_address(service.local)[0], LOOPBACK}
+    for host, names in machines.items():
+        certify(folder, folder / host, names)
+        write_whole(folder / host / SECRET, (folder / SECRET).read_bytes(), PRIVATE)
+    return [folder / host for host in machines]
+
+
+def _found_authority(folder: Path) -> None:
+    key, name = ec.generate_private_key(ec.SECP256R1()), _name(f"hopsight authority {secrets.token_hex(4)}")
+    signs_only = x509.KeyUsage(
+        digital_signature=False,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=True,
+        crl_sign=True,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    draft = _draft(name, name, key, AUTHORITY_DAYS).add_extension(signs_only, critical=True)
+    draft = draft.add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+    _write_key(folder / AUTHORITY_KEY, key)
+    write_whole(folder / AUTHORITY, draft.sign(key, hashes.SHA256()).public_bytes(PEM), PUBLIC)
+
+
+def certify(authority_folder: Path, folder: Path, hosts: set[str]) -> None:
+    """A new key, with a certificate that lets it serve as those hosts and call others."""
+    authority = x509.load_pem_x509_certificate((authority_folder / AUTHORITY).read_bytes())
+    signer = serialization.load_pem_private_key((authority_folder / AUTHORITY_KEY).read_bytes(), None)
+    assert isinstance(signer, ec.EllipticCurvePrivateKey)
+    key = ec.generate_private_key(ec.SECP256R1())
+    draft = _draft(_name("hopsight machine"), authority.subject, key, MACHINE_DAYS)
+    for extension in (
+        x509.BasicConstraints(ca=False, path_length=None),
+        x509.SubjectAlternativeName([_alternative_name(host) for host in sorted(hosts)]),
+        x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]),
+        x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()),
+    ):
+        draft = draft.add_extension(extension, critical=False)
+    _write_key(folder / KEY, key)
+    write_whole(folder / CERTIFICATE, draft.sign(signer, hashes.SHA256()).public_bytes(PEM), PUBLIC)
+    write_whole(folder / AUTHORITY, authority.public_bytes(PEM), PUBLIC)
+
+
+def _draft(
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, days: int
+) -> x509.CertificateBuilder:
+    start = datetime.now(UTC).replace(tzinfo=None) - CLOCK_SLACK
+    draft = x509.CertificateBuilder(
+        issuer, subject, key.public_key(), x509.random_serial_number(), start, start + timedelta(days)
+    )
+    return draft.add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+
+
+def _name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _alternative_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _write_key(path: Path, key: ec.EllipticCurvePrivateKey) -> None:
+    write_whole(path, key.private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()), PRIVATE)

@@ -1,0 +1,50 @@
+"""TLS contexts from the configuration's files. One that is given an authority trusts no other."""
+
+import ssl
+from pathlib import Path
+
+from hopsight.config import Https, Tls
+from hopsight.inputs import BadInput
+
+
+def trusting(authority: Path | None) -> ssl.SSLContext:
+    """For a client that checks the server's certificate and name. Without an authority, by the system's."""
+    return _context(ssl.Purpose.SERVER_AUTH, authority)
+
+
+def serving(files: Https) -> ssl.SSLContext:
+    """For a server that asks for no certificate."""
+    return _showing(files, _context(ssl.Purpose.CLIENT_AUTH, None))
+
+
+def calling(files: Tls | None) -> ssl.SSLContext | None:
+    """The client's side of mutual TLS."""
+    if files is None:
+        return None
+    context = _showing(files, trusting(files.authority))
+    context.set_alpn_protocols(["h2"])  # etcd speaks gRPC only to those who ask for it
+    return context
+
+
+def answering(files: Tls | None) -> ssl.SSLContext | None:
+    """The server's side of mutual TLS."""
+    if files is None:
+        return None
+    context = _showing(files, _context(ssl.Purpose.CLIENT_AUTH, files.authority))
+    context.verify_mode = ssl.CERT_REQUIRED
+    return context
+
+
+def _context(purpose: ssl.Purpose, authority: Path | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(purpose, cafile=authority)
+    except OSError as error:
+        raise BadInput(f"{authority}: authority: {error.strerror}") from error
+
+
+def _showing(files: Https, context: ssl.SSLContext) -> ssl.SSLContext:
+    try:
+        context.load_cert_chain(files.certificate, files.key)
+    except OSError as error:
+        raise BadInput(f"{files.certificate}, {files.key}: certificate and key: {error.strerror}") from error
+    return context

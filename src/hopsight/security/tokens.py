@@ -1,0 +1,89 @@
+"""The API's bearer tokens. The file holds only their hashes, so reading it gives no access."""
+
+import hashlib
+import secrets
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated, NamedTuple
+
+import structlog
+import yaml
+from pydantic import Field
+
+from hopsight.inputs import BadInput, Strict, read_model, validate
+from hopsight.security.files import PUBLIC, write_whole
+
+log = structlog.get_logger()
+
+
+class Role(StrEnum):
+    viewer = "viewer"  # reads everything
+    operator = "operator"  # and acknowledges, or changes anything else
+
+
+class Holder(NamedTuple):
+    name: str
+    role: Role
+
+
+class Grant(Strict):
+    role: Role
+    sha256: str = Field(pattern=r"^[0-9a-f]{64}$")
+
+
+class TokensFile(Strict):
+    tokens: dict[Annotated[str, Field(min_length=1, max_length=100)], Grant] = Field({}, description="by holder")
+
+
+def _hash(token: str) -> str:
+    """A token is 256 random bits, so it needs no salt or slow hash, and the time a look-up takes betrays nothing."""
+    return hashlib.sha256(token.encode()).hexdigest()
+
+
+def grant(path: Path, holder: Holder) -> str:
+    """A new token, in place of any that the holder had."""
+    token = f"hst_{secrets.token_urlsafe(32)}"
+    known = read_model(path, TokensFile).tokens if path.exists() else {}
+    _write(path, known | {holder.name: Grant(role=holder.role, sha256=_hash(token))})
+    return token
+
+
+def revoke(path: Path, name: str) -> None:
+    known = read_model(path, TokensFile).tokens
+    if known.pop(name, None) is None:
+        raise BadInput(f"{path}: tokens: has no {name}")
+    _write(path, known)
+
+
+def _write(path: Path, grants: dict[str, Grant]) -> None:
+    checked = validate({"tokens": grants}, TokensFile, str(path))
+    write_whole(path, yaml.safe_dump(checked.model_dump(mode="json")).encode(), PUBLIC)
+
+
+class Roster:
+    """Who holds which token. A change to the file counts from the next request on."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._version, self._holders = self._file_version(), self._read()
+
+    def holder_of(self, token: str) -> Holder | None:
+        if self._version != (version := self._file_version()):
+            self._version, self._holders = version, {}
+            try:
+                self._holders = self._read()
+            except BadInput as error:  # the broken edit may have been meant to revoke someone
+                log.error("refusing every token", reason=str(error))
+        return self._holders.get(_hash(token))
+
+    def _read(self) -> dict[str, Holder]:
+        return {
+            each.sha256: Holder(name, each.role) for name, each in read_model(self._path, TokensFile).tokens.items()
+        }
+
+    def _file_version(self) -> tuple[int, ...]:
+        try:
+            status = self._path.stat()
+        except OSError:
+            return ()
+        return status.st_ino, status.st_size, status.st_ctime_ns
