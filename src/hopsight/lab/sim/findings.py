@@ -17,6 +17,10 @@ class Timing:
     named: str
     required: bool
 
+    @property
+    def late(self) -> bool:
+        return self.required and self.seconds > self.fault.within
+
     def __str__(self) -> str:
         fields = self.fault.model_dump(exclude_defaults=True, exclude={"kind", "switch", "at"})
         found = f"{self.seconds:6.2f} s  {self.named}" if self.named else "   never" if self.required else "   (none)"
@@ -48,3 +52,15 @@ def _timing(record: Record, fault: Fault, required: bool) -> Timing:
 def _named(alert: Alert) -> str:
     narrowed = f" chip {alert.chip}" * (alert.chip is not None) + f" with {alert.peer}" * bool(alert.peer)
     return f"{alert.kind} on {alert.switch}{narrowed}"
+
+
+def summary(timings: list[Timing]) -> str:
+    seconds = sorted(timing.seconds for timing in timings if timing.required)
+    if not seconds:
+        return "no faults"
+    in_time = len(seconds) - sum(timing.late for timing in timings)
+    p50, p99, worst = (seconds[math.ceil(share * len(seconds)) - 1] for share in (0.5, 0.99, 1))
+    return (
+        f"{in_time} of {len(seconds)} faults alerted in time ({in_time / len(seconds):.2%}); "
+        f"p50 {p50:.2f} s, p99 {p99:.2f} s, worst {worst:.2f} s"
+    )
