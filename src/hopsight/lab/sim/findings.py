@@ -36,10 +36,13 @@ class Findings:
 
 
 def findings_of(record: Record) -> Findings:
-    required = {fault.index for fault, _ in detection.times_to_alert(record)}
-    timings = [_timing(record, fault, fault.index in required) for fault in record.faults]
     problems = [problem for check in CHECKS for problem in check(record)]
-    return Findings(timings, len(evidence.false_alerts(record)), problems)
+    return Findings(timings_of(record), len(evidence.false_alerts(record)), problems)
+
+
+def timings_of(record: Record) -> list[Timing]:
+    required = {fault.index for fault, _ in detection.times_to_alert(record)}
+    return [_timing(record, fault, fault.index in required) for fault in record.faults]
 
 
 def _timing(record: Record, fault: Fault, required: bool) -> Timing:

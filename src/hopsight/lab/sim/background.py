@@ -1,0 +1,107 @@
+"""A whole fleet with nothing wrong, as counts: the production detective reads made-up trails, and no packet moves.
+
+Background loss makes probers send marked bursts at random racks. Whatever the detective orders is answered too.
+"""
+
+from collections import Counter, deque
+from dataclasses import dataclass
+from random import Random
+
+import numpy as np
+
+from hopsight.analyzer.join import mirrors_egress
+from hopsight.localizer.coverage import Surveyor
+from hopsight.localizer.detective import Detective
+from hopsight.localizer.localizer import SURVEY_S
+from hopsight.localizer.mirrors import Mirrors
+from hopsight.localizer.verdict import Thresholds
+from hopsight.messages import Break, MirrorHealth, Order, Trail
+from hopsight.plan import LOWEST_PORT, Burst, Flow
+from hopsight.prober.pursuit import EVIDENCE_DROPS, SIBLING_DROPS, SIBLINGS
+from hopsight.site import Site
+from hopsight.topology.routes import climb
+from hopsight.wire.probe import ID_BYTES
+
+STEP_S = 0.25  # about as long as an order takes to come back
+MISSING_COPIES = 0.09  # 1% are lost, and 8% are still on the management path when a burst is summed up
+
+
+@dataclass(frozen=True)
+class Weather:
+    loss: float  # at each switch
+    leads_per_s: float  # those that get as far as marked bursts
+
+
+class Background:
+    def __init__(self, site: Site, weather: Weather, thresholds: Thresholds, seed: int) -> None:
+        self._site, self._weather = site, weather
+        self._random, self._chance = Random(seed), np.random.default_rng(seed)
+        self._orders: deque[tuple[int, Burst]] = deque()
+        self.counts: Counter[str] = Counter()
+        mirrors, everyone = Mirrors(site.fabric), np.ones(len(site.fabric), np.uint32)
+        mirrors.count(MirrorHealth(everyone, everyone, 0 * everyone, {}), 0.0)
+        mirrors.age(0.0, 0.0, everyone > 0)
+        self._detective = Detective(
+            site.fabric, mirrors, Surveyor(site, mirrors), self._order, self._accuse, thresholds
+        )
+
+    def run(self, seconds: float) -> Counter[str]:
+        for step in range(round(seconds / STEP_S)):
+            now, bursts = step * STEP_S, [self._orders.popleft() for _ in range(len(self._orders))]
+            for _ in range(self._chance.poisson(self._weather.leads_per_s * STEP_S)):
+                bursts += self._lead()
+            for prober, burst in bursts:
+                self._detective.read(self._trail(prober, burst), now)
+            self._detective.work(now)
+            self._detective.culprits.clear()  # or a switch named once could not be named again
+            if now % SURVEY_S == 0:
+                self._detective.dossier.age(now, SURVEY_S)
+        return self.counts
+
+    def _order(self, prober: int, order: Order) -> None:
+        self._orders += [(prober, burst) for burst in order.bursts]
+
+    def _accuse(self, *_: object) -> None:
+        self.counts["alarms"] += 1
+
+    def _lead(self) -> list[tuple[int, Burst]]:
+        fabric, random = self._site.fabric, self._random
+        rack, prober = random.randrange(len(fabric.rack_start) - 1), random.randrange(len(fabric.prober_names))
+        nics = fabric.rack_start[rack : rack + 2].tolist()
+        flows = [Flow(random.randrange(LOWEST_PORT, 65536), ID_BYTES, random.randrange(*nics)) for _ in range(1 + SIBLINGS)]
+        drops = [EVIDENCE_DROPS, *[SIBLING_DROPS] * SIBLINGS]
+        self.counts["first_bursts"] += len(flows)
+        return [(prober, Burst(flow, int(n / self._site.promise.loss))) for flow, n in zip(flows, drops, strict=True)]
+
+    def _path(self, flow: Flow) -> tuple[list[int], int]:
+        """The switches out and back, the same each time for one flow, and how many are on the way out."""
+        if flow.nic < 0:
+            return list(flow.waypoints), len(flow.waypoints)
+        fabric, hashed = self._site.fabric, Random(flow.nic << 16 | flow.port)
+        back = climb(fabric, int(fabric.nic_switch[flow.nic]), hashed)
+        out = list(flow.waypoints) or climb(fabric, back[0], hashed)[::-1]
+        return out + back, len(out)
+
+    def _trail(self, prober: int, burst: Burst) -> Trail:
+        egress, (switches, outward) = self._site.fabric.egress, self._path(burst.flow)
+        hops, sent = len(switches), burst.probes
+        mirrored = [
+            point % 2 == 0 or mirrors_egress.py_func(egress[switches[point // 2]], point // 2, outward, hops)
+            for point in range(2 * hops)
+        ]
+        passed, last_seen = [sent] * (2 * hops), Counter[int]()
+        for _ in range(self._chance.binomial(sent, hops * self._weather.loss)):
+            point = 2 * self._random.randrange(hops)
+            while point >= 0 and (not mirrored[point] or self._random.random() < MISSING_COPIES):
+                point -= 1
+            last_seen[point] += 1
+            passed[max(point, 0) :] = [count - 1 for count in passed[max(point, 0) :]]
+        missed = [round(n * MISSING_COPIES) if there else n for n, there in zip(passed, mirrored, strict=True)]
+        copies = [passed[point] - missed[point] + last_seen[point] for point in range(2 * hops)]
+        at_tor = 2 * outward - 2 if burst.flow.nic >= 0 else None
+        breaks = [Break(point, 0, n, n, list(range(n)), point == at_tor) for point, n in last_seen.items()]
+        self.counts.update(bursts=1, probes=sent, drops=last_seen.total())
+        answered, numbered = sent - last_seen.total(), sent * (at_tor is not None)
+        return Trail(
+            prober, burst.flow, burst.tag, sent, answered, switches, outward, copies, passed, missed, breaks, numbered, 0
+        )
