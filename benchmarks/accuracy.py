@@ -96,7 +96,9 @@ def main(quiet: int = 3000, whisper: int = 300, rates: int = 400, seed: int = 0,
     wanted = {"whisper": whisper, "rates": rates, "quiet": quiet}
     timings: defaultdict[str, defaultdict[str, list[Timing]]] = defaultdict(lambda: defaultdict(list))
     wronged: Counter[tuple[str, str]] = Counter()
-    for name, scores in in_parallel(compare, [job for name, count in wanted.items() for job in jobs(name, count, seed)]):
+    for name, scores in in_parallel(
+        compare, [job for name, count in wanted.items() for job in jobs(name, count, seed)]
+    ):
         for method, (found, healthy) in scores.items():
             timings[name][method] += found
             wronged[name, method] += healthy

@@ -11,6 +11,7 @@ from hopsight.analyzer.trails import trails_of
 from hopsight.analyzer.verdict import judge, tally_mirrors
 from hopsight.config import Probing, Promise
 from hopsight.localizer import blame
+from hopsight.localizer.crossings import PROBES, Crossings
 from hopsight.messages import COPY
 from hopsight.plan import Burst, Flow, Plan
 from hopsight.prober.flight import Flights, Round, unanswered
@@ -64,7 +65,9 @@ def rehearse_analyzer() -> None:
 
 
 def rehearse_localizer() -> None:
-    one = np.ones(1)
+    one, crossings = np.ones(1), Crossings(1)
+    crossings.add([], 0.0)
+    crossings.exposure(np.zeros((1, 5), np.int64), one, PROBES)
     blame.best_explanation(one[None], one[None], one, one, one, one, 1)
 
 

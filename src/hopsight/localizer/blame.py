@@ -21,6 +21,7 @@ PENALTIES = np.array([7.0, 7.0, 7.0, 7.0, 8.0, 8.0, 10.0, 10.0])
 LARGE_PENALTY, LARGE_BYTES = 1.0, 256
 SHARES = np.array([1e-4, 2.2e-4, 4.7e-4, 1e-3, 2.2e-3, 4.7e-3, 0.01, 0.03, 0.1, 0.3, 0.6, 1.0])
 MOST_FAULTS = 8
+VALUES = 1 << 26  # room for any switch or NIC in a packed theory
 
 
 class Theory(NamedTuple):
@@ -28,7 +29,7 @@ class Theory(NamedTuple):
     side: int
     trait: int
     value: int
-    large_only: bool
+    large_only: int
 
 
 class Fault(NamedTuple):
@@ -54,9 +55,25 @@ def is_large(payload: int) -> bool:
     return payload >= LARGE_BYTES
 
 
+def _support(clue: Clue, traits: Callable[[Hop], tuple[int, ...]]) -> tuple[np.ndarray, np.ndarray]:
+    """The theories that could have caused a clue, each packed into one number, and the weight that each has in it."""
+    if clue.support is None:
+        sizes = (0, 1) if is_large(clue.path.trail.flow.payload) else (0,)
+        places = [(clue.path.hops[at], side, weight) for at, side, weight in clue.places if weight >= NEGLIGIBLE]
+        found = [
+            ((((hop.switch * 2 + side) * 8 + trait) * VALUES + value + VALUES // 2) * 2 + large_only, weight)
+            for hop, side, weight in places
+            for trait, value in enumerate(traits(hop))
+            if hop.switch >= 0 and value != UNKNOWN
+            for large_only in sizes[: 1 + hop.outward]
+        ]
+        clue.support = np.array([key for key, _ in found], np.int64), np.array([weight for _, weight in found])
+    return clue.support
+
+
 class Inquiry:
-    """`clues` are oldest first. `exposure(theories, times)` gives, for theories about one switch, how many
-    matching probes or flows have crossed it since each of those times."""
+    """`clues` are oldest first. `exposure(theories, times)` gives, for rows with the fields of a Theory, how
+    many matching probes or flows have crossed since each of those times."""
 
     def __init__(
         self,
@@ -64,35 +81,30 @@ class Inquiry:
         innocent: np.ndarray,
         suspects: set[int],
         traits: Callable[[Hop], tuple[int, ...]],
-        exposure: Callable[[list[Theory], np.ndarray], np.ndarray],
+        exposure: Callable[[np.ndarray, np.ndarray], np.ndarray],
         least_share: float,
     ) -> None:
         self.clues, self.innocent = clues, innocent
-        found: dict[int, dict[tuple, dict[int, float]]] = {switch: {} for switch in suspects}
-        for column, clue in enumerate(clues):
-            sizes = (False, True) if is_large(clue.path.trail.flow.payload) else (False,)
-            for at, side, weight in clue.places:
-                hop = clue.path.hops[at]
-                if weight >= NEGLIGIBLE and (theories := found.get(hop.switch)) is not None:
-                    for trait, value in enumerate(traits(hop)):
-                        for large_only in sizes[: 1 + hop.outward] if value != UNKNOWN else ():
-                            row = theories.setdefault((side, trait, value, large_only), {})
-                            row[column] = row.get(column, 0.0) + weight
-        groups = [[Theory(switch, *key) for key in keys] for switch, keys in found.items() if keys]
-        self.theories = [theory for group in groups for theory in group]
-        self.weights = np.zeros((len(self.theories), len(clues)))
-        for number, row in enumerate(row for keys in found.values() for row in keys.values()):
-            self.weights[number, list(row)] = list(row.values())
-        times = np.array([clue.at for clue in clues])
-        self.exposures = np.concatenate([np.zeros((0, len(clues))), *(exposure(group, times) for group in groups)])
-        table = np.array(self.theories, np.int64).reshape(-1, 5)
+        keys, weights = zip(*(_support(clue, traits) for clue in clues), strict=True)
+        packed, rows = np.unique(np.concatenate(keys), return_inverse=True)
+        cells = rows * len(clues) + np.repeat(np.arange(len(clues)), [len(some) for some in keys])
+        summed = np.bincount(cells, np.concatenate(weights), len(packed) * len(clues)).astype(np.float64)
+        table = np.stack(np.unravel_index(packed, (VALUES, 2, 8, VALUES, 2)), axis=1)
+        table[:, 3] -= VALUES // 2
+        kept = np.array([switch in suspects for switch in table[:, 0].tolist()], bool)
+        self._table = table = np.ascontiguousarray(table[kept])
+        self.weights = summed.reshape(-1, len(clues))[kept]
+        self.exposures = exposure(table, np.array([clue.at for clue in clues]))
         self.switch, self.trait, self.value = table[:, 0], table[:, 2], table[:, 3]
         self.penalty = PENALTIES[self.trait] + LARGE_PENALTY * table[:, 4]
         self._counts = np.array([clue.count for clue in clues], np.float64)
         self._shares = SHARES[least_share <= SHARES]
 
+    def theory(self, fault: Fault) -> Theory:
+        return Theory(*self._table[fault.theory].tolist())
+
     def explain(
-        self, allowed: np.ndarray, penalty: np.ndarray | None = None, most: int = MOST_FAULTS
+        self, allowed: np.ndarray | bool = True, penalty: np.ndarray | None = None, most: int = MOST_FAULTS
     ) -> tuple[float, list[Fault]]:
         """The best net gain that the allowed theories reach, and the faults that reach it."""
         penalty = np.where(allowed, self.penalty if penalty is None else penalty, np.inf)

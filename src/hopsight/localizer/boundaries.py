@@ -7,9 +7,12 @@ further on if the copies in between were lost as well. The same burst measures h
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum
+from itertools import accumulate
 from typing import NamedTuple
+
+import numpy as np
 
 from hopsight.analyzer.join import mirrors_egress
 from hopsight.messages import Break, Trail
@@ -90,10 +93,11 @@ class Path:
             return None
         return max(found.point for found in trail.breaks)
 
-    def entered(self, hop: int) -> int:
-        """Probes that got as far as the last mirror point before a hop."""
-        previous = max((point for point in self.points if point < 2 * hop), default=-1)
-        return self.trail.sent - (self.lost_at[-1] + sum(self.lost_at[:previous]) if previous >= 0 else 0)
+    def entered(self) -> list[int]:
+        """For each hop, the probes that got as far as the last mirror point before it."""
+        gone = list(accumulate(self.lost_at, initial=self.lost_at[-1]))
+        previous = (2 * hop - 1 - (2 * hop - 1 not in self.points) for hop in range(1, len(self.hops)))
+        return [self.trail.sent, *(self.trail.sent - gone[point] for point in previous)]
 
     def reach(self, last_seen: int, miss_chance: Callable[[int], float]) -> Reach:
         """Walks on from a mirror point until too many copies would have had to be lost."""
@@ -110,6 +114,16 @@ class Path:
                 if weight < NEGLIGIBLE / 1000:
                     break
         return reach
+
+    def confused_with(self, hop: int, side: int) -> range:
+        """The places, numbered as the mirror points that follow them, whose drops are likely to look like this one's."""
+        place, weight = 2 * hop + side, 1.0
+        first = 2 * self._outward if self.trail.flow.nic >= 0 and hop >= self._outward else 0
+        for point in reversed([point for point in self.points if first <= point < place]):
+            if (weight := weight * self.miss_chance(point)) < LIKELY:
+                first = point + 1
+                break
+        return range(first, place + 1 + (place not in self.points))
 
     def spill(self, reach: Reach) -> float:
         """How many probes lost further on are expected to look as if they were lost here.
@@ -131,6 +145,7 @@ class Clue:
     found: Break
     places: list[Place]
     innocent: float  # the rate, for each probe or flow, at which it would happen with no fault
+    support: tuple[np.ndarray, np.ndarray] | None = field(default=None, init=False)  # blame keeps its reading here
 
     @property
     def count(self) -> int:

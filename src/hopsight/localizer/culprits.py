@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
-from hopsight.localizer.boundaries import AFTER, BEFORE, LIKELY, Clue, Path, Symptom
+from hopsight.localizer.boundaries import AFTER, BEFORE, LIKELY, Clue, Hop, Path, Symptom
 from hopsight.plan import Flow
 from hopsight.records import AlertEvent
 from hopsight.topology.fabric import Fabric
@@ -11,7 +11,7 @@ from hopsight.topology.fabric import Fabric
 # Clean for this long, so that a flapping fault is one alert, and for enough probes that the old rate
 # would have harmed this many.
 CLEAN_S, CLEAN_DROPS = 40.0, 10
-LOSING_S, UNSEEN_MEMORY_S = 6.0, 10.0
+IN_FLIGHT_S, LOSING_S, UNSEEN_MEMORY_S = 2.5, 6.0, 10.0
 STILL_LOSING, MOST_BELIEF = 7.0, 12.0  # log odds; one background drop is not enough
 
 
@@ -33,14 +33,18 @@ class Culprit:
         sides = {True: {BEFORE}, False: {AFTER}, None: {BEFORE, AFTER}}[alert.eats_copies]
         return cls(fabric.number[alert.switch], share, now, sides, fabric.number.get(alert.peer or ""), flows)
 
+    def strikes(self, hop: Hop, side: int) -> bool:
+        far_end = hop.switch == self.peer and self.switch == (hop.following if side == AFTER else hop.source)
+        return far_end or (hop.switch == self.switch and side in self.sides)
+
     def weight_in(self, clue: Clue) -> float:
         """The chance that a probe which this fault dropped would leave that clue."""
-        weight = 0.0
-        for at, side, chance in clue.places:
-            hop = clue.path.hops[at]
-            far_end = hop.switch == self.peer and self.switch == (hop.following if side == AFTER else hop.source)
-            weight = max(weight, chance * (far_end or (hop.switch == self.switch and side in self.sides)))
-        return weight
+        return max((chance for at, side, chance in clue.places if self.strikes(clue.path.hops[at], side)), default=0.0)
+
+    def shadow(self, path: Path) -> set[int]:
+        """The places on a path at which any other fault's drops would be put down to this one."""
+        struck = [(at, side) for at, hop in enumerate(path.hops) for side in (BEFORE, AFTER) if self.strikes(hop, side)]
+        return {place for at, side in struck for place in path.confused_with(at, side)}
 
     def is_rechecked_by(self, path: Path) -> bool:
         return any(flow == path.trail.flow for _, flow in self.recheck)
@@ -57,6 +61,10 @@ class Culprit:
         self.belief = max(0.0, self.belief - self.share * passed)
         self.clean_probes += passed
 
+    def explains(self, now: float) -> bool:
+        """Once its rechecks come back clean, loss beside it is news again: it may be a neighbour's."""
+        return self.belief >= STILL_LOSING or now - self.losing_at < IN_FLIGHT_S
+
     def is_losing(self, now: float) -> bool:
         return now - self.losing_at < LOSING_S
 
@@ -64,18 +72,13 @@ class Culprit:
         return now - self.losing_at >= CLEAN_S and self.clean_probes * self.share >= CLEAN_DROPS
 
 
-def explain_away(culprits: dict[int, Culprit], clue: Clue, background: float, now: float) -> bool:
-    """Whether a known fault is the likely cause. If not, what known faults could spill here is added to `innocent`.
-
-    A fault that seems to have stopped explains nothing, or its open alert would hide its neighbours' faults.
-    """
-    near = [culprits[switch] for switch in {hop.switch for hop in clue.path.hops} & culprits.keys()]
+def explain_away(near: list[Culprit], clue: Clue, background: float, now: float) -> bool:
+    """Whether a known fault is the likely cause. If not, what known faults could spill here is added to `innocent`."""
     weights = [(culprit, culprit.weight_in(clue)) for culprit in near]
     likely = [culprit for culprit, weight in weights if weight >= LIKELY]
     # If two could have done it, neither's alert is kept open by it.
     if len(likely) == 1 and (likely[0].is_rechecked_by(clue.path) or not likely[0].recheck):
         likely[0].saw_loss(clue, background, now)
-    likely = [culprit for culprit in likely if culprit.is_losing(now)]
     if not likely and clue.symptom is Symptom.LOSS:
-        clue.innocent += sum(2 * culprit.share * weight for culprit, weight in weights if weight < LIKELY)
+        clue.innocent += sum(2 * culprit.share * weight for culprit, weight in weights)
     return bool(likely)

@@ -9,7 +9,7 @@ import numpy as np
 from hopsight.localizer.blame import Fault, Inquiry
 from hopsight.localizer.boundaries import LIKELY, UNKNOWN, Clue, Path, Symptom
 from hopsight.localizer.coverage import Surveyor
-from hopsight.localizer.culprits import Culprit, explain_away
+from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
 from hopsight.localizer.dossier import Dossier
 from hopsight.localizer.experiments import cross_checks
 from hopsight.localizer.mirrors import Mirrors
@@ -52,29 +52,33 @@ class Detective:
         path = Path(self._fabric, trail, self._mirrors.is_dark)
         self._mirrors.watch(path, now)
         self._note_last_hop(path, now)
-        for culprit in (self.culprits[switch] for switch in path.by_switch.keys() & self.culprits.keys()):
+        crossed = [self.culprits[switch] for switch in path.by_switch.keys() & self.culprits.keys()]
+        for culprit in crossed:
             if culprit.is_rechecked_by(path):
                 culprit.saw_recheck(path)
-        news, spoilt = [], set[int]()
-        for clue in self.dossier.clues_in(path, now):
-            if self._may_be_the_hosts(clue) or explain_away(self.culprits, clue, self.dossier.background(), now):
-                spoilt |= clue.switches()
-            else:
-                news.append(clue)
-                self._due |= dict.fromkeys((clue.symptom, switch) for switch in sorted(clue.switches() - {UNKNOWN}))
-        self.dossier.file(path, news, spoilt, now)
+        known, trusted_from = [culprit for culprit in crossed if culprit.explains(now)], self._trusted_from(path)
+        news = [
+            clue
+            for clue in self.dossier.clues_in(path, now)
+            if clue.found.point + 1 >= trusted_from or clue.symptom is Symptom.CORRUPTION
+            if not explain_away(known, clue, self.dossier.background(), now)
+        ]
+        for clue in news:
+            self._due |= dict.fromkeys((clue.symptom, switch) for switch in sorted(clue.switches() - {UNKNOWN}))
+        self.dossier.file(path, news, set(range(trusted_from)).union(*(culprit.shadow(path) for culprit in known)), now)
         for symptom in Symptom if trail.tag else ():
             if (case := self._cases.get((symptom, trail.tag - 1))) and case.rounds <= QUICK_ROUNDS:
                 case.busy_until = now
 
-    def _may_be_the_hosts(self, clue: Clue) -> bool:
-        """Only replies can show that a ToR's copies have stopped altogether. Without them, a probe last seen
-        short of its ToR may well have reached its host, and that stretch is left to the tours."""
-        trail, tor_point = clue.path.trail, 2 * clue.path.trail.outward_hops - 2
-        if trail.flow.nic < 0 or clue.found.point >= tor_point or clue.symptom is Symptom.CORRUPTION:
-            return False
-        silent_host = sum(clue.path.lost_at[tor_point : tor_point + 2]) > trail.answered
-        return silent_host or self._surveyor.is_troubled(clue.path.switch_at(tor_point))
+    def _trusted_from(self, path: Path) -> int:
+        """The first place at which a drop is a clue. Only replies can show that a ToR's copies have stopped
+        altogether. Without them, a probe last seen short of its ToR may well have reached its host, and that
+        stretch is left to the tours."""
+        trail, tor_point = path.trail, 2 * path.trail.outward_hops - 2
+        if trail.flow.nic < 0:
+            return 0
+        silent_host = sum(path.lost_at[tor_point : tor_point + 2]) > trail.answered
+        return tor_point + 1 if silent_host or self._surveyor.is_troubled(path.switch_at(tor_point)) else 0
 
     def _note_last_hop(self, path: Path, now: float) -> None:
         trail = path.trail
@@ -99,15 +103,15 @@ class Detective:
 
     def _weigh(self, inquiry: Inquiry, symptom: Symptom, switch: int, now: float) -> None:
         near = {switch}.union(*(clue.switches() for clue in inquiry.clues if switch in clue.switches()))
-        score, faults = inquiry.explain(np.ones(len(inquiry.theories), bool))
-        faults = [fault for fault in faults if inquiry.theories[fault.theory].switch in near]
+        score, faults = inquiry.explain()
+        faults = [fault for fault in faults if inquiry.theory(fault).switch in near]
         for fault in faults:
             if (finding := decide(inquiry, score, fault, self._thresholds)) and self._settle(finding, now):
                 self._due[symptom, switch] = None  # what is left is weighed afresh
                 return
         for fault in [*faults, *filter(None, [inquiry.strongest(inquiry.about(switch))] if not faults else [])]:
             self._pursue(inquiry, fault, now)
-            self._due.pop((symptom, inquiry.theories[fault.theory].switch), None)
+            self._due.pop((symptom, inquiry.theory(fault).switch), None)
 
     def _settle(self, finding: Finding, now: float) -> bool:
         """Names the switch if it was in view, and otherwise only remembers that the loss is there."""
@@ -125,8 +129,8 @@ class Detective:
             return False  # it is in view, and more evidence will come
         share = 1.0 if finding.symptom is Symptom.DEAD_FLOW else finding.share
         culprit = self.culprits.setdefault(switch, Culprit(switch, share, now, set(), finding.peer))
-        culprit.sides |= finding.sides
-        culprit.losing_at, culprit.clean_probes = now, 0
+        culprit.sides |= sides
+        culprit.share, culprit.belief, culprit.losing_at, culprit.clean_probes = share, MOST_BELIEF, now, 0
         self.dossier.close(switch, share)
         for symptom in Symptom:
             self._cases.pop((symptom, switch), None)
@@ -135,7 +139,7 @@ class Detective:
         return True
 
     def _pursue(self, inquiry: Inquiry, fault: Fault, now: float) -> None:
-        theory, weights = inquiry.theories[fault.theory], inquiry.weights[fault.theory]
+        theory, weights = inquiry.theory(fault), inquiry.weights[fault.theory]
         clues = [
             clue for clue, w in zip(inquiry.clues[fault.since :], weights[fault.since :], strict=True) if w >= LIKELY
         ]

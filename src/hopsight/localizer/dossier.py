@@ -1,12 +1,14 @@
 """The last minute of evidence, filed by switch: the clues, and the probes that crossed unharmed."""
 
-from collections import defaultdict, deque
+from collections import defaultdict
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
-from hopsight.localizer.blame import Inquiry, Theory, is_large, trait_reader
+from hopsight.localizer.blame import Inquiry, is_large, trait_reader
 from hopsight.localizer.boundaries import AFTER, NEGLIGIBLE, UNKNOWN, Clue, Path, Place, Symptom
+from hopsight.localizer.crossings import FLOWS, PROBES, WITH_PAYLOAD, Crossings
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.messages import Break
 from hopsight.topology.fabric import Fabric
@@ -16,15 +18,15 @@ MEMORY_S, MOST_CLUES = 60.0, 96
 PRIOR_LOSS, PRIOR_CROSSINGS, BACKGROUND_MARGIN, BACKGROUND_S = 2e-6, 1e6, 1.5, 300.0
 INNOCENT_CORRUPTION, INNOCENT_DEAD_FLOW, INNOCENT_DEAD_END, DEAD_END_WAIT_S = 1e-6, 1e-4, 0.02, 3.0
 SURPRISE = 4  # lost probes are a clue only if they are this many times what loss further on would leave here
-AT, PROBES, FLOWS, LARGE, OUTWARD, TRAITS = range(6)  # columns of a crossing
+COUNTED = {Symptom.LOSS: PROBES, Symptom.DEAD_FLOW: FLOWS, Symptom.CORRUPTION: WITH_PAYLOAD}
 
 
 class Dossier:
     def __init__(self, fabric: Fabric, mirrors: Mirrors) -> None:
         self._fabric, self._mirrors, self.traits = fabric, mirrors, trait_reader(fabric)
-        self._crossings: defaultdict[int, deque[tuple]] = defaultdict(deque)
+        self._crossings = Crossings(len(fabric))
         self._clues: defaultdict[int, list[Clue]] = defaultdict(list)
-        self._lost, self._crossed = np.zeros((2, len(fabric)))
+        self._lost, self._crossed = np.zeros(len(fabric)), self._crossings.probes
         self._numbered, self._false_skips = np.zeros((2, len(fabric)))
         self._background = PRIOR_LOSS
 
@@ -60,18 +62,20 @@ class Dossier:
         clue = Clue(Symptom.LOSS, now, path, found, places, spill / path.trail.sent)
         return clue if found.probes >= SURPRISE * spill and UNKNOWN not in clue.switches() else None
 
-    def file(self, path: Path, clues: list[Clue], spoilt: set[int], now: float) -> None:
-        """`spoilt` are the switches for which a known fault's loss hides what this burst would have shown."""
+    def file(self, path: Path, clues: list[Clue], shadow: set[int], now: float) -> None:
+        """No drop at the places in `shadow` could have become a clue, so the probes that passed them count for nothing."""
         trail, dead = path.trail, next((clue for clue in clues if clue.symptom is Symptom.DEAD_FLOW), None)
         if dead and any(_same_flow(dead, old) for switch in dead.switches() for old in self._clues.get(switch, ())):
             return
-        # A clue without the probes that it came from would look like loss at a very high rate.
-        spoilt = spoilt.difference(*(clue.switches(0.0) for clue in clues))
-        for at, hop in enumerate(path.hops):
-            if hop.switch >= 0 and hop.switch not in spoilt and (probes := path.entered(at)):
-                large = hop.outward and is_large(trail.flow.payload)
-                self._crossings[hop.switch].append((now, probes * (not dead), 1, large, hop.outward, *self.traits(hop)))
-                self._crossed[hop.switch] += probes * (not dead)
+        rows, large = [], is_large(trail.flow.payload)
+        for at, (hop, entered) in enumerate(zip(path.hops, path.entered(), strict=True)):
+            sides = (2 * at not in shadow) | (2 * at + 1 not in shadow) << 1
+            if hop.switch >= 0 and sides and entered:
+                probes = entered * (not dead)
+                rows.append(
+                    (hop.switch, sides, probes, 1, probes * hop.outward, large and hop.outward, *self.traits(hop))
+                )
+        self._crossings.add(rows, now)
         for clue in clues:
             for switch in clue.switches(NEGLIGIBLE) - {UNKNOWN}:
                 self._clues[switch].append(clue)
@@ -91,24 +95,25 @@ class Dossier:
                 self._clues[other] = [kept for kept in self._clues[other] if kept is not clue]
 
     def age(self, now: float, seconds: float) -> None:
-        for switch, crossings in list(self._crossings.items()):
-            while crossings and crossings[0][AT] < now - MEMORY_S:
-                crossings.popleft()
-            if not crossings:
-                del self._crossings[switch]
-        kept = {switch: [clue for clue in clues if clue.at >= now - MEMORY_S] for switch, clues in self._clues.items()}
-        self._clues = defaultdict(list, {switch: clues for switch, clues in kept.items() if clues})
+        oldest = max(now - MEMORY_S, self._crossings.complete_since)
+        for switch in [switch for switch, clues in self._clues.items() if not clues or clues[0].at < oldest]:
+            self._clues[switch] = [clue for clue in self._clues[switch] if clue.at >= oldest]
+            if not self._clues[switch]:
+                del self._clues[switch]
         for counts in (self._lost, self._crossed, self._numbered, self._false_skips):
             counts *= np.exp(-seconds / BACKGROUND_S)
+        self._learn_background()
 
-    # Weighing them
-
-    def background(self) -> float:
+    def _learn_background(self) -> None:
         """What healthy switches lose, from all of them together. One that loses far more is not listened to."""
         lossy, crossed = np.flatnonzero(self._lost), self._crossed.sum() + PRIOR_CROSSINGS
         for _ in range(2):
             lost = np.minimum(self._lost[lossy], 3 * self._background * self._crossed[lossy] + 2).sum()
             self._background = float(lost + PRIOR_LOSS * PRIOR_CROSSINGS) / crossed
+
+    # Weighing them
+
+    def background(self) -> float:
         return BACKGROUND_MARGIN * max(self._background, PRIOR_LOSS)
 
     def inquiry(self, symptom: Symptom, switch: int, known: set[int], now: float) -> Inquiry | None:
@@ -131,9 +136,8 @@ class Dossier:
             background = self.background()
             innocent += [background * max(1, sum(p.weight for p in clue.places if p.side == AFTER)) for clue in ordered]
             least_share = 8 * background
-        return Inquiry(
-            ordered, innocent, suspects, self.traits, lambda *args: self._exposure(symptom, *args), least_share
-        )
+        exposure = partial(self._crossings.exposure, column=COUNTED[symptom])
+        return Inquiry(ordered, innocent, suspects, self.traits, exposure, least_share)
 
     def _reread(self, clue: Clue, known: set[int], now: float) -> Clue | None:
         """A dead flow cannot measure the mirrors beyond its end, so it is read in the light of other bursts."""
@@ -160,20 +164,6 @@ class Dossier:
             if any(UNKNOWN not in old.switches() and last.switch not in old.switches() for old in rivals):
                 return None
         return replace(clue, places=before, innocent=INNOCENT_DEAD_END)
-
-    def _exposure(self, symptom: Symptom, theories: list[Theory], times: np.ndarray) -> np.ndarray:
-        recent = []
-        for crossing in reversed(self._crossings.get(theories[0].switch, ())):
-            if crossing[AT] < times[0]:
-                break
-            recent.append(crossing)
-        rows, table = np.array(recent, np.float64).reshape(-1, TRAITS + 8), np.array(theories, np.int64)
-        amount = rows[:, FLOWS if symptom is Symptom.DEAD_FLOW else PROBES]
-        if symptom is Symptom.CORRUPTION:  # a reset has no payload
-            amount = amount * rows[:, OUTWARD]
-        matching = (rows[:, TRAITS + table[:, 2]] == table[:, 3]) & (rows[:, LARGE, None] >= table[:, 4])
-        since = np.concatenate([np.zeros((1, len(table))), np.cumsum(matching * amount[:, None], axis=0)])
-        return np.maximum(since[np.searchsorted(-rows[:, AT], -times, side="right")].T, 1.0)
 
 
 def _same_flow(one: Clue, other: Clue) -> bool:

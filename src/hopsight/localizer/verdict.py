@@ -54,7 +54,7 @@ class Finding:
 
 def decide(inquiry: Inquiry, score: float, fault: Fault, thresholds: Thresholds) -> Finding | None:
     """A fault of the best explanation stands if it is strong, and no explanation without its switch comes close."""
-    theory = inquiry.theories[fault.theory]
+    theory = inquiry.theory(fault)
     if fault.gain - inquiry.penalty[fault.theory] < thresholds.fault:
         return None
     sure = (inquiry.certainty(fault) >= SURE) & (inquiry.weights[fault.theory] >= 0.2)

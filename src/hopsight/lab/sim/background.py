@@ -68,7 +68,9 @@ class Background:
         fabric, random = self._site.fabric, self._random
         rack, prober = random.randrange(len(fabric.rack_start) - 1), random.randrange(len(fabric.prober_names))
         nics = fabric.rack_start[rack : rack + 2].tolist()
-        flows = [Flow(random.randrange(LOWEST_PORT, 65536), ID_BYTES, random.randrange(*nics)) for _ in range(1 + SIBLINGS)]
+        flows = [
+            Flow(random.randrange(LOWEST_PORT, 65536), ID_BYTES, random.randrange(*nics)) for _ in range(1 + SIBLINGS)
+        ]
         drops = [EVIDENCE_DROPS, *[SIBLING_DROPS] * SIBLINGS]
         self.counts["first_bursts"] += len(flows)
         return [(prober, Burst(flow, int(n / self._site.promise.loss))) for flow, n in zip(flows, drops, strict=True)]
@@ -103,5 +105,17 @@ class Background:
         self.counts.update(bursts=1, probes=sent, drops=last_seen.total())
         answered, numbered = sent - last_seen.total(), sent * (at_tor is not None)
         return Trail(
-            prober, burst.flow, burst.tag, sent, answered, switches, outward, copies, passed, missed, breaks, numbered, 0
+            prober,
+            burst.flow,
+            burst.tag,
+            sent,
+            answered,
+            switches,
+            outward,
+            copies,
+            passed,
+            missed,
+            breaks,
+            numbered,
+            0,
         )

@@ -1,0 +1,60 @@
+"""Every burst's passage through every switch: the probes that could have been harmed, against which clues count."""
+
+import numpy as np
+
+from hopsight.jit import hot
+
+ROWS = 1 << 19  # only the part in use takes memory
+# A row's columns. SIDES has a bit for each side of the ingress copy at which harm would have become a clue.
+SWITCH, SIDES, PROBES, FLOWS, WITH_PAYLOAD, LARGE, TRAITS = range(7)
+COLUMNS = TRAITS + 8
+
+
+class Crossings:
+    """A ring, in which each row points to the same switch's row before it."""
+
+    def __init__(self, switches: int) -> None:
+        self._rows, self._at = np.zeros((ROWS, COLUMNS), np.int32), np.zeros(ROWS)
+        self._earlier, self._newest, self._written = np.zeros(ROWS, np.int64), np.full(switches, -1), 0
+        self.probes = np.zeros(switches)  # through each switch; its reader lets these fade
+
+    def add(self, rows: list[tuple[int, ...]], now: float) -> None:
+        new = np.array(rows, np.int32).reshape(-1, COLUMNS)
+        _append(new, now, self._written, self._rows, self._at, self._earlier, self._newest, self.probes)
+        self._written += len(rows)
+
+    @property
+    def complete_since(self) -> float:
+        """With half of the ring to spare, for what is added before anyone asks again."""
+        return self._at[(self._written - ROWS // 2) % ROWS] if self._written > ROWS // 2 else -np.inf
+
+    def exposure(self, theories: np.ndarray, times: np.ndarray, column: int) -> np.ndarray:
+        """For each theory, a column's sum over the crossings that match it, since each of the rising `times`."""
+        sums = np.zeros((len(theories), len(times)))
+        oldest = max(0, self._written - ROWS)
+        _add_up(theories, times, column, oldest, self._rows, self._at, self._earlier, self._newest, sums)
+        return sums
+
+
+@hot
+def _append(new, now, written, rows, at, earlier, newest, probes):
+    for row in new:
+        slot, switch = written % ROWS, row[SWITCH]
+        for column in range(COLUMNS):
+            rows[slot, column] = row[column]
+        at[slot], earlier[slot], newest[switch] = now, newest[switch], written
+        probes[switch] += row[PROBES]
+        written += 1
+
+
+@hot
+def _add_up(theories, times, column, oldest, rows, at, earlier, newest, sums):
+    for number in range(len(theories)):
+        switch, side, trait, value, large_only = theories[number]
+        following, total = newest[switch], 0
+        for moment in range(len(times) - 1, -1, -1):
+            while following >= oldest and at[following % ROWS] >= times[moment]:
+                row, following = rows[following % ROWS], earlier[following % ROWS]
+                if row[TRAITS + trait] == value and row[SIDES] >> side & 1 and row[LARGE] >= large_only:
+                    total += row[column]
+            sums[number, moment] = max(total, 1)
