@@ -116,7 +116,7 @@ class Path:
         return reach
 
     def confused_with(self, hop: int, side: int) -> range:
-        """The places, numbered as the mirror points that follow them, whose drops are likely to look like this one's."""
+        """The places, numbered as the mirror points that follow them, whose drops often look like this one's."""
         place, weight = 2 * hop + side, 1.0
         first = 2 * self._outward if self.trail.flow.nic >= 0 and hop >= self._outward else 0
         for point in reversed([point for point in self.points if first <= point < place]):

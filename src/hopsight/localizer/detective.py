@@ -129,7 +129,7 @@ class Detective:
             return False  # it is in view, and more evidence will come
         share = 1.0 if finding.symptom is Symptom.DEAD_FLOW else finding.share
         culprit = self.culprits.setdefault(switch, Culprit(switch, share, now, set(), finding.peer))
-        culprit.sides |= sides
+        culprit.sides |= finding.sides
         culprit.share, culprit.belief, culprit.losing_at, culprit.clean_probes = share, MOST_BELIEF, now, 0
         self.dossier.close(switch, share)
         for symptom in Symptom:

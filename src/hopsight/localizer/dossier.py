@@ -63,7 +63,7 @@ class Dossier:
         return clue if found.probes >= SURPRISE * spill and UNKNOWN not in clue.switches() else None
 
     def file(self, path: Path, clues: list[Clue], shadow: set[int], now: float) -> None:
-        """No drop at the places in `shadow` could have become a clue, so the probes that passed them count for nothing."""
+        """No drop at the places in `shadow` could have become a clue, so passing them counts for nothing."""
         trail, dead = path.trail, next((clue for clue in clues if clue.symptom is Symptom.DEAD_FLOW), None)
         if dead and any(_same_flow(dead, old) for switch in dead.switches() for old in self._clues.get(switch, ())):
             return
