@@ -77,6 +77,8 @@ class Dossier:
                 )
         self._crossings.add(rows, now)
         for clue in clues:
+            if clue.symptom is Symptom.LOSS:  # with no crossings to set against it, a theory there would cost nothing
+                clue.places[1:] = [place for place in clue.places[1:] if 2 * place.hop + place.side not in shadow]
             for switch in clue.switches(NEGLIGIBLE) - {UNKNOWN}:
                 self._clues[switch].append(clue)
                 del self._clues[switch][:-MOST_CLUES]

@@ -69,7 +69,7 @@ def decide(inquiry: Inquiry, score: float, fault: Fault, thresholds: Thresholds)
 
     # Two ends of one link cannot be told apart. Name both, once other links of each have been seen to be clean.
     ends = set.intersection(*(clue.switches() for clue in clues))
-    if len(ends) != 2 or theory.trait < blame.CHIP_IN or len({clue.at for clue in clues}) < LINK_SIGHTINGS:
+    if len(ends) != 2 or len({clue.at for clue in clues}) < LINK_SIGHTINGS:
         return None
     wider = inquiry.trait < blame.PORT_IN
     peer, switch = sorted(

@@ -67,7 +67,7 @@ class Pursuit:
         self.probes = Allowance(rates.focus / probers, 10.0 if rates.capped else 0.5)
         self._marked = Allowance(rates.marked_focus / probers, 1.0)
         self._admissions, self._patience = Allowance(LEADS_PER_S, 0.1), Allowance(PATIENT_PER_S, 1.0)
-        self._explained_racks, self._explained_tours = Allowance(4, 1.0), Allowance(1, 2.0)  # leads
+        self._explained_racks, self._explained_tours = Allowance(4, 1.0), Allowance(2, 1.0)  # leads
         self.losing: set[int] = set()
         self.counters: Counter[str] = Counter()
         self._orders: deque[tuple[float, Order]] = deque(maxlen=MOST_BURSTS)
@@ -173,12 +173,13 @@ class Pursuit:
             self._waiting.append(Lead(flow, lead.place, lead.born_at, reroutes=lead.reroutes + 1))
             return False
         lead.insisted = (self._explained_racks if lead.flow.nic >= 0 else self._explained_tours).spend(1)
+        lead.loss = self._promised_loss  # an unmarked burst would only show the known fault again
         return lead.insisted
 
     def _be_patient(self, lead: Lead, focus: Focus) -> None:
         """One much longer burst, for loss too quiet for the first. Paths with too many leads always get it."""
         burst = Burst(lead.flow, self._length(PATIENT_DROPS), False)
-        if lead.tried >= burst.probes or lead.reroutes or lead.insisted:
+        if lead.tried >= burst.probes or lead.reroutes:
             return
         if (not self._hot.isdisjoint(lead.path or ()) or self._patience.spend(burst.probes)) and self._pay([burst]):
             focus.add(burst, lead)
