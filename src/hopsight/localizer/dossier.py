@@ -17,6 +17,7 @@ MEMORY_S, MOST_CLUES = 60.0, 96
 # What a healthy switch is taken to lose until its peers have shown otherwise, and how many crossings that counts for.
 PRIOR_LOSS, PRIOR_CROSSINGS, BACKGROUND_MARGIN, BACKGROUND_S = 2e-6, 1e6, 1.5, 300.0
 INNOCENT_CORRUPTION, INNOCENT_DEAD_FLOW, INNOCENT_DEAD_END, DEAD_END_WAIT_S = 1e-6, 1e-4, 0.02, 3.0
+LEAST_SHARE = 8  # times the background; a switch that loses less is not at fault
 SURPRISE = 4  # lost probes are a clue only if they are this many times what loss further on would leave here
 COUNTED = {Symptom.LOSS: PROBES, Symptom.DEAD_FLOW: FLOWS, Symptom.CORRUPTION: WITH_PAYLOAD}
 
@@ -137,7 +138,7 @@ class Dossier:
         if symptom is Symptom.LOSS:
             background = self.background()
             innocent += [background * max(1, sum(p.weight for p in clue.places if p.side == AFTER)) for clue in ordered]
-            least_share = 8 * background
+            least_share = LEAST_SHARE * background
         exposure = partial(self._crossings.exposure, column=COUNTED[symptom])
         return Inquiry(ordered, innocent, suspects, self.traits, exposure, least_share)
 

@@ -10,6 +10,7 @@ from random import Random
 import numpy as np
 
 from hopsight.analyzer.join import mirrors_egress
+from hopsight.config import Promise
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.detective import Detective
 from hopsight.localizer.localizer import SURVEY_S
@@ -22,6 +23,8 @@ from hopsight.site import Site
 from hopsight.topology.routes import climb
 from hopsight.wire.probe import ID_BYTES
 
+LEAD_BURSTS = [round(drops / Promise().loss) for drops in (EVIDENCE_DROPS, *[SIBLING_DROPS] * SIBLINGS)]
+FIRST_BURST = sum(LEAD_BURSTS) / len(LEAD_BURSTS)
 STEP_S = 0.25  # about as long as an order takes to come back
 MISSING_COPIES = 0.09  # 1% are lost, and 8% are still on the management path when a burst is summed up
 
@@ -68,12 +71,11 @@ class Background:
         fabric, random = self._site.fabric, self._random
         rack, prober = random.randrange(len(fabric.rack_start) - 1), random.randrange(len(fabric.prober_names))
         nics = fabric.rack_start[rack : rack + 2].tolist()
-        flows = [
-            Flow(random.randrange(LOWEST_PORT, 65536), ID_BYTES, random.randrange(*nics)) for _ in range(1 + SIBLINGS)
+        self.counts["first_bursts"] += len(LEAD_BURSTS)
+        return [
+            (prober, Burst(Flow(random.randrange(LOWEST_PORT, 65536), ID_BYTES, random.randrange(*nics)), probes))
+            for probes in LEAD_BURSTS
         ]
-        drops = [EVIDENCE_DROPS, *[SIBLING_DROPS] * SIBLINGS]
-        self.counts["first_bursts"] += len(flows)
-        return [(prober, Burst(flow, int(n / self._site.promise.loss))) for flow, n in zip(flows, drops, strict=True)]
 
     def _path(self, flow: Flow) -> tuple[list[int], int]:
         """The switches out and back, the same each time for one flow, and how many are on the way out."""
