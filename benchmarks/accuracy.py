@@ -96,9 +96,8 @@ def main(quiet: int = 3000, whisper: int = 300, rates: int = 400, seed: int = 0,
     wanted = {"whisper": whisper, "rates": rates, "quiet": quiet}
     timings: defaultdict[str, defaultdict[str, list[Timing]]] = defaultdict(lambda: defaultdict(list))
     wronged: Counter[tuple[str, str]] = Counter()
-    for name, scores in in_parallel(
-        compare, [job for name, count in wanted.items() for job in jobs(name, count, seed)]
-    ):
+    every_job = [job for name, count in wanted.items() for job in jobs(name, count, seed)]
+    for name, scores in in_parallel(compare, every_job):
         for method, (found, healthy) in scores.items():
             timings[name][method] += found
             wronged[name, method] += healthy

@@ -68,6 +68,8 @@ class Dossier:
         trail, dead = path.trail, next((clue for clue in clues if clue.symptom is Symptom.DEAD_FLOW), None)
         if dead and any(_same_flow(dead, old) for switch in dead.switches() for old in self._clues.get(switch, ())):
             return
+        # A clue without the probes that it came from would look like loss at a very high rate.
+        shadow = shadow - {2 * place.hop + place.side for clue in clues for place in clue.places if place.weight == 1}
         rows, large = [], is_large(trail.flow.payload)
         for at, (hop, entered) in enumerate(zip(path.hops, path.entered(), strict=True)):
             sides = (2 * at not in shadow) | (2 * at + 1 not in shadow) << 1
@@ -79,7 +81,7 @@ class Dossier:
         self._crossings.add(rows, now)
         for clue in clues:
             if clue.symptom is Symptom.LOSS:  # with no crossings to set against it, a theory there would cost nothing
-                clue.places[1:] = [place for place in clue.places[1:] if 2 * place.hop + place.side not in shadow]
+                clue.places = [place for place in clue.places if 2 * place.hop + place.side not in shadow]
             for switch in clue.switches(NEGLIGIBLE) - {UNKNOWN}:
                 self._clues[switch].append(clue)
                 del self._clues[switch][:-MOST_CLUES]

@@ -58,7 +58,7 @@ def draw_noise(random: Random) -> Noise:
 def draw_switches(random: Random, layout: Layout, count: int) -> list[str]:
     """Different ones, and at most half of any tier. ToRs are drawn twice as often as each other tier."""
     left = {tier: random.sample(names, len(names) // 2) for tier, names in layout.tiers.items()}
-    drawn = []
+    drawn: list[str] = []
     while len(drawn) < count and (tiers := [tier for tier in (*left, "tor") if left[tier]]):
         drawn.append(left[random.choice(tiers)].pop())
     random.shuffle(drawn)
@@ -97,12 +97,10 @@ def draw_host_trouble(random: Random, racks: str, at: float, lasts: float) -> Ho
 
 
 def draw_mirror_trouble(random: Random, switches: str, at: float, lasts: float) -> MirrorTrouble:
-    fields = random.choice(
-        [
-            {"kind": "mirror_loss", "rate": random.choice([0.05, 0.2, 0.3, 0.5, 0.8, 0.95])},
-            {"kind": "mirror_loss", "rate": log_uniform(random, 0.02, 0.99)},
-            {"kind": "mirror_delay", "delay_ms": random.choice([(0, 200), (50, 1500), (300, 400), (3000, 9000)])},
-            {"kind": "mirror_off"},
-        ]
-    )
-    return MirrorTrouble.model_validate({"at": at, "for": lasts, "switch": switches, **fields})
+    troubles: list[dict[str, Any]] = [
+        {"kind": "mirror_loss", "rate": random.choice([0.05, 0.2, 0.3, 0.5, 0.8, 0.95])},
+        {"kind": "mirror_loss", "rate": log_uniform(random, 0.02, 0.99)},
+        {"kind": "mirror_delay", "delay_ms": random.choice([(0, 200), (50, 1500), (300, 400), (3000, 9000)])},
+        {"kind": "mirror_off"},
+    ]
+    return MirrorTrouble.model_validate({"at": at, "for": lasts, "switch": switches, **random.choice(troubles)})
