@@ -75,15 +75,29 @@ class Probing(Strict):
 
 class Prober(Strict):
     mailbox: Service
-    replies: Address = Field(description="UDP port at which IP packets from the fabric arrive")
-    gateway: Address = Field(description="UDP port that takes IP packets into the fabric")
+    uplinks: dict[str, str] = Field({}, description="for each switch that it links to, the network interface")
+    replies: Address | None = Field(None, description="or the UDP port at which IP packets from the lab arrive")
+    gateway: Address | None = Field(None, description="and the UDP port that takes IP packets into the lab")
+
+    @model_validator(mode="after")
+    def _one_wire(self) -> Self:
+        if not bool(self.replies) == bool(self.gateway) != bool(self.uplinks):
+            raise ValueError("give either `uplinks`, or `replies` and `gateway`")
+        return self
 
 
 class Analyzer(Strict):
     mailbox: Service
     localizer: Service
-    capture: Address = Field(description="UDP port at which mirror copies arrive")
+    interface: str | None = Field(None, description="where the switches' GRE arrives; analyzers may share one")
+    capture: Address | None = Field(None, description="or the UDP port at which the lab's mirror copies arrive")
     health: Address = Field(description="UDP port that echoes while copies are being read")
+
+    @model_validator(mode="after")
+    def _one_wire(self) -> Self:
+        if bool(self.interface) == bool(self.capture):
+            raise ValueError("give either `interface` or `capture`")
+        return self
 
 
 class Store(Strict):

@@ -1,6 +1,8 @@
 """Reading files that people write, and saying in one line what is wrong with them."""
 
 import json
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -40,3 +42,12 @@ def validate(data: object, model: type[Model], source: str) -> Model:
         field = ".".join(map(str, first["loc"]))
         problem = first["msg"].removeprefix("Value error, ")
         raise BadInput(": ".join(filter(None, (source, field, problem)))) from error
+
+
+@contextmanager
+def blaming(field: str) -> Iterator[None]:
+    """What the operating system refuses is put down to this field of the configuration."""
+    try:
+        yield
+    except OSError as error:
+        raise BadInput(f"{field}: {error.strerror or error}") from error

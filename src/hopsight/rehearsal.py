@@ -19,7 +19,7 @@ from hopsight.prober.lookout import Lookout
 from hopsight.site import Site
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import Switch, TopologyFile
-from hopsight.wire import trains
+from hopsight.wire import tap, trains, uplinks
 
 PLAN = Plan.of_bursts(0, [Burst(Flow(20000, 8, 0), 4)])
 
@@ -44,6 +44,8 @@ def rehearse_prober() -> None:
     lookout.look_over(sent, 0.0)
     lookout.take_counts(range(1))
     unanswered(rows)
+    tap.rehearse()
+    uplinks.rehearse()
     trains.rehearse()
 
 
@@ -62,6 +64,7 @@ def rehearse_analyzer() -> None:
     judge(traces, silent, lost, True, True, fabric.egress, fabric.levels, passed, missed, np.zeros(4, np.uint8))
     keep_paths(traces, lost, routes, fabric.levels)
     trains.rehearse()
+    tap.rehearse()
 
 
 def rehearse_localizer() -> None:

@@ -6,17 +6,28 @@ import time
 
 from hopsight.analyzer.analyzer import Analyzer
 from hopsight.config import Config, split_address
+from hopsight.inputs import blaming
 from hopsight.messages import ANALYZER
 from hopsight.runtime import Node
 from hopsight.site import Site
+from hopsight.wire.tap import ONLY_GRE, Tap
 from hopsight.wire.trains import TrainReceiver
 
-ECHO_S = 0.05
+ECHO_S, BUFFER_BYTES = 0.05, 256 << 20
+
+
+def open_capture(config: Config, name: str) -> Tap | TrainReceiver:
+    own = config.analyzers[name]
+    if not own.interface:
+        return TrainReceiver(str(own.capture), BUFFER_BYTES)
+    with blaming(f"analyzers.{name}.interface"):
+        group = config.probing.port + socket.if_nametoindex(own.interface)  # the same for all that share the interface
+        return Tap(own.interface, ONLY_GRE, group, BUFFER_BYTES)
 
 
 def run(config: Config, name: str) -> None:
     site, own = Site.load(config), config.analyzers[name]
-    node, copies = Node(config, ANALYZER, name), TrainReceiver(str(own.capture), buffer_bytes=256 << 20)
+    node, copies = Node(config, ANALYZER, name), open_capture(config, name)
     health = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     health.bind(split_address(str(own.health)))
     analyzer = Analyzer(site, copies.receive, node.mailbox, node.clerk())

@@ -11,7 +11,7 @@ import typer
 import yaml
 
 from hopsight.cli.queries import LOCAL_CONFIG
-from hopsight.inputs import BadInput
+from hopsight.inputs import BadInput, blaming
 
 if TYPE_CHECKING:
     from hopsight.lab.network.control import LabClient
@@ -81,3 +81,34 @@ def counters(folder: Folder = LOCAL_LAB) -> None:
     """Print what the lab has carried, and what it has lost through its own fault, as JSON."""
     with _lab(folder) as lab:
         print(json.dumps(dataclasses.asdict(lab.counters()), indent=2))
+
+
+@app.command()
+def linux(
+    out: Annotated[Path, typer.Option(help="A new folder for the configuration, the logs and result.json.")],
+) -> None:
+    """As root: run hopsight on a Clos of network namespaces, and break it. Exits 1 if a promise is not kept."""
+    from hopsight.cli import display
+    from hopsight.lab.cluster import NotReady
+    from hopsight.lab.linux import clos, namespaces, site, trial
+    from hopsight.rehearsal import compile_kernels
+
+    if reason := namespaces.missing(clos.PROGRAMS):
+        raise BadInput(f"no Linux Clos here: {reason}")
+    with blaming(str(out)):
+        out.mkdir(parents=True)
+    with display.waiting("compiling the hot loops; only the first time is slow"):
+        compile_kernels()
+    try:
+        with site.LinuxSite(out) as running:
+            result = trial.run_trial(running, display.show_step)
+    except (namespaces.Unavailable, NotReady) as error:
+        raise BadInput(str(error)) from error
+    (out / "result.json").write_text(result.model_dump_json(indent=2))
+    for alert in (*result.alerts_for_hosts, *result.alerts_for_loss):
+        display.show_event(alert)
+        display.show_evidence(alert)
+    timing = "no alert came in time" if result.seconds_to_alert is None else f"after {result.seconds_to_alert:.1f} s"
+    display.say(f"Alerts for trouble on hosts: {len(result.alerts_for_hosts)}. For the loss: {timing}.")
+    display.say("Passed." if result.passed else "FAILED.")
+    raise typer.Exit(0 if result.passed else 1)

@@ -37,6 +37,28 @@ class NotReady(Exception):
     """The cluster did not come up. The message says what it was waiting for."""
 
 
+def wait_until_ready(
+    nodes: Supervisor, client: Client, waiting: Callable[[str], None] = lambda _: None, timeout_s: float = READY_TIMEOUT_S
+) -> None:
+    """Tells `waiting` what is still missing."""
+    deadline = time.monotonic() + timeout_s
+    while True:
+        if crashed := nodes.crashed():
+            last_line = crashed[0].read_text(errors="replace").strip().rpartition("\n")[2]
+            raise NotReady(f"{crashed[0]}: the process ended: {last_line}")
+        try:
+            status = client.status()
+            if status.ready:
+                return
+            missing = "; ".join(status.waiting_for)
+        except ApiUnavailable:
+            missing = "the API"
+        if time.monotonic() > deadline:
+            raise NotReady(f"not ready after {timeout_s:.0f} s, waiting for: {missing}")
+        waiting(missing)
+        time.sleep(POLL_S)
+
+
 class Cluster:
     """Entering starts the lab and every node; `wait_until_ready` says when they are of use.
 
@@ -82,23 +104,7 @@ class Cluster:
     def wait_until_ready(
         self, waiting: Callable[[str], None] = lambda _: None, timeout_s: float = READY_TIMEOUT_S
     ) -> None:
-        """Tells `waiting` what is still missing."""
-        deadline = time.monotonic() + timeout_s
-        while True:
-            if crashed := self.nodes.crashed():
-                last_line = crashed[0].read_text(errors="replace").strip().rpartition("\n")[2]
-                raise NotReady(f"{crashed[0]}: the process ended: {last_line}")
-            try:
-                status = self.client.status()
-                if status.ready:
-                    return
-                missing = "; ".join(status.waiting_for)
-            except ApiUnavailable:
-                missing = "the API"
-            if time.monotonic() > deadline:
-                raise NotReady(f"not ready after {timeout_s:.0f} s, waiting for: {missing}")
-            waiting(missing)
-            time.sleep(POLL_S)
+        wait_until_ready(self.nodes, self.client, waiting, timeout_s)
 
     def cut(self, node: str) -> None:
         """Only in a scenario that has a `cut`: otherwise the nodes call each other directly."""

@@ -2,13 +2,18 @@
 
 import time
 
+import numpy as np
+
 from hopsight import config as settings
-from hopsight.inputs import BadInput
-from hopsight.messages import PROBER
+from hopsight.inputs import BadInput, blaming
+from hopsight.messages import PROBER, Traced
 from hopsight.prober.prober import Prober
 from hopsight.runtime import Node
 from hopsight.site import Site
+from hopsight.topology.fabric import Fabric
+from hopsight.wire.tap import Tap, only_tcp_port
 from hopsight.wire.trains import TrainReceiver, TrainSender
+from hopsight.wire.uplinks import Uplink, UplinkSender
 
 
 class UdpWire:
@@ -25,12 +30,33 @@ class UdpWire:
         )
 
 
+class InterfaceWire:
+    """Real packets, on the interfaces that link the prober to its switches."""
+
+    now = staticmethod(time.monotonic)
+
+    def __init__(self, config: settings.Config, name: str, fabric: Fabric) -> None:
+        interfaces, top = config.probers[name].uplinks, np.flatnonzero(fabric.level == 0).tolist()
+        if set(interfaces) != {fabric.names[switch] for switch in top}:
+            raise BadInput(f"probers.{name}.uplinks: needs one for each of {', '.join(fabric.names[: len(top)])}")
+        uplinks = [Uplink(interfaces[fabric.names[s]], int(fabric.address[s]), int(fabric.mac[s])) for s in top]
+        with blaming(f"probers.{name}.uplinks"):
+            self.send = UplinkSender(uplinks).send
+            tap = Tap(None, only_tcp_port(config.probing.port))  # one for all, so that replies are read in order
+        self.receive, self.overflows, self.flush = tap.receive, tap.overflows, tap.flush
+
+
 def run(config: settings.Config, name: str) -> None:
     site = Site.load(config)
     if name not in site.fabric.prober_names:
         raise BadInput(f"{config.topology}: probers: has no {name}")
-    node = Node(config, PROBER, name)
-    prober = Prober(
-        site, site.fabric.prober_names.index(name), UdpWire(config.probers[name]), node.mailbox, node.clerk()
-    )
-    node.serve(prober.tick, prober.counters)
+    own, node = config.probers[name], Node(config, PROBER, name)
+    wire = InterfaceWire(config, name, site.fabric) if own.uplinks else UdpWire(own)
+    prober = Prober(site, site.fabric.prober_names.index(name), wire, node.mailbox, node.clerk())
+
+    def tick(letters: list[tuple[str, tuple]]) -> float:
+        if isinstance(wire, InterfaceWire) and any(isinstance(message, Traced) for _, message in letters):
+            wire.flush()  # see messages.Heard
+        return prober.tick(letters)
+
+    node.serve(tick, prober.counters)

@@ -22,9 +22,9 @@ UDP_SEGMENT, UDP_GRO, SO_RCVBUFFORCE, SO_TIMESTAMPNS, SO_MEMINFO = 103, 104, 33,
 MAX_TRAIN_BYTES, SLOT_BYTES, SEND_BATCH = 65_000, 65_536 + 64, 1024
 MESSAGE_WORDS, CONTROL_WORDS = 8, 8  # an mmsghdr, and the room for its control messages, in 64-bit words
 
-_libc = ctypes.CDLL(None, use_errno=True)
-_libc.sendmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.c_int]
-_libc.recvmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.c_int, ctypes.c_void_p]
+libc = ctypes.CDLL(None, use_errno=True)
+libc.sendmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.c_int]
+libc.recvmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.c_int, ctypes.c_void_p]
 
 
 class Packets(NamedTuple):
@@ -48,7 +48,7 @@ def unpack(packets: Packets) -> list[bytes]:
     ]
 
 
-def _message_table(count: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+def message_table(count: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """mmsghdr, iovec and control blocks, already pointing at each other."""
     messages, vectors = np.zeros((count, MESSAGE_WORDS), np.int64), np.zeros((count, 2), np.int64)
     control = np.zeros((count, CONTROL_WORDS), np.int64)
@@ -80,7 +80,7 @@ class TrainSender:
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
         self.socket.connect(split_address(address))
-        self._table = _message_table(SEND_BATCH)
+        self._table = message_table(SEND_BATCH)
         self._messages_at = self._table[0].ctypes.data
         self._max_segments = 128
 
@@ -92,7 +92,7 @@ class TrainSender:
             sent = 0
             while sent < filled:
                 at = self._messages_at + 8 * MESSAGE_WORDS * sent
-                taken = _libc.sendmmsg(self.socket.fileno(), at, filled - sent, 0)
+                taken = libc.sendmmsg(self.socket.fileno(), at, filled - sent, 0)
                 if taken < 0 and ctypes.get_errno() == errno.EINVAL and self._max_segments > 64:
                     self._max_segments = 64  # the limit before Linux 6.9
                     whole, following = (whole, [train, done]) if sent == 0 else (False, following)
@@ -140,7 +140,7 @@ class TrainReceiver:
         self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.socket.bind(split_address(address))
         self._data, self._trains = np.zeros(slots * SLOT_BYTES, np.uint8), np.zeros(2 * slots, TRAIN)
-        self._messages, self._vectors, self._control = _message_table(slots)
+        self._messages, self._vectors, self._control = message_table(slots)
         self._vectors[:, 0], self._vectors[:, 1] = self._data.ctypes.data + SLOT_BYTES * np.arange(slots), SLOT_BYTES
         self._messages[:, 5] = 8 * CONTROL_WORDS
         self._messages_at = self._messages.ctypes.data
@@ -150,7 +150,7 @@ class TrainReceiver:
 
     def receive(self) -> Packets | None:
         """Some of what is waiting, without blocking. It is valid until the next call."""
-        received = _libc.recvmmsg(self.fileno(), self._messages_at, len(self._messages), socket.MSG_DONTWAIT, None)
+        received = libc.recvmmsg(self.fileno(), self._messages_at, len(self._messages), socket.MSG_DONTWAIT, None)
         if received <= 0:
             return None
         filled = _read_back(received, self._messages, self._control, time.time() - time.monotonic(), self._trains)
@@ -166,6 +166,6 @@ class TrainReceiver:
 
 def rehearse() -> None:
     """Compiles this file's loops."""
-    messages, vectors, control = _message_table(1)
+    messages, vectors, control = message_table(1)
     _describe(np.zeros(0, TRAIN), 0, 0, 0, 1, messages, vectors, control)
     _read_back(0, messages, control, 0.0, np.zeros(0, TRAIN))

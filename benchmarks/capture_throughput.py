@@ -1,0 +1,129 @@
+"""Copies a second that one core captures, digests and joins: on UDP trains, and on real GRE from a veth.
+
+    sudo python benchmarks/capture_throughput.py [--floor PROGRAM]
+
+The lab's switches make the copies from a census of Larkfield: half of 512-byte probes and half of resets, about a
+gigabyte in all, so none is in a cache. Another process sends them. On loopback and on a veth the kernel's work
+of receiving runs on the sender's core, so that core's time is shown too.
+"""
+
+import argparse
+import multiprocessing
+import os
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable
+
+import numpy as np
+from lab_throughput import LARKFIELD
+
+from hopsight.analyzer.analyzer import SHUFFLE_S
+from hopsight.analyzer.capture import Capture
+from hopsight.analyzer.join import Join
+from hopsight.analyzer.process import BUFFER_BYTES
+from hopsight.config import Probing, Promise
+from hopsight.lab.linux import namespaces
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.network.model import Network
+from hopsight.lab.sim.agenda import Agenda
+from hopsight.lab.sim.ports import Ports
+from hopsight.plan import NICS, SEGMENT, Plan
+from hopsight.prober.flight import Batch, Flights
+from hopsight.prober.watch import CENSUS_PAYLOAD
+from hopsight.records import batch_id
+from hopsight.rehearsal import compile_kernels
+from hopsight.site import Site
+from hopsight.topology.load import build_fabric
+from hopsight.wire.tap import ONLY_GRE, Tap
+from hopsight.wire.trains import Packets, TrainReceiver, TrainSender
+from hopsight.wire.uplinks import Uplink, UplinkSender
+
+ANALYZER, BATCH, SLICES, UDP_PORT = "analyzer-0", batch_id(1, 0), 50, "7000"
+MOST_IN_FLIGHT = 150_000  # copies; they fit the receiver's buffer, so none is dropped
+
+
+def mirror_a_census(probes: int) -> tuple[Site, Plan, list[Packets]]:
+    scenario = LARKFIELD.model_copy(update={"cluster": LARKFIELD.cluster.model_copy(update={"analyzers": 1})})
+    fabric = build_fabric(topology_of(scenario))
+    site, agenda = Site.of(fabric, Promise(), Probing(), b"a benchmark's secret"), Agenda(0.0)
+    plan = Plan(0, 1, np.array([(NICS, True, CENSUS_PAYLOAD, 0, probes, 0, len(fabric.nic_address), 0, 0)], SEGMENT))
+    flights = Flights(fabric, site.tours.table, site.probing, site.tokens, 0)
+    batch = Batch(BATCH, plan, b"", SLICES, flights.claim(BATCH, probes), np.inf)
+    ports, lots = Ports(agenda, Network(scenario, fabric)), []
+    for step in range(3 * SLICES):  # and then the slowest mirror's delay
+        agenda.now, batch.sent = 0.01 * (step + 1), step
+        for packets in flights.write(batch) if step < SLICES else ():
+            ports.send(fabric.prober_names[0], packets)
+        lots += iter(lambda: ports.receive(ANALYZER), None)
+    return site, plan, lots
+
+
+def _send_all(send: Callable[[Packets], bool], lots: list[Packets], read, cpu_s) -> None:
+    sent, began_s = 0, time.process_time()
+    for lot in lots:
+        while sent - read.value > MOST_IN_FLIGHT:
+            time.sleep(0.002)
+        send(lot)
+        sent += int(lot.trains["count"].sum())
+    cpu_s.value = time.process_time() - began_s
+
+
+def measure(
+    site: Site, plan: Plan, lots: list[Packets], send: Callable[[Packets], bool], receiver: Tap | TrainReceiver
+) -> str:
+    """Reads as an analyzer does: all that is waiting, and then a sleep."""
+    counters: Counter[str] = Counter()
+    capture, join = Capture(site, counters), Join(site, counters)
+    join.expect(BATCH, plan)  # once unmeasured: a running analyzer's pages are already mapped
+    join.release(BATCH)
+    read, sender_cpu_s = multiprocessing.RawValue("q"), multiprocessing.RawValue("d")
+    sender = multiprocessing.get_context("fork").Process(target=_send_all, args=(send, lots, read, sender_cpu_s))
+    sender.start()
+    began_s, join_s, quiet_rounds = time.process_time(), 0.0, 0
+    join.expect(BATCH, plan)
+    while quiet_rounds < 3:
+        while not capture.nearly_full and (packets := receiver.receive()):
+            capture.read(packets)
+        for _, records in capture.shuffle([ANALYZER]):
+            join_s -= time.process_time()
+            join.add(records)
+            join_s += time.process_time()
+        read.value = counters["copies_received"]
+        if not packets:
+            quiet_rounds += not sender.is_alive()
+            time.sleep(SHUFFLE_S)
+    cpu_s, sent = time.process_time() - began_s, sum(int(lot.trains["count"].sum()) for lot in lots)
+    return (
+        f"{counters['copies_joined'] / cpu_s / 1e6:5.2f} M copies/s a core; {1e9 * cpu_s / sent:.0f} ns a copy, "
+        f"{1e9 * join_s / sent:.0f} of them to join; the sender's core {1e9 * sender_cpu_s.value / sent:.0f} ns; "
+        f"joined {counters['copies_joined']:,} of {sent:,}"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--probes", type=int, default=200_000)
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--floor", help="a program that measures the kernel's floor, run as PROGRAM gro 1 COUNT CPU")
+    options = parser.parse_args()
+    if reason := namespaces.missing([]):
+        sys.exit(reason)
+    namespaces.isolate()
+    namespaces.shell(None, ["ip link add switch up type veth peer name analyzer", "ip link set analyzer up"])
+    compile_kernels()
+    site, plan, lots = mirror_a_census(options.probes)
+    wires = {
+        "UDP trains": (TrainSender(UDP_PORT).send, TrainReceiver(UDP_PORT, BUFFER_BYTES)),
+        "GRE, veth": (UplinkSender([Uplink("switch", 0, 2 << 40)]).send, Tap("analyzer", ONLY_GRE, 1, BUFFER_BYTES)),
+    }
+    for name, wire in wires.items():
+        for _ in range(options.runs):
+            print(f"{name:<11}{measure(site, plan, lots, *wire)}", flush=True)
+    if options.floor:
+        subprocess.run([options.floor, "gro", "1", "2000000", str(min(os.sched_getaffinity(0)))], check=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,115 @@
+"""IPv4 packets from a network interface, read in place from a TPACKET_V3 ring. It needs CAP_NET_RAW.
+
+The kernel fills a block of the ring at a time, and hands it over when it is full or BLOCK_WAIT_MS old.
+"""
+
+import ctypes
+import mmap
+import socket
+import struct
+import time
+
+import numpy as np
+
+from hopsight.jit import hot
+from hopsight.wire.erspan import IPV4
+from hopsight.wire.octets import raw32
+from hopsight.wire.probe import GRE, TCP
+from hopsight.wire.trains import TRAIN, Packets
+
+SOL_PACKET, SO_ATTACH_FILTER, TPACKET_V3 = 263, 26, 2
+PACKET_RX_RING, PACKET_STATISTICS, PACKET_VERSION, PACKET_FANOUT = 5, 6, 10, 18
+FANOUT_BY_FLOW, FANOUT_ROLLOVER, FANOUT_DEFRAGMENT = 0, 0x1000, 0x8000
+BLOCK_BYTES, BLOCK_WAIT_MS, LEAST_SLOT_BYTES, LONGEST_FLUSH_S = 256 << 10, 2, 64, 0.05
+STATUS, PACKET_COUNT, FIRST_PACKET = 2, 3, 4  # 32-bit words of a block's header
+OURS = 1  # in STATUS
+NEXT, SECONDS, NANOSECONDS, CAPTURED, STARTS = 0, 4, 8, 12, 24  # bytes of a packet's header
+
+# A socket filter in classic BPF: operation, jump if true, jump if false, operand. Offsets count from the IP header.
+Filter = list[tuple[int, int, int, int]]
+_LOAD_BYTE, _LOAD_HALF, _IF_EQUAL = 0x30, 0x28, 0x15
+_KEEP, _DROP = (0x06, 0, 0, 0xFFFF), (0x06, 0, 0, 0)
+ONLY_GRE: Filter = [(_LOAD_BYTE, 0, 0, 9), (_IF_EQUAL, 0, 1, GRE), _KEEP, _DROP]
+
+
+def only_tcp_port(port: int) -> Filter:
+    from_port = [(_LOAD_HALF, 0, 0, 20), (_IF_EQUAL, 2, 0, port)]
+    to_port = [(_LOAD_HALF, 0, 0, 22), (_IF_EQUAL, 0, 1, port)]
+    return [(_LOAD_BYTE, 0, 0, 9), (_IF_EQUAL, 0, 5, TCP), *from_port, *to_port, _KEEP, _DROP]
+
+
+@hot
+def _list_block(ring, at, clock_offset, trains):
+    for train in trains:
+        train["offset"], train["size"] = at + (raw32(ring, at + STARTS) >> 16), raw32(ring, at + CAPTURED)
+        train["arrived_at"] = raw32(ring, at + SECONDS) - clock_offset + 1e-9 * raw32(ring, at + NANOSECONDS)
+        at += raw32(ring, at + NEXT)
+
+
+class Tap:
+    """Without an `interface` it hears them all. Taps of one `fanout_group` share the packets between them."""
+
+    def __init__(
+        self, interface: str | None, wanted: Filter, fanout_group: int | None = None, ring_bytes: int = 128 << 20
+    ) -> None:
+        self.socket = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(IPV4))
+        program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in wanted))
+        described = struct.pack("HP", len(wanted), ctypes.addressof(program))
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, described)
+        if interface:
+            self.socket.bind((interface, IPV4))
+        blocks = ring_bytes // BLOCK_BYTES
+        self.socket.setsockopt(SOL_PACKET, PACKET_VERSION, TPACKET_V3)
+        shape = struct.pack("7I", BLOCK_BYTES, blocks, BLOCK_BYTES, blocks, BLOCK_WAIT_MS, 0, 0)
+        self.socket.setsockopt(SOL_PACKET, PACKET_RX_RING, shape)
+        self._ring = np.frombuffer(mmap.mmap(self.fileno(), blocks * BLOCK_BYTES), np.uint8)
+        if fanout_group is not None:  # rollover: what a paused reader has no room for goes to the others
+            mode = FANOUT_BY_FLOW | FANOUT_ROLLOVER | FANOUT_DEFRAGMENT
+            self.socket.setsockopt(SOL_PACKET, PACKET_FANOUT, struct.pack("I", mode << 16 | fanout_group & 0xFFFF))
+        self._headers = [block.data for block in self._ring.view(np.uint32).reshape(blocks, -1)]
+        self._trains = np.ones(BLOCK_BYTES // LEAST_SLOT_BYTES, TRAIN)
+        self._block, self._lent, self._overflows = 0, False, 0
+
+    def fileno(self) -> int:
+        return self.socket.fileno()
+
+    def receive(self) -> Packets | None:
+        """The next block, without blocking, as trains of one. It is valid until the next call."""
+        while True:
+            self._give_back()
+            header = self._headers[self._block]
+            if not header[STATUS] & OURS:
+                return None
+            self._lent, trains = True, self._trains[: header[PACKET_COUNT]]
+            if len(trains):
+                first = self._block * BLOCK_BYTES + header[FIRST_PACKET]
+                _list_block(self._ring, first, time.time() - time.monotonic(), trains)
+                return Packets(self._ring, trains)
+
+    def _give_back(self) -> None:
+        if self._lent:
+            header = self._headers[self._block]
+            header[PACKET_COUNT] = 0  # so that `flush` takes no old block for one that is being filled
+            header[STATUS] = 0
+            self._block, self._lent = (self._block + 1) % len(self._headers), False
+
+    def flush(self) -> None:
+        """Waits until `receive` can see every packet that has arrived so far."""
+        in_order = (self._headers[(self._block + ahead) % len(self._headers)] for ahead in range(len(self._headers)))
+        filling = next((header for header in in_order if not header[STATUS] & OURS), None)
+        deadline = time.monotonic() + LONGEST_FLUSH_S
+        while filling and filling[PACKET_COUNT] and not filling[STATUS] & OURS and time.monotonic() < deadline:
+            time.sleep(BLOCK_WAIT_MS / 8000)
+
+    def overflows(self) -> int:
+        """How many packets the kernel has dropped because the ring was full."""
+        self._overflows += struct.unpack("3I", self.socket.getsockopt(SOL_PACKET, PACKET_STATISTICS, 12))[1]
+        return self._overflows
+
+    def close(self) -> None:
+        self.socket.close()
+
+
+def rehearse() -> None:
+    """Compiles this file's loop."""
+    _list_block(np.zeros(0, np.uint8), 0, 0.0, np.zeros(0, TRAIN))

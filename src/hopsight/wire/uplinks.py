@@ -1,0 +1,109 @@
+"""Sends IPv4 packets out of a prober's network interfaces, straight to the switch on each. It needs CAP_NET_RAW.
+
+The machine's routing table is not asked: a route's first layer has to reach the very switch that it names.
+"""
+
+import fcntl
+import math
+import socket
+import struct
+import time
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.jit import hot, signed
+from hopsight.wire.erspan import IPV4
+from hopsight.wire.octets import get8, get32, mix
+from hopsight.wire.probe import IP_IN_IP
+from hopsight.wire.trains import MESSAGE_WORDS, SEND_BATCH, TRAIN, Packets, libc, message_table
+
+SIOCGIFFLAGS, IFF_RUNNING = 0x8913, 0x40
+LINK_CHECK_S, BUCKETS = 0.25, 4096
+SOCKADDR_LL = struct.Struct("=H2siHBB8s")
+
+
+class Uplink(NamedTuple):
+    interface: str
+    switch_address: int
+    switch_mac: int
+
+
+@hot
+def _address(data, trains, train, done, base, neighbours, by_bucket, link_addresses, messages, vectors):
+    """Fills a message for each packet from number `done` of `train` on. Returns how many, and where to go on."""
+    filled = 0
+    while train < len(trains) and filled < len(messages):
+        if done == trains[train]["count"]:
+            train, done = train + 1, 0
+            continue
+        size = signed(trains[train]["size"])
+        at = trains[train]["offset"] + done * size
+        destination, layered = get32(data, at + 16), get8(data, at + 9) == IP_IN_IP
+        uplink = by_bucket[mix(destination << 31 ^ (0 if layered else get32(data, at + 20))) % len(by_bucket)]
+        for candidate in range(len(neighbours) if layered else 0):
+            if neighbours[candidate] == destination:
+                uplink = candidate
+        messages[filled, 0], vectors[filled, 0], vectors[filled, 1] = link_addresses[uplink], base + at, size
+        filled, done = filled + 1, done + 1
+    return filled, train, done
+
+
+class UplinkSender:
+    """A flow keeps to one uplink, so that its probes share a path. A link that is down is left out."""
+
+    def __init__(self, uplinks: list[Uplink]) -> None:
+        self.socket = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, 0)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
+        self._uplinks, self._checked_at = uplinks, -math.inf
+        self._links = np.frombuffer(b"".join(map(_link_address, uplinks)), np.uint8)
+        self._link_addresses = self._links.ctypes.data + SOCKADDR_LL.size * np.arange(len(uplinks))
+        self._messages, self._vectors, _ = message_table(SEND_BATCH)
+        self._messages[:, 1], self._messages[:, 4] = SOCKADDR_LL.size, 0
+
+    def send(self, packets: Packets) -> bool:
+        """Whether the kernel took them all."""
+        if time.monotonic() - self._checked_at > LINK_CHECK_S:
+            self._check_links()
+        train, done, whole, first = 0, 0, True, self._messages.ctypes.data
+        while train < len(packets.trains):
+            filled, train, done = _address(
+                *packets, train, done, packets.data.ctypes.data, self._neighbours, self._by_bucket,
+                self._link_addresses, self._messages, self._vectors,
+            )  # fmt: skip
+            sent = 0
+            while sent < filled:
+                taken = libc.sendmmsg(self.socket.fileno(), first + 8 * MESSAGE_WORDS * sent, filled - sent, 0)
+                whole &= taken == filled - sent
+                sent += max(taken, 1)
+        return whole
+
+    def _check_links(self) -> None:
+        """Only the flows of a link that went down move."""
+        running = np.array([self._is_running(uplink.interface) for uplink in self._uplinks])
+        usable = np.flatnonzero(running | ~running.any())
+        lap, usual = np.divmod(np.arange(BUCKETS), len(running))
+        self._by_bucket = np.where(running[usual], usual, usable[lap % len(usable)])
+        self._neighbours = np.where(running, [uplink.switch_address for uplink in self._uplinks], -1)
+        self._checked_at = time.monotonic()
+
+    def _is_running(self, interface: str) -> bool:
+        try:
+            answer = fcntl.ioctl(self.socket, SIOCGIFFLAGS, struct.pack("16s24x", interface.encode()))
+        except OSError:  # it was unplugged
+            return False
+        return bool(struct.unpack_from("H", answer, 16)[0] & IFF_RUNNING)
+
+    def close(self) -> None:
+        self.socket.close()
+
+
+def _link_address(uplink: Uplink) -> bytes:
+    index = socket.if_nametoindex(uplink.interface)
+    return SOCKADDR_LL.pack(socket.AF_PACKET, IPV4.to_bytes(2), index, 0, 0, 6, uplink.switch_mac.to_bytes(6))
+
+
+def rehearse() -> None:
+    """Compiles this file's loop."""
+    none, (messages, vectors, _) = np.zeros(0, np.int64), message_table(1)
+    _address(np.zeros(0, np.uint8), np.zeros(0, TRAIN), 0, 0, 0, none, none, none, messages, vectors)
