@@ -4,7 +4,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH)
 # The requirements files pin every package, so pip has nothing to resolve.
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-deps
 
-.PHONY: setup runtime demo lint test bench chaos
+.PHONY: setup runtime demo lint test bench chaos linux-lab
 
 setup: runtime .venv/dev-installed
 	$(BIN)/hopsight compile
@@ -28,6 +28,11 @@ bench: runtime
 
 chaos: runtime
 	@$(BIN)/hopsight chaos
+
+linux-lab: runtime
+	@sh scripts/linux-lab-packages.sh
+	@rm -rf out/linux-lab
+	@$(BIN)/hopsight lab linux --out out/linux-lab
 
 .venv/installed: requirements.txt pyproject.toml
 	test -x $(BIN)/pip || sh scripts/toolchain.sh venv $(PYTHON)

@@ -38,7 +38,10 @@ class NotReady(Exception):
 
 
 def wait_until_ready(
-    nodes: Supervisor, client: Client, waiting: Callable[[str], None] = lambda _: None, timeout_s: float = READY_TIMEOUT_S
+    nodes: Supervisor,
+    client: Client,
+    waiting: Callable[[str], None] = lambda _: None,
+    timeout_s: float = READY_TIMEOUT_S,
 ) -> None:
     """Tells `waiting` what is still missing."""
     deadline = time.monotonic() + timeout_s

@@ -87,7 +87,9 @@ class LinuxClos:
         fabric, number = self._fabric, self._fabric.number[switch.name]
         settings = ["ip_forward=1", "fib_multipath_hash_policy=3", "fib_multipath_hash_fields=0x37"]
         settings.append(f"fib_multipath_hash_seed={number + 1}")  # since Linux 6.11; -e skips it before that
-        settings += [f"conf.{port}.{off}=0" for port in ("all", *switch.ports) for off in ("rp_filter", "send_redirects")]
+        settings += [
+            f"conf.{port}.{off}=0" for port in ("all", *switch.ports) for off in ("rp_filter", "send_redirects")
+        ]
         lines = ["ip link set lo up", "sysctl -qew " + " ".join(f"net.ipv4.{setting}" for setting in settings)]
         for peer in switch.ports:
             lines += [*self._link(peer), f"ip route add {self._addresses[peer]} dev {peer}"]
@@ -96,7 +98,9 @@ class LinuxClos:
             ways[str(IPv4Address(address))] = [below for below in fabric.below[number] if self._leads_to(below, tor)]
         for target, peers in ways.items():
             if peers:
-                lines.append(f"ip route add {target} " + " ".join(f"nexthop {self._via(fabric.names[p])}" for p in peers))
+                lines.append(
+                    f"ip route add {target} " + " ".join(f"nexthop {self._via(fabric.names[p])}" for p in peers)
+                )
         return lines
 
     def _leads_to(self, switch: int, tor: int) -> bool:
@@ -116,7 +120,9 @@ class LinuxClos:
             command = [*inside(switch.name), "sh", "-c", f"{here}; {daemon}"]
             self._running.callback(ProcessGroup(command, home / "ovs.log").kill)
         erspan = f"options:erspan_ver={switch.mirror.erspan - 1} options:key={session}"
-        erspan += " options:erspan_idx=1" if switch.mirror.erspan == 2 else " options:erspan_dir=0 options:erspan_hwid=1"
+        erspan += (
+            " options:erspan_idx=1" if switch.mirror.erspan == 2 else " options:erspan_dir=0 options:erspan_hwid=1"
+        )
         shell(
             switch.name,
             [
@@ -138,7 +144,9 @@ class LinuxClos:
         )
 
     def _port_filters(self, switch: Switch, peer: str) -> list[str]:
-        copy = f"protocol ip prio 1 u32 match ip dsfield {self._dscp << 2:#x} 0xfc action mirred egress mirror dev copies"
+        copy = (
+            f"protocol ip prio 1 u32 match ip dsfield {self._dscp << 2:#x} 0xfc action mirred egress mirror dev copies"
+        )
         lines = [
             f"tc qdisc add dev {peer} clsact",
             f"tc filter add dev {peer} ingress {copy} continue",

@@ -49,7 +49,9 @@ def pin_unwrapper(address: int, path: Path) -> None:
 
 
 def _bpf(command: int, attributes: bytes) -> int:
-    result = ctypes.CDLL(None, use_errno=True).syscall(SYS_BPF[platform.machine()], command, attributes, len(attributes))
+    result = ctypes.CDLL(None, use_errno=True).syscall(
+        SYS_BPF[platform.machine()], command, attributes, len(attributes)
+    )
     if result < 0:
         raise Unavailable(f"bpf: {os.strerror(ctypes.get_errno())}")
     return result

@@ -1,0 +1,26 @@
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from hopsight.lab.linux import clos, namespaces
+from hopsight.lab.linux.trial import Result
+
+OBSTACLE = namespaces.missing(clos.PROGRAMS)
+
+
+@pytest.mark.cluster
+@pytest.mark.skipif(bool(OBSTACLE), reason=f"no Linux Clos here: {OBSTACLE}")
+def test_a_lossy_spine_is_named_in_time_and_troubled_hosts_raise_no_alert(tmp_path: Path) -> None:
+    out = tmp_path / "lab"
+    run = subprocess.run(
+        [sys.executable, "-m", "hopsight", "lab", "linux", "--out", out], capture_output=True, text=True
+    )
+    assert run.returncode == 0, run.stdout + run.stderr
+
+    result = Result.model_validate_json((out / "result.json").read_text())
+    assert result.alerts_for_hosts == []
+    assert [(alert.switch, alert.kind) for alert in result.alerts_for_loss] == [(result.broken, "loss")]
+    assert result.seconds_to_alert is not None and result.seconds_to_alert <= 10
+    assert all(result.counters[analyzer]["copies_joined"] > 0 for analyzer in ("analyzer-0", "analyzer-1"))
