@@ -70,7 +70,7 @@ def rehearse_analyzer() -> None:
 def rehearse_localizer() -> None:
     one, crossings = np.ones(1), Crossings(1)
     crossings.add([], 0.0)
-    crossings.exposure(np.zeros((1, 5), np.int64), one, PROBES)
+    crossings.exposure(np.zeros((1, 5), np.int64), one, PROBES, False)
     blame.best_explanation(one[None], one[None], one, one, one, one, 1)
 
 

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.jit import kernel
-from hopsight.localizer.boundaries import NEGLIGIBLE, UNKNOWN, Clue, Hop
+from hopsight.localizer.boundaries import NEGLIGIBLE, UNKNOWN, Clue, Hop, Symptom
 from hopsight.topology.fabric import Fabric
 
 ANY, ENTERS_FROM_BELOW, LEAVES_DOWNWARD, ACROSS, CHIP_IN, CHIP_OUT, PORT_IN, PORT_OUT = range(8)
@@ -95,6 +95,9 @@ class Inquiry:
         self._table = table = np.ascontiguousarray(table[kept])
         self.weights = summed.reshape(-1, len(clues))[kept]
         self.exposures = exposure(table, np.array([clue.at for clue in clues]))
+        if clues[0].symptom is Symptom.DEAD_FLOW:  # these are not among the crossings
+            self.exposures += np.cumsum(self.weights[:, ::-1], axis=1)[:, ::-1]
+        self.exposures = np.maximum(self.exposures, 1.0)
         self.switch, self.trait, self.value = table[:, 0], table[:, 2], table[:, 3]
         self.penalty = PENALTIES[self.trait] + LARGE_PENALTY * table[:, 4]
         self._counts = np.array([clue.count for clue in clues], np.float64)

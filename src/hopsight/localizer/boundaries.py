@@ -9,7 +9,6 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum
-from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
@@ -94,10 +93,14 @@ class Path:
         return max(found.point for found in trail.breaks)
 
     def entered(self) -> list[int]:
-        """For each hop, the probes that got as far as the last mirror point before it."""
-        gone = list(accumulate(self.lost_at, initial=self.lost_at[-1]))
-        previous = (2 * hop - 1 - (2 * hop - 1 not in self.points) for hop in range(1, len(self.hops)))
-        return [self.trail.sent, *(self.trail.sent - gone[point] for point in previous)]
+        """For each place, the probes that got as far as the last mirror point before it. Both ends of a link must
+        get the same count, or under heavy loss the difference alone would seem to tell them apart."""
+        left, counts = self.trail.sent, []
+        for place in range(2 * len(self.hops)):
+            if place - 1 in self.points:
+                left = self.trail.sent - self.lost_at[-1] - sum(self.lost_at[: place - 1])
+            counts.append(left)
+        return counts
 
     def reach(self, last_seen: int, miss_chance: Callable[[int], float]) -> Reach:
         """Walks on from a mirror point until too many copies would have had to be lost."""

@@ -5,8 +5,8 @@ import numpy as np
 from hopsight.jit import hot
 
 ROWS = 1 << 19  # only the part in use takes memory
-# A row's columns. SIDES has a bit for each side of the ingress copy at which harm would have become a clue.
-SWITCH, SIDES, PROBES, FLOWS, WITH_PAYLOAD, LARGE, TRAITS = range(7)
+# A row's columns. PROBES and FLOWS are pairs: before and after the switch's ingress copy.
+SWITCH, PROBES, FLOWS, OUTWARD, LARGE, TRAITS = 0, 1, 3, 5, 6, 7
 COLUMNS = TRAITS + 8
 
 
@@ -28,11 +28,11 @@ class Crossings:
         """With half of the ring to spare, for what is added before anyone asks again."""
         return self._at[(self._written - ROWS // 2) % ROWS] if self._written > ROWS // 2 else -np.inf
 
-    def exposure(self, theories: np.ndarray, times: np.ndarray, column: int) -> np.ndarray:
+    def exposure(self, theories: np.ndarray, times: np.ndarray, column: int, outward_only: bool) -> np.ndarray:
         """For each theory, a column's sum over the crossings that match it, since each of the rising `times`."""
         sums = np.zeros((len(theories), len(times)))
         oldest = max(0, self._written - ROWS)
-        _add_up(theories, times, column, oldest, self._rows, self._at, self._earlier, self._newest, sums)
+        _add_up(theories, times, column, outward_only, oldest, self._rows, self._at, self._earlier, self._newest, sums)
         return sums
 
 
@@ -43,18 +43,18 @@ def _append(new, now, written, rows, at, earlier, newest, probes):
         for column in range(COLUMNS):
             rows[slot, column] = row[column]
         at[slot], earlier[slot], newest[switch] = now, newest[switch], written
-        probes[switch] += row[PROBES]
+        probes[switch] += row[PROBES + 1]
         written += 1
 
 
 @hot
-def _add_up(theories, times, column, oldest, rows, at, earlier, newest, sums):
+def _add_up(theories, times, column, outward_only, oldest, rows, at, earlier, newest, sums):
     for number in range(len(theories)):
         switch, side, trait, value, large_only = theories[number]
         following, total = newest[switch], 0
         for moment in range(len(times) - 1, -1, -1):
             while following >= oldest and at[following % ROWS] >= times[moment]:
                 row, following = rows[following % ROWS], earlier[following % ROWS]
-                if row[TRAITS + trait] == value and row[SIDES] >> side & 1 and row[LARGE] >= large_only:
-                    total += row[column]
-            sums[number, moment] = max(total, 1)
+                if row[TRAITS + trait] == value and row[OUTWARD] >= outward_only and row[LARGE] >= large_only:
+                    total += row[column + side]
+            sums[number, moment] = total

@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.localizer.blame import Inquiry, is_large, trait_reader
 from hopsight.localizer.boundaries import AFTER, NEGLIGIBLE, UNKNOWN, Clue, Path, Place, Symptom
-from hopsight.localizer.crossings import FLOWS, PROBES, WITH_PAYLOAD, Crossings
+from hopsight.localizer.crossings import FLOWS, PROBES, Crossings
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.messages import Break
 from hopsight.topology.fabric import Fabric
@@ -19,7 +19,6 @@ PRIOR_LOSS, PRIOR_CROSSINGS, BACKGROUND_MARGIN, BACKGROUND_S = 2e-6, 1e6, 1.5, 3
 INNOCENT_CORRUPTION, INNOCENT_DEAD_FLOW, INNOCENT_DEAD_END, DEAD_END_WAIT_S = 1e-6, 1e-4, 0.02, 3.0
 LEAST_SHARE = 8  # times the background; a switch that loses less is not at fault
 SURPRISE = 4  # lost probes are a clue only if they are this many times what loss further on would leave here
-COUNTED = {Symptom.LOSS: PROBES, Symptom.DEAD_FLOW: FLOWS, Symptom.CORRUPTION: WITH_PAYLOAD}
 
 
 class Dossier:
@@ -70,14 +69,14 @@ class Dossier:
             return
         # A clue without the probes that it came from would look like loss at a very high rate.
         shadow = shadow - {2 * place.hop + place.side for clue in clues for place in clue.places if place.weight == 1}
+        if dead:  # how far it could have got is not known yet, so beyond its end each inquiry counts it afresh
+            shadow |= set(range(dead.found.point + 1, 2 * len(path.hops)))
+        entered = [0 if place in shadow else probes for place, probes in enumerate(path.entered())]
         rows, large = [], is_large(trail.flow.payload)
-        for at, (hop, entered) in enumerate(zip(path.hops, path.entered(), strict=True)):
-            sides = (2 * at not in shadow) | (2 * at + 1 not in shadow) << 1
-            if hop.switch >= 0 and sides and entered:
-                probes = entered * (not dead)
-                rows.append(
-                    (hop.switch, sides, probes, 1, probes * hop.outward, large and hop.outward, *self.traits(hop))
-                )
+        for hop, before, after in zip(path.hops, entered[::2], entered[1::2], strict=True):
+            if hop.switch >= 0 and (before or after):
+                counts = (0, 0, before > 0, after > 0) if dead else (before, after, before > 0, after > 0)
+                rows.append((hop.switch, *counts, hop.outward, large and hop.outward, *self.traits(hop)))
         self._crossings.add(rows, now)
         for clue in clues:
             if clue.symptom is Symptom.LOSS:  # with no crossings to set against it, a theory there would cost nothing
@@ -141,7 +140,9 @@ class Dossier:
             background = self.background()
             innocent += [background * max(1, sum(p.weight for p in clue.places if p.side == AFTER)) for clue in ordered]
             least_share = LEAST_SHARE * background
-        exposure = partial(self._crossings.exposure, column=COUNTED[symptom])
+        column = FLOWS if symptom is Symptom.DEAD_FLOW else PROBES
+        # A reset has no payload to corrupt.
+        exposure = partial(self._crossings.exposure, column=column, outward_only=symptom is Symptom.CORRUPTION)
         return Inquiry(ordered, innocent, suspects, self.traits, exposure, least_share)
 
     def _reread(self, clue: Clue, known: set[int], now: float) -> Clue | None:
