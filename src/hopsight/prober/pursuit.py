@@ -125,6 +125,8 @@ class Pursuit:
             reserve = URGENT if bursts[0].tag else SPARE if linger else ORDINARY
             if now - ordered_at < LEAD_LIFE_S and self._pay(bursts, reserve):
                 (lingering if linger else focus).bursts.extend(bursts)
+                purpose = "cross_checks" if bursts[0].tag else "starved_racks" if linger else "rechecks"
+                self.counters[f"marked_for_{purpose}"] += sum(burst.probes for burst in bursts)
         waiting, self._waiting = sorted(self._waiting, key=lambda lead: (not lead.loss, -lead.born_at)), []
         for lead in waiting:
             if now - lead.born_at > LEAD_LIFE_S:
@@ -197,6 +199,7 @@ class Pursuit:
         self._marked_at[lead.place] = now
         self._wear[lead.place] += 1
         self.counters["leads_marked"] += 1
+        self.counters["marked_for_leads"] += sum(burst.probes for burst in bursts)
         focus.bursts += bursts
         return True
 
@@ -229,9 +232,11 @@ class Pursuit:
         lead.tried += len(answered)
         replies = np.count_nonzero(answered)
         lost = len(answered) - replies - int(answered[::-1].argmax())
+        # Background loss alone takes one probe from a patient burst quite often.
+        enough = 2 if len(answered) > self._length(CONFIRM_DROPS) and self._hot.isdisjoint(lead.path) else 1
         if not replies:
             lead.loss = 1.0
-        elif lost:  # a few drops say little about the rate: then assume the one that this burst was sized for
+        elif lost >= enough:  # a few drops say little about the rate: then assume the one that this burst was sized for
             lead.loss = 0.6 * lost / len(answered) if lost >= 8 else CONFIRM_DROPS / max(len(answered), GLANCE)
         self.urgent |= lead.loss > 0 and not self._flooded and not self._explained(lead)
         self._waiting.append(lead)
