@@ -50,7 +50,7 @@ def decode(encoded: bytes) -> Any:
 def _restore(code: int, encoded: bytes) -> object:
     fields = decode(encoded)
     if code == _ARRAY:
-        return np.frombuffer(fields[2], _DTYPES[fields[0]]).reshape(fields[1]).copy()
+        return np.frombuffer(bytearray(fields[2]), _DTYPES[fields[0]]).reshape(fields[1])
     return _TUPLES[code](*fields) if code else tuple(fields)
 
 

@@ -132,6 +132,7 @@ class Watch(NamedTuple):
     racks: np.ndarray  # for each of its racks: sent, promptly answered, answered late
     sweeps: np.ndarray  # for each switch: answered sweeps that crossed it down, up and across
     solos: np.ndarray  # the same for solo tours
+    pace: float  # the share of its planned scouts and tours that it is sending
     followed: float  # the share of missing replies that it could afford to follow up
     counters: dict[str, float]
 

@@ -48,7 +48,7 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, tours: Tours)
     steady = CENSUS_PER_NIC * nics + scouts * racks + goal * sum(sweeps_per_crossing)
     steady += MIRROR_TESTS_PER_SWITCH * fabric.first_tor
     if probing.budget is None or probing.budget * nics >= steady + focus:
-        across = [goal] * len(sweeps_per_crossing)
+        across = [needed * math.sqrt(probing.headroom)] * len(sweeps_per_crossing)  # a sweep costs several scouts
         return Rates(needed, CENSUS_PER_NIC, scouts, MIRROR_TESTS_PER_SWITCH, across, focus, marked_focus, False)
 
     # Under a cap: the census first, then a share for focus, without which nothing is ever alerted. The rest

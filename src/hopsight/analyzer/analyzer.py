@@ -76,7 +76,7 @@ class Analyzer:
             if self._capture.nearly_full:
                 break
         for owner, records in self._capture.shuffle(self._post.live(ANALYZER)):
-            self._post.send(ANALYZER, owner, messages.Copies(records.copy()))
+            self._post.send(ANALYZER, owner, messages.Copies(records))
         return not packets
 
     def _expect(self, message: messages.Expect, now: float) -> None:

@@ -25,7 +25,7 @@ class Capture:
         self._site, self._counters = site, counters
         self._switches = address_table(site.fabric.address)
         self._probers = address_table(site.fabric.prober_address)
-        self._records, self._sorted = np.zeros((2, RECORDS_HELD), COPY)
+        self._records = np.zeros(RECORDS_HELD, COPY)
         self._tokens, self._held = np.zeros(RECORDS_HELD, np.uint32), 0
         self._discards = np.zeros(len(DISCARDS), np.int64)
 
@@ -41,7 +41,7 @@ class Capture:
         )  # fmt: skip
 
     def shuffle(self, analyzers: list[str]) -> list[tuple[str, np.ndarray]]:
-        """Everything read so far, by owner. The arrays are valid until the next call."""
+        """Everything read so far, by owner."""
         held, self._held = self._held, 0
         self._counters["copies_received"] += held
         if self._discards.any():
@@ -50,10 +50,10 @@ class Capture:
         if not analyzers:
             return []
         decipher(self._site.tokens.keys, self._tokens[:held])
-        ends = np.zeros(len(analyzers) + 1, np.int64)
-        _sort_by_owner(self._records[:held], self._tokens, ranking(tuple(analyzers)), ends, self._sorted)
+        ends, ordered = np.zeros(len(analyzers) + 1, np.int64), np.empty(held, COPY)
+        _sort_by_owner(self._records[:held], self._tokens, ranking(tuple(analyzers)), ends, ordered)
         spans = zip(analyzers, [0, *ends.tolist()], ends.tolist(), strict=False)
-        return [(owner, self._sorted[start:stop]) for owner, start, stop in spans if stop > start]
+        return [(owner, ordered[start:stop]) for owner, start, stop in spans if stop > start]
 
 
 @hot

@@ -31,7 +31,7 @@ SCHEMA = pa.schema(
         ("paths", pa.binary()),
     ]
 )
-SEALS_PER_ROW_GROUP = 256
+SEALS_PER_ROW_GROUP = 64
 CACHED_ROW_GROUPS = 4
 
 
@@ -145,23 +145,24 @@ def _parquet(segment: Segment, seals: Iterable[Seal]) -> pa.Buffer:
     with pq.ParquetWriter(sink, SCHEMA, compression="zstd", write_page_checksum=True, **options) as writer:
         for first in range(segment.first, segment.last + 1, SEALS_PER_ROW_GROUP):
             positions = range(first, min(first + SEALS_PER_ROW_GROUP, segment.last + 1))
-            rows = [_row(segment, position, next(remaining)) for position in positions]
-            writer.write_table(pa.Table.from_pylist(rows, SCHEMA))
+            writer.write_table(_table(segment, positions, [next(remaining) for _ in positions]))
     return sink.getvalue()
 
 
-def _row(segment: Segment, position: int, seal: Seal) -> dict[str, object]:
-    return {
-        "position": position,
-        "archived_at": int(segment.archived_at * 1000),
-        "batch": seal.intent.batch,
-        "count": seal.intent.count,
-        "usual": int(seal.usual),
-        "exceptions": seal.exceptions,
-        "outcomes": seal.outcomes,
-        "plan": seal.intent.plan,
-        "paths": seal.paths,
+def _table(segment: Segment, positions: range, seals: list[Seal]) -> pa.Table:
+    offsets = np.cumsum([0, *(len(seal.exceptions) for seal in seals)], dtype=np.int32)
+    columns = {
+        "position": list(positions),
+        "archived_at": [int(segment.archived_at * 1000)] * len(seals),
+        "batch": [seal.intent.batch for seal in seals],
+        "count": [seal.intent.count for seal in seals],
+        "usual": [int(seal.usual) for seal in seals],
+        "exceptions": pa.ListArray.from_arrays(offsets, np.concatenate([seal.exceptions for seal in seals])),
+        "outcomes": pa.ListArray.from_arrays(offsets, np.concatenate([seal.outcomes for seal in seals])),
+        "plan": [seal.intent.plan for seal in seals],
+        "paths": [seal.paths for seal in seals],
     }
+    return pa.table(columns, SCHEMA)
 
 
 def _write_durably(path: Path, data: pa.Buffer) -> None:

@@ -73,7 +73,8 @@ class Surveyor:
         self._rate = (steady + solos).min(axis=1) * followed
         self._rate[self._tors] = prompt * followed
         self._probed = (self._spread(sent) > 0) & bool(watches)
-        starved = (steady < STARVED_SHARE * self._goals) & self._probed[:, None]
+        pace = min((watch.pace for watch in watches), default=1.0)  # more tours are no help to an overloaded prober
+        starved = (steady < STARVED_SHARE * pace * self._goals) & self._probed[:, None]
         step = self._site.rates.needed / 4  # in a few sizes, so that neighbours share a row of the plan
         deficit = (starved * (self._goals - steady)).max(axis=1)
         self.top_up = np.minimum(np.ceil(deficit / step) * step, self._goals.max(axis=1)).astype(np.float32)

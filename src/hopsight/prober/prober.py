@@ -14,6 +14,7 @@ from hopsight.prober.allowance import Allowance
 from hopsight.prober.batches import Batch, Batches
 from hopsight.prober.flight import MAX_SLICES, Flights, Round, unanswered
 from hopsight.prober.lookout import Lookout
+from hopsight.prober.pacer import Pacer
 from hopsight.prober.pursuit import GLANCE, Focus, Pursuit
 from hopsight.prober.watch import WATCH_S, WatchPlanner
 from hopsight.records import MAX_BATCH
@@ -25,9 +26,9 @@ SLICE_S = 0.02
 BURST_SLICE = 1400  # probes of one flow in a slice
 FOCUS_GAP_S = 0.04  # new leads gather for this long; evidence does not wait
 COMMIT_AHEAD_S, SETTLE_S = 0.3, 0.7
-NOTICE_S = 0.04  # a probe is overdue once one sent this much later has been answered
-GIVE_UP_S = 0.5  # or after this long in any case
-LAGGING_S, TRACE_WAIT_S, LINGER_S = 0.15, 0.1, 1.7
+GIVE_UP_S = 0.5  # a probe is overdue after this long, even if nothing sent later has been answered
+MOST_SUSPECTS = 64  # from one slice
+TRACE_WAIT_S, LINGER_S = 0.1, 1.7
 
 
 class Wire(Protocol):
@@ -61,14 +62,13 @@ class Prober:
         self._busy: dict[int, Round] = {}  # those still to be sent, looked over or concluded
         self._errands: dict[int, Errand] = {}
         self._ready_at = self._watch_ends_at = self._focused_at = self._reported_at = self._advised_at = 0.0
-        self._watched_s, self._pace = 0.0, 1.0
-        self._notice_s, self._hiccup_at, self._hiccups = NOTICE_S, -np.inf, 0
+        self._watched_s, self._pacer = 0.0, Pacer()
 
     def tick(self, letters: list[tuple[str, tuple]]) -> float:
         """Returns when it next has something to do. Replies are read before letters: see messages.Heard."""
         self._hear()
         now = self._wire.now()
-        self._mind_the_wire(now)
+        self._pacer.observe(self._flights.slow_tours + self._lookout.vanished_trains, self._flights.horizon, now)
         for sender, message in letters:
             self._read(sender, message, now)
         for sent in list(self._busy.values()):
@@ -86,16 +86,8 @@ class Prober:
             self.counters["replies"] += matched
             self.counters["replies_discarded"] += useless
 
-    def _mind_the_wire(self, now: float) -> None:
-        """A probe that leaves no trace at all may have been held up or dropped on our side of the first switch."""
-        hiccups = self._flights.slow_tours + self._lookout.vanished_trains
-        if hiccups > self._hiccups and now - self._hiccup_at > self._notice_s:
-            self._notice_s = min(1.3 * self._notice_s, GIVE_UP_S / 2)
-        if hiccups > self._hiccups or now - self._flights.horizon > LAGGING_S:
-            self._hiccups, self._hiccup_at = hiccups, now
-
     def _was_smooth(self, sent: Round) -> bool:
-        return self._hiccup_at < sent.starts_at - WATCH_S
+        return self._pacer.hiccup_at < sent.starts_at - WATCH_S
 
     def _own_drops(self) -> int:
         return self._wire.overflows() + self.counters["sends_failed"]
@@ -136,13 +128,13 @@ class Prober:
                 self._begin_focus(focus, now)
 
     def _watch_plan(self, now: float) -> Plan:
-        probers, top_up = self._post.live(PROBER), self._top_up
+        probers, top_up = self._post.live(PROBER), self._top_up * (not self._pacer.congested)
         if self._site.rates.capped:
             cost = float(top_up.sum()) * WATCH_S / len(probers)
             self._pursuit.probes.refill(now)
             top_up = top_up * self._pursuit.probes.spend(cost, reserve=0.8)
         most = min(MAX_BATCH - 4096, 0.9 * self._site.probing.max_rate * WATCH_S)
-        segments = self._planner.segments(probers.index(self._post.name), len(probers), top_up, most, self._pace)
+        segments = self._planner.segments(probers.index(self._post.name), len(probers), top_up, most, self._pacer.pace)
         return Plan(self._number, self._pursuit.random.getrandbits(56), segments)
 
     def _begin_watch(self, plan: Plan, batch: Batch) -> None:
@@ -197,10 +189,9 @@ class Prober:
         if sent.slices_sent < sent.slices:
             return due + SLICE_S
         sent.ended_at = sent_at
-        if not sent.plan.is_focus:  # a prober that falls behind sheds scouts, and coverage shows it
-            behind_s = sent_at - due
-            self._pace = max(0.05, self._pace * 0.8) if behind_s > WATCH_S / 2 else min(1.0, self._pace * 1.1)
-            self._watch_ends_at += max(0.0, behind_s - WATCH_S)
+        if not sent.plan.is_focus:
+            self._pacer.finished_round(behind_s=sent_at - due)
+            self._watch_ends_at += max(0.0, sent_at - due - WATCH_S)
         return np.inf
 
     # Afterwards
@@ -222,15 +213,14 @@ class Prober:
     def _had_time(self, sent: Round, part: int, now: float) -> bool:
         """Measured against later probes' replies, so that a slow network or a slow prober raises no suspicion."""
         sent_at = self._flights.sent_at[slot_of(sent.first, sent.plan.round), part]
-        return self._flights.horizon >= sent_at + self._notice_s - SLICE_S / 4 or now >= sent_at + GIVE_UP_S
+        return self._flights.horizon >= sent_at + self._pacer.notice_s - SLICE_S / 4 or now >= sent_at + GIVE_UP_S
 
     def _look_over(self, sent: Round, now: float) -> None:
         suspects, overflow = self._lookout.look_over(sent, now)
         sent.looked_over, self._watched_s = sent.looked_over + 1, self._watched_s + SLICE_S
-        if len(suspects) > 256:
-            suspects, overflow = suspects[:: len(suspects) // 128], overflow + len(suspects) - 128
-        self._pursuit.shed(overflow)
-        for _, target, port, payload in suspects.tolist():
+        taken = suspects[:: len(suspects) // MOST_SUSPECTS + 1]
+        self._pursuit.shed(overflow + len(suspects) - len(taken))
+        for _, target, port, payload in taken.tolist():
             self._pursuit.suspect(self._lookout.flow(target, port, payload), now)
 
     def _conclude(self, sent: Round, paths: list[list[int]]) -> None:
@@ -256,8 +246,9 @@ class Prober:
 
     def _report_watch(self, now: float) -> None:
         elapsed, self._reported_at = now - self._reported_at, now
-        self._pursuit.age(elapsed, congested=self._notice_s > 3 * NOTICE_S or now - self._flights.horizon > LAGGING_S)
-        self._notice_s = max(NOTICE_S, 0.8 * self._notice_s)
+        self._pacer.review(self._flights.horizon, now)
+        self._pursuit.age(elapsed, self._pacer.congested)
+        self.counters["pace_percent"] = round(100 * self._pacer.pace)
         if now - self._advised_at > 5:
             self._pursuit.losing = set()
         self.counters["replies_overflowed"] = self._wire.overflows()
@@ -266,7 +257,13 @@ class Prober:
         seconds = np.float32(self._watched_s if abs(self._watched_s - elapsed) < 4 * SLICE_S else elapsed)
         racks, sweeps, solos = (count / seconds for count in counts)
         watch = messages.Watch(
-            self._planner.racks.start, racks, sweeps, solos, self._pursuit.followed, dict(self.counters)
+            self._planner.racks.start,
+            racks,
+            sweeps,
+            solos,
+            self._pacer.pace,
+            self._pursuit.followed,
+            dict(self.counters),
         )
         self._watched_s = 0.0
         for localizer in messages.active_localizers(self._post):

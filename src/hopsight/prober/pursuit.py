@@ -22,7 +22,7 @@ from hopsight.topology.routes import pick, tour_through
 TRACERS, SHORTEST_BURST, GLANCE, QUICK_BURST = 4, 32, 256, 4200
 # Burst lengths, as the probes that a fault at the promised rate would drop from them.
 CONFIRM_DROPS, PATIENT_DROPS, EVIDENCE_DROPS, SIBLING_DROPS = 4, 16, 3, 2
-SIBLINGS, MOST_REROUTES, MOST_BURSTS, FLOOD = 3, 3, 600, 24
+SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING, FLOOD = 3, 3, 600, 500, 24
 LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 30.0
 LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
 URGENT, ORDINARY, SPARE = 0.0, 0.1, 0.5  # how much of an allowance each kind of need must leave
@@ -103,8 +103,8 @@ class Pursuit:
         self.counters["suspects"] += 1
         if (flow.nic >= 0 and place in self.losing) or now < self._admitted_at[place] + LEAD_GAP_S:
             return
-        self._admissions.refill(now)
-        if not self._admissions.spend(1):
+        self._admissions.refill(now, self._pace)
+        if len(self._waiting) >= MOST_WAITING or not self._admissions.spend(1):
             self.shed(1)
             return
         self._admitted_at[place], self._taken = now, self._taken + 1
