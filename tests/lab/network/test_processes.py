@@ -172,7 +172,8 @@ def test_the_lab_dies_with_its_parent(rig, outside, tmp_path):
     script = (
         "import pathlib, sys, time; from hopsight.config import Config; from hopsight.lab.scenario import Scenario;"
         "from hopsight.lab.network.control import Lab; scenario, config, folder = sys.argv[1:];"
-        "lab = Lab(Scenario.model_validate_json(scenario), Config.model_validate_json(config), pathlib.Path(folder), 1);"
+        "lab = Lab(Scenario.model_validate_json(scenario), Config.model_validate_json(config),"
+        " pathlib.Path(folder), 1);"
         "lab.start(); print(*lab.pids, flush=True); time.sleep(60)"
     )
     arguments = [rig.scenario.model_dump_json(), outside.config.model_dump_json(), str(tmp_path)]
