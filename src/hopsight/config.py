@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Annotated, Self
 from urllib.parse import urlsplit
 
-from pydantic import AfterValidator, Field, field_validator, model_validator
+from pydantic import AfterValidator, Field, HttpUrl, field_validator, model_validator
 
 from hopsight.inputs import BadInput, Strict, read_model
 
@@ -28,6 +28,7 @@ def is_loopback(address: str) -> bool:
 
 
 Address = Annotated[int | str, AfterValidator(lambda value: "{}:{}".format(*split_address(str(value))))]
+LabelName = Annotated[str, Field(pattern=r"^[a-zA-Z_][a-zA-Z0-9_]*$")]
 
 
 class Service(Strict):
@@ -153,6 +154,32 @@ class Security(Strict):
             files.authority = files.authority and folder / files.authority
 
 
+class Receiver(Strict):
+    url: HttpUrl
+    ca_file: Path | None = Field(None, description="trust this authority instead of the system's")
+
+
+class Alertmanager(Receiver):
+    token_file: Path | None = Field(None, description="sent as a bearer token; for basic auth, use the URL")
+
+
+class Webhook(Receiver):
+    secret_file: Path = Field(description="`whsec_` and 24 to 64 random bytes in base64")
+
+
+class Notify(Strict):
+    alertmanagers: dict[str, Alertmanager] = Field({}, description="every peer, never a load balancer before them")
+    labels: dict[LabelName, str] = Field({}, description="added to what Alertmanager is sent")
+    console_url: HttpUrl | None = Field(None, description="where people reach the console, for links")
+    webhooks: dict[str, Webhook] = Field({}, description="the ledger keeps each one's progress under its name")
+
+    def anchor(self, folder: Path) -> None:
+        for receiver in (*self.alertmanagers.values(), *self.webhooks.values()):
+            for field, value in receiver:
+                if isinstance(value, Path):
+                    setattr(receiver, field, folder / value)
+
+
 class Config(Strict):
     topology: Path
     state_dir: Path = Field(Path("state"), description="each node keeps its disk in a folder of its name here")
@@ -166,6 +193,7 @@ class Config(Strict):
     apis: dict[str, Api] = Field(min_length=1)
     archive: Archive = Archive()
     security: Security = Security()
+    notify: Notify = Notify()
 
     @model_validator(mode="after")
     def _one_ledger(self) -> Self:
@@ -205,13 +233,17 @@ class Config(Strict):
         return [str(address) for address in self.etcd] or [store.client.reach for store in self.stores.values()]
 
     def secret(self) -> bytes:
-        try:
-            secret = self.secret_file.read_bytes().strip()
-        except OSError as error:
-            raise BadInput(f"{self.secret_file}: secret_file: {error.strerror}") from error
-        if len(secret) < 16:
-            raise BadInput(f"{self.secret_file}: secret_file: needs at least 16 bytes")
-        return secret
+        return read_secret(self.secret_file, "secret_file")
+
+
+def read_secret(path: Path, field: str) -> bytes:
+    try:
+        secret = path.read_bytes().strip()
+    except OSError as error:
+        raise BadInput(f"{path}: {field}: {error.strerror}") from error
+    if len(secret) < 16:
+        raise BadInput(f"{path}: {field}: needs at least 16 bytes")
+    return secret
 
 
 def load_config(path: Path) -> Config:
@@ -222,4 +254,5 @@ def load_config(path: Path) -> Config:
     config.secret_file = folder / config.secret_file
     config.archive.path = folder / config.archive.path
     config.security.anchor(folder)
+    config.notify.anchor(folder)
     return config

@@ -76,12 +76,15 @@ class Desk:
         assert self.ledger.append_alert(event)
         return event
 
-    def reset(self) -> None:
-        self.view = self.healthy_view()
+    def await_ready(self) -> None:
         self.supervisor.start("api-0", "api-1")
         for address in self.addresses:
             with Client([address]) as client:
                 self.until(lambda client=client: client.status().ready, 60)
+
+    def reset(self) -> None:
+        self.view = self.healthy_view()
+        self.await_ready()
         for switch, event in self.ledger.latest_alerts().items():
             if event.state != "resolved":
                 self.append(switch, "resolved")
@@ -120,3 +123,9 @@ def desk(running_desk: Desk) -> Desk:
 def client(desk: Desk) -> Iterator[Client]:
     with Client(desk.addresses) as client:
         yield client
+
+
+@pytest.fixture
+def until() -> Callable[..., None]:
+    """For a test that brings its own cluster."""
+    return Desk.until

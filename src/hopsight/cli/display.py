@@ -116,7 +116,7 @@ def show_status(status: Status) -> None:
     say("switches: ", Text(", ").join(Text.assemble(f"{n} ", _state(state)) for state, n in status.coverage.items()))
     for node, counters in sorted(status.nodes.items()):
         counts = (f"{value:,.0f} {name.replace('_', ' ')}" for name, value in counters.items() if name != "started_at")
-        say(f"{node}: {', '.join(counts)}")
+        say(f"{node}: {', '.join(counts) or 'standing by'}")
 
 
 def _state(word: str, width: int = 0) -> Text:

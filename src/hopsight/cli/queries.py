@@ -15,6 +15,7 @@ from hopsight.inputs import BadInput
 
 if TYPE_CHECKING:
     from hopsight.console.client import Client
+    from hopsight.records import AlertEvent
 
 app = typer.Typer()
 
@@ -125,6 +126,31 @@ def trace(
 
     with _connect(apis, config_file) as client:
         (display.show_json if as_json else display.show_probe)(client.probe(probe_id))
+
+
+@app.command(rich_help_panel=PANEL)
+def query(
+    sql: Annotated[str, typer.Argument(help="In DuckDB's dialect. `DESCRIBE alerts` lists a view's columns.")],
+    apis: Apis = None,
+    config_file: Annotated[
+        Path, typer.Option("--config", envvar="HOPSIGHT_CONFIG", help="Says where the archive is.")
+    ] = LOCAL_CONFIG,
+    as_json: AsJson = False,
+) -> None:
+    """Run SQL over the history. The views: alerts, alert_events, evidence, batches, outcomes, unanswered."""
+    from hopsight.cli import tables
+    from hopsight.console.sql import run_query
+
+    def alert_feed() -> Iterator["AlertEvent"]:
+        with _connect(apis, config_file) as client:
+            cursor, caught_up = "", False
+            while not caught_up:
+                page = client.alert_page(cursor)
+                cursor, caught_up = page.cursor, page.caught_up
+                yield from page.events
+
+    rows = run_query(load_config(config_file), sql, alert_feed())
+    (tables.show_json_rows if as_json else tables.show_table)(rows)
 
 
 @app.command(rich_help_panel=PANEL)

@@ -10,11 +10,12 @@ from typing import Annotated, Any
 
 import anyio.to_thread
 from fastapi import APIRouter, Depends, FastAPI, HTTPException, Path, Query, Request, Response
-from fastapi.responses import JSONResponse
+from fastapi.responses import JSONResponse, PlainTextResponse
 
 from hopsight.config import Config
-from hopsight.console import arrow
+from hopsight.console import arrow, metrics
 from hopsight.console.gate import DOCUMENTED, Caller, Gate
+from hopsight.console.notify.courier import Courier
 from hopsight.console.schema import (
     Acknowledgement,
     AlertPage,
@@ -27,7 +28,7 @@ from hopsight.console.schema import (
 )
 from hopsight.console.tracker import Tracker
 from hopsight.ledger.archiver import Archiver
-from hopsight.ledger.client import ALERTS_PER_READ, LedgerUnavailable
+from hopsight.ledger.client import ALERTS_PER_READ, Ledger, LedgerUnavailable
 from hopsight.ledger.history import BadCursor, History, NotOpen
 from hopsight.ledger.outcomes import Selection, outcome_of
 from hopsight.records import AlertEvent
@@ -56,6 +57,13 @@ class ApiNode:
     history: History
     tracker: Tracker
     archiver: Archiver
+    ledger: Ledger
+    couriers: list[Courier]
+
+    def status(self) -> Status:
+        reported = [self.tracker.trouble, self.archiver.trouble, *(courier.trouble for courier in self.couriers)]
+        troubles = [trouble for trouble in reported if trouble]
+        return self.tracker.picture().status(self.name, [*self.config.probers, *self.config.analyzers], troubles)
 
 
 async def _node(request: Request) -> ApiNode:
@@ -112,8 +120,17 @@ def _number_of(switch: str, fabric: Fabric) -> int:
 @router.get("/status")
 async def status(node: Node) -> Status:
     """Whether hopsight itself is working."""
-    troubles = [trouble for trouble in (node.tracker.trouble, node.archiver.trouble) if trouble]
-    return node.tracker.picture().status(node.name, [*node.config.probers, *node.config.analyzers], troubles)
+    return node.status()
+
+
+@router.get("/metrics", response_class=PlainTextResponse)
+def prometheus_metrics(node: Node) -> Response:
+    """Every role's metrics, for Prometheus. Scrape each api node."""
+    tracker, archiving = node.tracker, node.archiver.trouble is None
+    scrape = metrics.Scrape(
+        node.config, node.ledger, node.status(), tracker.picture(), tracker.board, node.couriers, archiving
+    )
+    return Response(scrape.render(), media_type=metrics.MEDIA_TYPE)
 
 
 @router.get("/coverage")

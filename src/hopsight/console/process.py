@@ -9,6 +9,7 @@ import uvicorn
 
 from hopsight.config import Config, split_address
 from hopsight.console.api import ApiNode, create_app
+from hopsight.console.notify.couriers import couriers_for
 from hopsight.console.tracker import Tracker
 from hopsight.ledger import archiver
 from hopsight.ledger.client import Ledger
@@ -37,10 +38,15 @@ def run(config: Config, name: str) -> None:
     with ExitStack() as stack:
         ledger = stack.enter_context(closing(Ledger(config)))
         history = stack.enter_context(closing(History(config, ledger)))
-        node = ApiNode(name, config, fabric, history, Tracker(fabric, ledger, history), archiver.start(config, ledger))
+        tracker = Tracker(fabric, ledger, history)
+        couriers = couriers_for(config.notify, ledger, history, tracker)
+        node = ApiNode(name, config, fabric, history, tracker, archiver.start(config, ledger), ledger, couriers)
         stack.callback(node.archiver.stop)
         stack.callback(node.tracker.stop)
         node.tracker.start()
+        for courier in couriers:
+            stack.callback(courier.stop)
+            courier.start()
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
         settings = uvicorn.Config(
             create_app(node),

@@ -54,7 +54,7 @@ class Status(BaseModel):
     ready: bool = Field(description="coverage is fresh, every prober and analyzer reports, and every switch is probed")
     blind: bool
     waiting_for: list[str] = Field(description="why it is not ready")
-    troubles: list[str] = Field(description="what is wrong with the ledger or the archive")
+    troubles: list[str] = Field(description="what is wrong with the ledger, the archive or a receiver of alerts")
     coverage: dict[State, int]
     nodes: dict[str, dict[str, float]] = Field(description="each live node's counters since its `started_at`")
 

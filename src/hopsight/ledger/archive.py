@@ -108,6 +108,16 @@ class Archive:
         if files.get_file_info(f"{root}/{segment.file}").is_file:
             files.delete_file(f"{root}/{segment.file}")
 
+    @_as_archive_trouble
+    def dataset(self) -> "pyarrow.dataset.Dataset":
+        """Every file as one table, read as it is scanned."""
+        import pyarrow.dataset  # which no role needs
+
+        files, root = self._store
+        listing = files.get_file_info(pyarrow.fs.FileSelector(f"{root}/outcomes", allow_not_found=True, recursive=True))
+        paths = sorted(file.path for file in listing if file.extension == "parquet")
+        return pyarrow.dataset.dataset(paths, SCHEMA, "parquet", files)
+
     def seals(self, segment: Segment, first: int) -> Iterator[Seal]:
         """From position `first` to the segment's end."""
         for row in range(first - segment.first, segment.last + 1 - segment.first):

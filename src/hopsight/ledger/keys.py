@@ -23,6 +23,7 @@ LAST_SEGMENT = b"hopsight/last-segment"  # a copy of the newest Segment
 ALERT_COUNTER = b"hopsight/alerts"
 ALERT = b"hopsight/alert/"  # position -> AlertEvent, kept for ever
 LATEST_ALERT = b"hopsight/latest/"  # switch -> its last AlertEvent; put once for each `seq`
+DELIVERY = b"hopsight/delivery/"  # webhook -> Progress through the alerts
 
 MEMBER = b"hopsight/member/"  # name -> mailbox address
 COVERAGE = b"hopsight/coverage/"  # localizer -> Coverage

@@ -158,6 +158,7 @@ class Localizer:
         if self._in_charge and not self._publishing:
             culprits, live = self._detective.culprits.values(), {*self._post.live(PROBER), *self._post.live(ANALYZER)}
             nodes = {name: counters for name, counters in self._nodes.items() if name in live}
+            nodes |= {f"{LOCALIZER}/{name}": {} for name in self._post.live(LOCALIZER)}  # a standby is only alive
             nodes[f"{LOCALIZER}/{self._post.name}"] = dict(self.counters)
             alerted, unseen = ([c.switch for c in culprits if bool(c.recheck) == named] for named in (True, False))
             self._publishing = True

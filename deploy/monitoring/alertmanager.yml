@@ -1,0 +1,26 @@
+# A complete Alertmanager configuration. To add hopsight to your own, copy the two routes and the receivers.
+route:
+  receiver: network-on-call
+  group_by: [alertname] # for the health rules that Prometheus evaluates
+  routes:
+    - matchers: [source="hopsight", alertname="SwitchFault"]
+      receiver: network-on-call
+      group_by: [alertname, switch]
+      group_wait: 0s # the default would hold a page back for 30 s
+      group_interval: 1s # or a switch that fails again soon after it was clean would wait this long
+      repeat_interval: 4h
+    # Fires for as long as hopsight is watching. Send it to a service that pages when it stops.
+    - matchers: [source="hopsight", alertname="HopsightHeartbeat"]
+      receiver: dead-mans-switch
+      group_wait: 0s
+      group_interval: 30s
+      repeat_interval: 30s
+
+receivers:
+  - name: network-on-call
+    webhook_configs:
+      - url: http://pager.example/network
+  - name: dead-mans-switch
+    webhook_configs:
+      - url: http://pager.example/heartbeat
+        send_resolved: false

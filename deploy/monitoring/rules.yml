@@ -1,0 +1,120 @@
+# Prometheus rules for hopsight's own health; docs/runbook.md says what to do about each.
+# Switch faults do not come this way: hopsight sends those to Alertmanager itself.
+groups:
+  - name: hopsight
+    rules:
+      - alert: HopsightDown
+        expr: absent(up{job="hopsight"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No api node answers, so nobody is being told of switch faults."
+      - alert: HopsightApiDown
+        expr: up{job="hopsight"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The api node at {{ $labels.instance }} does not answer."
+      - alert: HopsightBlind
+        expr: min(hopsight_blind) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "hopsight has no quorum or no fresh analysis, so no switch is watched."
+      - alert: HopsightApiCutOff
+        expr: hopsight_ledger_up == 0 and on () max(hopsight_ledger_up) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The api node at {{ $labels.instance }} cannot reach the ledger, though another can."
+      - alert: HopsightNodeDown
+        expr: max by (role, node) (hopsight_node_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} on {{ $labels.node }} is not reporting."
+      - alert: HopsightNodeRestarting
+        expr: max by (role, node) (changes(hopsight_node_start_time_seconds[15m])) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} on {{ $labels.node }} keeps restarting."
+      - alert: HopsightStoreDown
+        expr: max by (node) (hopsight_store_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is not serving; the ledger needs a majority of its stores."
+      - alert: HopsightProbingStopped
+        expr: max(hopsight_probing_stopped) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger is out of room, so no probes are being sent."
+      - alert: HopsightLedgerFilling
+        expr: max(hopsight_ledger_fullness_ratio) > 0.5
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The ledger is {{ $value | humanizePercentage }} full, and probing stops when it is full."
+      - alert: HopsightArchiveFailing
+        expr: hopsight_archive_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The api node at {{ $labels.instance }} cannot archive outcomes."
+      - alert: HopsightSwitchesUnobserved
+        expr: min(sum by (instance) (hopsight_switches{reason=~"mirror_silent|not_probed"})) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} switches that should be watched are not."
+      - alert: HopsightCoverageThin
+        expr: |
+          min(
+            sum by (instance) (hopsight_switches{coverage="partial"}) / sum by (instance) (hopsight_switches)
+          ) > 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of switches are only partly watched."
+      - alert: HopsightLossNotLocated
+        expr: min(hopsight_switches{reason="loss_not_located"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Probes are vanishing, and the evidence names no switch."
+      - alert: HopsightCaptureDropping
+        expr: max by (node) (rate(hopsight_analyzer_capture_overflowed_total[1m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot keep up with its mirror copies."
+      - alert: HopsightProberBehind
+        expr: |
+          max by (node) (
+            rate(hopsight_prober_replies_overflowed_total[1m])
+            + rate(hopsight_prober_sends_failed_total[1m])
+            + rate(hopsight_prober_batches_cut_short_total[1m])
+          ) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot keep up with its probes or their replies."
+      - alert: HopsightOutcomesUnknown
+        expr: max by (node) (rate(hopsight_analyzer_batches_orphaned_total[1m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} keeps sealing batches that no prober reported on."
+      - alert: HopsightReceiverFailing
+        expr: max by (kind, receiver) (hopsight_receiver_up) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No api node can get alerts to {{ $labels.kind }} {{ $labels.receiver }}."
+      - alert: HopsightWebhookBehind
+        expr: min by (receiver) (hopsight_webhook_backlog_events) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Webhook {{ $labels.receiver }} is {{ $value }} events behind."

@@ -1,0 +1,46 @@
+"""A query's rows, for a terminal or for a program."""
+
+import json
+from collections.abc import Iterable
+from datetime import datetime
+from decimal import Decimal
+from itertools import islice
+
+from rich.console import Console
+from rich.table import Column, Table
+from rich.text import Text
+
+ROWS_SHOWN = 200
+Row = dict[str, object]
+
+
+def show_table(rows: Iterable[Row]) -> None:
+    shown = list(islice(rows, ROWS_SHOWN + 1))
+    if not shown:
+        print("No rows.")
+        return
+    table = Table(*(Column(Text(name)) for name in shown[0]), box=None, pad_edge=False)
+    for row in shown[:ROWS_SHOWN]:
+        table.add_row(*(Text(_cell(value)) for value in row.values()))
+    Console(width=10_000).print(table)  # a probe ID that is folded or cut short cannot be pasted
+    if len(shown) > ROWS_SHOWN:
+        print(f"These are the first {ROWS_SHOWN} rows; --json prints them all.")
+
+
+def show_json_rows(rows: Iterable[Row]) -> None:
+    """Probe IDs are strings, as in the API, since many JSON readers would round them."""
+    for row in rows:
+        exact = {name: str(value) if name.endswith("probe_id") else value for name, value in row.items()}
+        print(json.dumps(exact, default=_plain))
+
+
+def _cell(value: object) -> str:
+    if isinstance(value, datetime):
+        return f"{value:%Y-%m-%d %H:%M:%S}"
+    return "" if value is None else f"{value:.4g}" if isinstance(value, float) else str(value)
+
+
+def _plain(value: object) -> object:
+    if isinstance(value, Decimal):  # as sums of integers are
+        return int(value) if value == int(value) else float(value)
+    return value.isoformat() if isinstance(value, datetime) else str(value)

@@ -1,0 +1,41 @@
+"""What each role counts. docs/runbook.md says what to do about each."""
+
+_MAILBOX = {
+    "letters_dropped": "Messages to another node that were dropped because its queue was full.",
+    "letters_forged": "Messages with a wrong signature.",
+    "letters_stale": "Messages that came too late to be believed.",
+    "letters_malformed": "Signed messages that could not be read.",
+}
+
+COUNTERS = {
+    "prober": {
+        "probes_sent": "Probes sent.",
+        "sends_failed": "Sends that the kernel refused.",
+        "batches_refused": "Batches not sent because the ledger did not take their intent.",
+        "batches_cut_short": "Batches whose deadline passed before all of them was sent.",
+        "replies": "Replies matched to a probe.",
+        "replies_discarded": "Packets at the reply port that matched no probe in flight.",
+        "replies_overflowed": "Drops at the reply socket because it was full.",
+        "suspects": "Missing replies that looked like the network's doing.",
+        "leads_shed": "Suspects not followed up, for want of probe budget.",
+        "leads_explained": "Suspects put down to a fault that is already known.",
+        "leads_marked": "Suspects that lost a second probe, and were sent again marked.",
+        **_MAILBOX,
+    },
+    "analyzer": {
+        "copies_received": "Mirror copies of our probes and their replies.",
+        "capture_overflowed": "Drops at the capture socket because it was full.",
+        "copies_malformed": "Packets at the capture port that could not be decoded.",
+        "copies_from_strangers": "Copies from an address that is no switch of the topology.",
+        "copies_not_ours": "Copies of packets that are not our probes or replies.",
+        "copies_off_route": "Copies of a pinned probe that went round a link of its route.",
+        "copies_joined": "Copies matched to a marked probe.",
+        "copies_unmatched": "Copies that matched no marked probe being traced.",
+        "batches_not_traced": "Batches whose copies could not be traced, for want of room or of the same topology.",
+        "seals_written": "Batches whose outcomes this analyzer made durable.",
+        "seals_forestalled": "Seals that another analyzer wrote first.",
+        "batches_orphaned": "Batches sealed as insufficient evidence because nobody reported on them.",
+        **_MAILBOX,
+    },
+    "localizer": {"trails": "Marked bursts weighed as evidence.", **_MAILBOX},
+}

@@ -1,0 +1,139 @@
+"""Every role's metrics for Prometheus, gathered when an api node is scraped, so that they cost nothing otherwise.
+
+No series names a switch. What cannot be known just now is left out, never guessed.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from itertools import chain
+from typing import get_args
+
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from hopsight.config import Config
+from hopsight.console.counters import COUNTERS
+from hopsight.console.coverage import Picture
+from hopsight.console.notify.courier import Courier
+from hopsight.console.schema import Status
+from hopsight.console.tracker import Board
+from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.ledger.deliveries import Deliveries
+from hopsight.ledger.store.reports import ask
+from hopsight.records import Notice
+from hopsight.security import tls
+
+MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+@dataclass(frozen=True, eq=False)
+class Scrape:
+    config: Config
+    ledger: Ledger
+    status: Status
+    picture: Picture
+    board: Board
+    couriers: Sequence[Courier]
+    archiving: bool
+
+    def render(self) -> bytes:
+        registry = CollectorRegistry()
+        registry.register(self)
+        ProcessCollector(registry=registry)
+        return generate_latest(registry)
+
+    def collect(self) -> Iterable[Metric]:
+        return chain(self._findings(), self._nodes(), self._stores(), self._ledger(), self._deliveries())
+
+    def _findings(self) -> Iterator[Metric]:
+        yield _gauge(
+            "ready", "Whether every prober and analyzer reports and every switch is probed.", self.status.ready
+        )
+        yield _gauge("blind", "Whether this api node has no quorum or no fresh analysis.", self.status.blind)
+        reasons = {(reason.coverage, reason.name): count for reason, count in self.picture.reason_counts().items()}
+        yield _gauges("switches", "Switches by coverage and its reason.", ("coverage", "reason"), reasons)
+        states = Counter(self.board.last[switch][-1].state for switch in self.board.open)
+        alerts = {(state,): states[state] for state in ("firing", "acknowledged")}
+        yield _gauges("open_alerts", "Open switch alerts.", ("state",), alerts)
+        yield _counters("alert_events", "Events in the alert feed.", (), {(): self.board.cursor})
+        kinds = Counter(notice.kind for notice in self.picture.notices)
+        notices = {(kind,): kinds[kind] for kind in get_args(Notice.model_fields["kind"].annotation)}
+        yield _gauges("notices", "Trouble that is not a switch alert.", ("kind",), notices)
+
+    def _nodes(self) -> Iterator[Metric]:
+        if self.status.blind:
+            return
+        reported = self.status.nodes
+        nodes = {
+            **{("prober", name): reported.get(name) for name in self.config.probers},
+            **{("analyzer", name): reported.get(name) for name in self.config.analyzers},
+            **{("localizer", name): reported.get(f"localizer/{name}") for name in self.config.analyzers},
+        }
+        up = {node: counters is not None for node, counters in nodes.items()}
+        yield _gauges("node_up", "Whether the localizer in charge hears from it.", ("role", "node"), up)
+        counting = {node: counters for node, counters in nodes.items() if counters}
+        started = {node: counters.get("started_at", 0) / 1000 for node, counters in counting.items()}
+        yield _gauges("node_start_time_seconds", "When it started, by its own clock.", ("role", "node"), started)
+        for role, meanings in COUNTERS.items():
+            of_role = {name: counters for (its_role, name), counters in counting.items() if its_role == role}
+            # Known counters start at 0, or Prometheus would miss their first increase.
+            for counter in sorted(set(meanings).union(*of_role.values()) - {"started_at"}):
+                values = {(name,): counters.get(counter, 0) for name, counters in of_role.items()}
+                yield _counters(f"{role}_{counter}", meanings.get(counter, counter), ("node",), values)
+
+    def _stores(self) -> Iterator[Metric]:
+        stores, context = self.config.stores, tls.calling(self.config.security.tls)
+        with ThreadPoolExecutor() as pool:
+            answers = pool.map(lambda store: ask(store.guard.reach, context), stores.values())
+            reports = dict(zip(stores, answers, strict=True))
+        up = {(name,): bool(report and report.state == "serving") for name, report in reports.items()}
+        yield _gauges("store_up", "Whether its guard answers and says that etcd is serving.", ("node",), up)
+        free = {(name,): report.free_mb << 20 for name, report in reports.items() if report}
+        yield _gauges("store_free_bytes", "Free space on its disk.", ("node",), free)
+
+    def _ledger(self) -> Iterator[Metric]:
+        yield _gauge("archive_up", "Whether this api node's last attempt at archiving went well.", self.archiving)
+        try:
+            room, backlogs = self.ledger.room(), Deliveries(self.ledger.etcd).backlogs()
+        except LedgerUnavailable:
+            room, backlogs = None, {}
+        yield _gauge("ledger_up", "Whether this api node reaches a quorum of the ledger.", room is not None)
+        if room is None:
+            return
+        limits = self.config.archive
+        fullness = max(room.used_bytes / (limits.backlog_mb << 20), room.unarchived_seals / limits.backlog_seals)
+        yield _gauge("ledger_used_bytes", "What the ledger holds.", room.used_bytes)
+        yield _gauge("ledger_unarchived_batches", "Sealed batches not yet in the archive.", room.unarchived_seals)
+        yield _gauge("ledger_fullness_ratio", "How full the ledger is; probing stops at 1.", fullness)
+        yield _gauge("probing_stopped", "Whether the ledger refuses new probes for want of room.", bool(room.refusal))
+        waiting = {(name,): backlogs[name] for name in self.config.notify.webhooks if name in backlogs}
+        yield _gauges("webhook_backlog_events", "Alert events that it has yet to accept.", ("receiver",), waiting)
+
+    def _deliveries(self) -> Iterator[Metric]:
+        labels, couriers = ("kind", "receiver"), {(courier.kind, courier.name): courier for courier in self.couriers}
+        up = {key: courier.trouble is None for key, courier in couriers.items()}
+        yield _gauges("receiver_up", "Whether this api node's last attempt to reach it went well.", labels, up)
+        attempts = {
+            (*key, result): count for key, courier in couriers.items() for result, count in courier.counters.items()
+        }
+        yield _counters("notifications", "This api node's attempts to notify.", (*labels, "result"), attempts)
+
+
+def _gauge(name: str, meaning: str, value: float) -> Metric:
+    return _gauges(name, meaning, (), {(): value})
+
+
+def _gauges(name: str, meaning: str, labels: Sequence[str], samples: Mapping) -> Metric:
+    return _filled(GaugeMetricFamily(f"hopsight_{name}", meaning, labels=labels), samples)
+
+
+def _counters(name: str, meaning: str, labels: Sequence[str], samples: Mapping) -> Metric:
+    return _filled(CounterMetricFamily(f"hopsight_{name}", meaning, labels=labels), samples)
+
+
+def _filled(family: GaugeMetricFamily | CounterMetricFamily, samples: Mapping) -> Metric:
+    for values, number in samples.items():
+        family.add_metric(values, float(number))
+    return family

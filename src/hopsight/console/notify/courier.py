@@ -1,0 +1,85 @@
+"""What every kind of delivery shares: a thread for each receiver, so that one that is down delays no other."""
+
+import ssl
+import threading
+from abc import ABC, abstractmethod
+from collections import Counter
+
+import httpx
+import structlog
+
+from hopsight.config import Receiver
+from hopsight.inputs import BadInput
+from hopsight.ledger.client import LedgerUnavailable
+
+REQUEST_S = 5.0
+FIRST_RETRY_S = 0.25
+
+log = structlog.get_logger()
+
+
+class Undelivered(Exception):
+    """The receiver did not take it. The message has no URL, since a URL may hold a secret."""
+
+
+class Courier(ABC):
+    kind: str
+    longest_retry_s: float
+
+    def __init__(self, name: str, receiver: Receiver) -> None:
+        self.name = name
+        self.counters = Counter(delivered=0, failed=0)
+        self.trouble: str | None = None  # why the last attempt failed, as a sentence for the operator
+        self._stopped = threading.Event()
+        try:
+            trust = ssl.create_default_context(cafile=receiver.ca_file)
+        except OSError as error:
+            raise BadInput(f"{receiver.ca_file}: ca_file: {error.strerror}") from error
+        self._http = httpx.Client(timeout=REQUEST_S, verify=trust, headers={"user-agent": "hopsight"})
+
+    def start(self) -> None:
+        threading.Thread(target=self._run, name=f"{self.kind}-{self.name}", daemon=True).start()
+
+    def stop(self) -> None:
+        self._stopped.set()
+
+    @abstractmethod
+    def _step(self) -> None:
+        """Waits for something to deliver, though not for ever, and tries once."""
+
+    def _call(self, method: str, url: str, headers: dict[str, str], body: bytes | None = None) -> httpx.Response:
+        try:
+            response = self._http.request(method, url, headers=headers, content=body)
+        except httpx.HTTPError as error:
+            raise Undelivered(str(error) or type(error).__name__) from error
+        if not response.is_success:
+            raise Undelivered(f"it answers {response.status_code} {response.reason_phrase}")
+        return response
+
+    def _post(self, url: str, headers: dict[str, str], body: bytes) -> None:
+        self._call("POST", url, headers | {"content-type": "application/json"}, body)
+        self.counters["delivered"] += 1
+        self._clear_trouble()
+
+    def _clear_trouble(self) -> None:
+        if self.trouble:
+            log.info(f"{self.kind} {self.name} is getting alerts again")
+        self.trouble = None
+
+    def _run(self) -> None:
+        retry_s = FIRST_RETRY_S
+        while not self._stopped.is_set():
+            try:
+                self._step()
+                retry_s = FIRST_RETRY_S
+            except LedgerUnavailable:  # the tracker reports that
+                self._stopped.wait(FIRST_RETRY_S)
+            except Exception as error:  # whatever it was, deliveries must go on
+                trouble = f"{self.kind} {self.name} is not getting alerts: {error}"
+                if not self.trouble:
+                    log.warning(trouble, exc_info=not isinstance(error, Undelivered))
+                self.counters["failed"] += 1
+                self.trouble = trouble
+                self._stopped.wait(retry_s)
+                retry_s = min(2 * retry_s, self.longest_retry_s)
+        self._http.close()

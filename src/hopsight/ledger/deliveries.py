@@ -1,0 +1,53 @@
+"""How far into the alert feed each webhook has got, and whether an api node is sending it the next event."""
+
+import secrets
+
+from pydantic import BaseModel, Field
+
+from hopsight.ledger import keys
+from hopsight.ledger.etcd import Etcd, found, get, get_under, put, times_written, written
+
+
+class Progress(BaseModel, frozen=True):
+    position: int  # of the last event that the receiver accepted
+    claimed: str | None = None  # drawn anew for each attempt, so that a node knows its own claim
+    writes: int = Field(0, exclude=True)  # how often the key was put; each change is a compare-and-set on it
+
+
+class Deliveries:
+    """Thread-safe. Any method may raise LedgerUnavailable."""
+
+    def __init__(self, etcd: Etcd) -> None:
+        self._etcd = etcd
+
+    def read(self, webhook: str) -> Progress | None:
+        (stored,) = self._etcd.read(get(keys.named(keys.DELIVERY, webhook)))
+        if not stored:
+            return None
+        return Progress.model_validate_json(stored[0].value).model_copy(update={"writes": times_written(stored)})
+
+    def backlogs(self) -> dict[str, int]:
+        """How many events each webhook has yet to accept."""
+        stored, counter = self._etcd.read(get_under(keys.DELIVERY), get(keys.ALERT_COUNTER))
+        progress = {
+            keys.name_in(keys.DELIVERY, entry.key): Progress.model_validate_json(entry.value) for entry in stored
+        }
+        return {webhook: times_written(counter) - reached.position for webhook, reached in progress.items()}
+
+    def begin(self, webhook: str, position: int) -> None:
+        """Does nothing if the webhook has begun already."""
+        self._write(webhook, Progress(position=position, writes=1))
+
+    def claim(self, webhook: str, seen: Progress) -> Progress | None:
+        """None if anything has changed since `seen`."""
+        claim = Progress(position=seen.position, claimed=secrets.token_hex(8), writes=seen.writes + 1)
+        return claim if self._write(webhook, claim) else None
+
+    def release(self, webhook: str, claim: Progress, position: int) -> None:
+        """Does nothing if the claim was taken over, so a position never goes back."""
+        self._write(webhook, Progress(position=position, writes=claim.writes + 1))
+
+    def _write(self, webhook: str, progress: Progress) -> bool:
+        key, value = keys.named(keys.DELIVERY, webhook), progress.model_dump_json().encode()
+        reply = self._etcd.txn([written(key, progress.writes - 1)], [put(key, value)], [get(key)])
+        return reply.succeeded or any(stored.value == value for stored in found(reply)[0])

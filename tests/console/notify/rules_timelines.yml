@@ -1,0 +1,36 @@
+# For `promtool test rules`.
+rule_files: [../../../deploy/monitoring/rules.yml]
+evaluation_interval: 10s
+tests:
+  - name: one blind api node is not a blind system, and two are
+    interval: 1m
+    input_series:
+      - {series: 'hopsight_blind{instance="a"}', values: 1 1 1 1 1 1}
+      - {series: 'hopsight_blind{instance="b"}', values: 0 0 0 1 1 1}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HopsightBlind, exp_alerts: []}
+      - eval_time: 4m
+        alertname: HopsightBlind
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "hopsight has no quorum or no fresh analysis, so no switch is watched."}
+
+  - name: a dead prober that two api nodes report is one alert
+    interval: 1m
+    input_series:
+      - {series: 'hopsight_node_up{instance="a", role="prober", node="prober-1"}', values: 1 0 0 0}
+      - {series: 'hopsight_node_up{instance="b", role="prober", node="prober-1"}', values: 1 0 0 0}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: HopsightNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warning, role: prober, node: prober-1}
+            exp_annotations: {summary: The prober on prober-1 is not reporting.}
+
+  - name: silence is an alert
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: HopsightDown
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No api node answers, so nobody is being told of switch faults."}

@@ -1,0 +1,92 @@
+import signal
+import time
+
+import httpx
+import pytest
+
+from hopsight.console.client import Client
+from hopsight.console.notify.alertmanager import REPEAT_S
+
+pytestmark = pytest.mark.cluster
+
+
+def test_every_peer_pages_in_order_across_our_restarts_and_theirs(desk, tools, notify):
+    pagers = [tools.receiver(), tools.receiver()]
+    steady, restarting = peers = [tools.alertmanager(pager) for pager in pagers]
+    notify(alertmanagers={"a": {"url": steady.url}, "b": {"url": restarting.url}}, labels={"site": "larkfield"})
+
+    desk.append("tor-0-1", loss=0.0011)
+    desk.until(lambda: all(pager.pages("tor-0-1") == ["firing"] for pager in pagers), 2)
+    alert = steady.alerts()["tor-0-1"]
+    assert alert["labels"]["site"] == "larkfield"
+    assert alert["annotations"]["summary"].startswith("tor-0-1 drops 0.11% of packets")
+    desk.until(lambda: all(any(request.path == "/heartbeat" for request in pager.requests) for pager in pagers))
+
+    restarting.kill()
+    desk.supervisor.kill("api-0")
+    desk.append("tor-0-2")
+    with Client(desk.addresses) as client:
+        client.ack("tor-0-1", "ada", "")
+        desk.until(lambda: pagers[0].pages("tor-0-2") == ["firing"], 2)
+        desk.until(lambda: "alertmanager b is not getting alerts" in " ".join(client.status().troubles))
+    restarting.start()
+    desk.until(lambda: restarting.alerts().keys() == {"tor-0-1", "tor-0-2"})
+    assert "ada" in restarting.alerts()["tor-0-1"]["annotations"]["acknowledged"]
+
+    desk.supervisor.kill("api-1")
+    desk.append("tor-0-1", "resolved")
+    desk.supervisor.start("api-0", "api-1")
+    desk.until(lambda: all(peer.alerts().keys() == {"tor-0-2"} for peer in peers), 30)
+    desk.until(lambda: pagers[0].pages("tor-0-1") == ["firing", "resolved"])
+
+    desk.append("tor-0-1")
+    desk.until(lambda: pagers[0].pages("tor-0-1") == ["firing", "resolved", "firing"], 3)
+    assert pagers[0].pages("tor-0-2") == ["firing"]
+
+
+def test_neither_a_paused_api_node_nor_a_paused_peer_reopens_a_resolved_alert(desk, tools, notify):
+    pager = tools.receiver()
+    peer = tools.alertmanager(pager)
+    notify(alertmanagers={"a": {"url": peer.url}})
+    desk.append("tor-1-1")
+    desk.until(lambda: pager.pages("tor-1-1") == ["firing"])
+
+    peer.process.send(signal.SIGSTOP)
+    time.sleep(REPEAT_S + 0.5)  # each api node now has a request waiting at it
+    desk.supervisor.pause("api-0")
+    desk.append("tor-1-1", "resolved")
+    peer.process.send(signal.SIGCONT)
+    desk.until(lambda: pager.pages("tor-1-1") == ["firing", "resolved"])
+    desk.supervisor.resume("api-0")
+    time.sleep(3)
+    assert (pager.pages("tor-1-1"), peer.alerts()) == (["firing", "resolved"], {})
+
+
+def test_a_late_firing_is_put_right_and_a_fast_clock_does_not_delay_a_resolution(desk, tools, notify):
+    peer = tools.alertmanager(tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}})
+    firing = desk.append("tor-1-2")
+    desk.until(lambda: "tor-1-2" in peer.alerts())
+    late = {field: peer.alerts()["tor-1-2"][field] for field in ("labels", "startsAt", "endsAt")}
+
+    ahead = {"seq": firing.seq + 1, "state": "resolved", "at": time.time() + 30}
+    assert desk.ledger.append_alert(firing.model_copy(update=ahead))
+    desk.until(lambda: not peer.alerts(), 2)
+    httpx.post(f"{peer.url}/api/v2/alerts", json=[late]).raise_for_status()
+    desk.until(lambda: not peer.alerts(), REPEAT_S + 2)
+
+
+def test_the_heartbeat_stops_while_hopsight_is_blind(desk, tools, notify):
+    peer = tools.alertmanager(tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}})
+    desk.until(lambda: peer.alerts("HopsightHeartbeat"))
+    desk.view = None
+    for address in desk.addresses:
+        with Client([address]) as client:
+            desk.until(lambda client=client: client.status().blind)
+    desk.append("tor-1-3")
+    desk.until(lambda: "tor-1-3" in peer.alerts())
+    beat = peer.alerts("HopsightHeartbeat")
+    desk.append("tor-1-4")
+    desk.until(lambda: "tor-1-4" in peer.alerts())
+    assert peer.alerts("HopsightHeartbeat") == beat

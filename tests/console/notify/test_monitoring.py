@@ -1,0 +1,66 @@
+import re
+import subprocess
+import time
+from pathlib import Path
+
+import httpx
+import pytest
+import yaml
+from prometheus_client.parser import text_string_to_metric_families
+
+from hopsight.console.counters import COUNTERS
+from hopsight.lab.cluster import Cluster
+from hopsight.lab.scenario import Scenario
+from hopsight.records import Notice, Outcome, Reason
+
+FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 20}
+FAULT = {"at": 0, "for": 30, "kind": "loss", "switch": "tor-0-1", "rate": 0.001, "direction": "down"}
+
+
+def rules_of(tools) -> list[dict]:
+    return yaml.safe_load((tools.shipped / "rules.yml").read_text())["groups"][0]["rules"]
+
+
+def test_promtool_accepts_the_shipped_configuration_and_the_rules_fire_when_they_should(tools):
+    promtool = tools.program("promtool")
+    subprocess.run([promtool, "check", "config", "--lint-fatal", tools.shipped / "prometheus.yml"], check=True)
+    subprocess.run([promtool, "test", "rules", Path(__file__).with_name("rules_timelines.yml")], check=True)
+
+
+def test_the_runbook_explains_every_word_that_an_engineer_may_be_shown(tools):
+    runbook = (tools.shipped.parents[1] / "docs" / "runbook.md").read_text()
+    words = [*Reason.__members__, *Outcome.__members__, *Notice.model_json_schema()["properties"]["kind"]["enum"]]
+    words += [rule["alert"] for rule in rules_of(tools)] + [name for role in COUNTERS.values() for name in role]
+    assert [word for word in words if f"`{word}`" not in runbook] == []
+
+
+@pytest.mark.cluster
+def test_a_fault_pages_within_10_s_and_prometheus_sees_every_role_and_a_dead_node(tools, until, tmp_path):
+    pager = tools.receiver()
+    alertmanager = tools.alertmanager(pager)
+    scenario = Scenario.model_validate({"duration": 30, "fabric": FABRIC, "events": [FAULT]})
+    cluster = Cluster(scenario, tmp_path / "cluster")
+    (cluster.folder / "hook.secret").write_text("whsec_" + "A" * 32)
+    hook = {"url": tools.receiver().url, "secret_file": "hook.secret"}
+    tools.configure(cluster.config_path, alertmanagers={"a": {"url": alertmanager.url}}, webhooks={"b": hook})
+    prometheus = tools.prometheus(cluster.addresses)
+    with cluster:
+        cluster.wait_until_ready()
+        onset = time.monotonic()
+        cluster.lab.begin(0)
+        until(lambda: pager.pages("tor-0-1") == ["firing"], 10)
+        print(f"paged {next(r.seen_at for r in pager.requests if r.path == '/network') - onset:.2f} s after the onset")
+
+        until(lambda: prometheus.values('sum(hopsight_open_alerts{state="firing"})') == [len(cluster.addresses)], 20)
+        assert prometheus.values("min(hopsight_node_up) * min(hopsight_store_up) * min(up)") == [1]
+        for counter in ("prober_probes_sent", "analyzer_copies_received", "localizer_trails"):
+            until(lambda counter=counter: prometheus.values(f"hopsight_{counter}_total > 0"))
+        text = httpx.get(f"http://{cluster.addresses[0]}/metrics").text
+        subprocess.run([tools.program("promtool"), "check", "metrics"], input=text, text=True, check=True)
+        assert "tor-" not in text
+        served = {sample.name for family in text_string_to_metric_families(text) for sample in family.samples}
+        assert {name for rule in rules_of(tools) for name in re.findall(r"hopsight_\w+", rule["expr"])} <= served
+
+        cluster.nodes.kill("analyzer-1", "store-1")
+        until(lambda: len(prometheus.values('ALERTS{alertname="HopsightNodeDown", node="analyzer-1"}')) == 2, 20)
+        until(lambda: prometheus.values('ALERTS{alertname="HopsightStoreDown", node="store-1"}'))
