@@ -13,6 +13,7 @@ import hmac
 import time
 from collections import Counter, deque
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import msgpack
@@ -25,6 +26,8 @@ from hopsight.security.curve import Curve
 
 HEARTBEAT_S, LIVE_S, STALE_S = 0.25, 1.2, 3.0
 QUEUE_LETTERS, MAX_LETTER_BYTES, SEAL_BYTES = 1000, 64 << 20, 16
+MAX_NESTING = 8
+MALFORMED = (ValueError, TypeError, LookupError)  # what `decode` raises
 
 _TUPLES = (tuple, *RECORDS, *MESSAGES)
 _DTYPES = [COPY, *map(np.dtype, ("u4", "i4", "f4"))]
@@ -43,12 +46,14 @@ def _extend(value: Any) -> object:
     return msgpack.ExtType(_TUPLES.index(type(value)), encode(list(value)))
 
 
-def decode(encoded: bytes) -> Any:
-    return msgpack.unpackb(encoded, ext_hook=_restore)
+def decode(encoded: bytes, depth: int = 0) -> Any:
+    if depth > MAX_NESTING:  # each level takes so much of the C stack that Python's own limit comes too late
+        raise ValueError("nested too deeply")
+    return msgpack.unpackb(encoded, ext_hook=partial(_restore, depth + 1))
 
 
-def _restore(code: int, encoded: bytes) -> object:
-    fields = decode(encoded)
+def _restore(depth: int, code: int, encoded: bytes) -> object:
+    fields = decode(encoded, depth)
     if code == _ARRAY:
         return np.frombuffer(bytearray(fields[2]), _DTYPES[fields[0]]).reshape(fields[1])
     return _TUPLES[code](*fields) if code else tuple(fields)
@@ -160,7 +165,7 @@ class Mailbox:
         peer.echo = max(peer.echo, echo)
         try:
             return (label.partition("/")[2], decode(letter[body:])) if len(letter) > body else None
-        except (ValueError, TypeError, LookupError):
+        except MALFORMED:
             self.counters["letters_malformed"] += 1
             return None
 

@@ -89,3 +89,30 @@ def test_old_files_are_dropped_and_a_cursor_into_them_says_so(stores):
     for cursor in (299, 304):
         with pytest.raises(BadCursor):
             stores.feed(cursor)
+
+
+def test_an_s3_archive_gives_back_what_it_took_and_an_outage_loses_nothing(start_stores, tmp_path, monkeypatch):
+    with closing(Ports()) as ports, ExitStack() as stack:
+        stores, lockdown = start_stores(), Lockdown(tmp_path, ports.take)
+        keys.make_keys(stores.config, tmp_path / "keys")
+        server = lockdown.objects
+        stack.callback(server.stop)
+        server.start(tmp_path / "s3.log")
+        stores.config.archive.url = server.url
+        for name, value in server.environment.items():
+            monkeypatch.setenv(name, value)
+        mover, sealed = Archiver(stores.config, stores.ledger), stores.seal_batches(20)
+        mover.archive_next()
+
+        server.stop()
+        sealed += stores.seal_batches(20)
+        with pytest.raises(ArchiveUnavailable):
+            mover.archive_next()
+        with pytest.raises(ArchiveUnavailable):
+            stores.feed()
+
+        server.start(tmp_path / "s3.log")
+        mover.archive_next()
+        assert stores.ledger.room().unarchived_seals == 0
+        assert stores.feed()[0] == sealed
+        assert stores.history().find_seal(sealed[3]).paths == b"paths"

@@ -37,13 +37,13 @@ class ObjectStore:
         self._folder, self._tls = folder, tls
         self._ports = {flag: take_port() for flag in PORTS}
         self._server: ProcessGroup | None = None
-        self._endpoint = {
+        self.endpoint = {
             "endpoint_override": f"{LOOPBACK}:{self._ports['s3.port']}",
             "region": "us-east-1",
             "tls_ca_file_path": str(tls.authority),
         }
         self._access_key, self._secret_key = secrets.token_hex(10), secrets.token_hex(20)
-        self.url = f"s3://{BUCKET}/archive?{urlencode(self._endpoint)}"
+        self.url = f"s3://{BUCKET}/archive?{urlencode(self.endpoint)}"
         self.environment = {"AWS_ACCESS_KEY_ID": self._access_key, "AWS_SECRET_ACCESS_KEY": self._secret_key}
 
     def start(self, log: Path) -> None:
@@ -75,7 +75,7 @@ class ObjectStore:
             secret_key=self._secret_key,
             allow_bucket_creation=True,
             retry_strategy=pyarrow.fs.AwsStandardS3RetryStrategy(max_attempts=1),
-            **self._endpoint,
+            **self.endpoint,
         )
 
     def _await_bucket(self, log: Path) -> None:

@@ -3,7 +3,7 @@
 import contextlib
 import socket
 
-from hopsight.config import Config, split_address
+from hopsight.config import LOOPBACK, Config, is_loopback, split_address
 from hopsight.lab.network.model import Network
 
 CHECK_EVERY_S, PATIENCE_S = 0.1, 1.0
@@ -16,6 +16,8 @@ class HealthCheck:
         self._addresses = {name: split_address(str(config.analyzers[name].health)) for name in network.analyzers}
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._socket.setblocking(False)
+        if all(is_loopback(str(config.analyzers[name].health)) for name in network.analyzers):
+            self._socket.bind((LOOPBACK, 0))  # left to itself, it would listen on every interface
 
     def check(self, now: float) -> None:
         """Reads the echoes of the last round, moves switches if it must, and starts the next round."""

@@ -1,0 +1,63 @@
+"""What encrypting the mail costs: the CPU of a sender and a receiver together, for letters of several sizes."""
+
+import statistics
+import tempfile
+import time
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+
+from hopsight.config import Config
+from hopsight.lab.ports import Ports
+from hopsight.mailbox import Mailbox
+from hopsight.messages import ANALYZER, COPY, LOCALIZER, Copies
+
+COPIES_PER_LETTER = (1, 100, 10_000)
+IN_FLIGHT, RUN_S, RUNS = 8, 1.0, 3
+
+
+def configure(secret_file: Path, ports: Ports, encrypt_mail: bool) -> Config:
+    settings = {
+        "topology": "unused",
+        "secret_file": secret_file,
+        "probers": {"unused": {"mailbox": ports.take(), "replies": 1, "gateway": 1}},
+        "analyzers": {"a": {"mailbox": ports.take(), "localizer": ports.take(), "capture": 1, "health": 1}},
+        "etcd": [1],
+        "apis": {"unused": {"http": 1}},
+        "security": {"encrypt_mail": encrypt_mail},
+    }
+    return Config.model_validate(settings)
+
+
+def cpu_us_per_letter(config: Config, letter: Copies) -> float:
+    with closing(Mailbox(config, ANALYZER, "a")) as sender, closing(Mailbox(config, LOCALIZER, "a")) as receiver:
+        while not (sender.live(LOCALIZER) and receiver.live(ANALYZER)):
+            sender.collect()
+            receiver.collect()
+            time.sleep(0.01)
+        sent, received, until, cpu_before_s = 0, 0, time.monotonic() + RUN_S, time.process_time()
+        while time.monotonic() < until:
+            sender.collect()
+            for _ in range(IN_FLIGHT):
+                sender.send(LOCALIZER, "a", letter)
+            sent += IN_FLIGHT
+            while received < sent and receiver.inbox.poll(1000):
+                received += len(receiver.collect())
+        return 1e6 * (time.process_time() - cpu_before_s) / received
+
+
+def main() -> None:
+    with tempfile.NamedTemporaryFile(buffering=0) as secret, closing(Ports()) as ports:
+        secret.write(b"the benchmark's own secret")
+        for copies in COPIES_PER_LETTER:
+            letter = Copies(np.zeros(copies, COPY))
+            plain_us, encrypted_us = (
+                statistics.median(cpu_us_per_letter(configure(Path(secret.name), ports, on), letter) for _ in range(RUNS))
+                for on in (False, True)
+            )
+            print(f"{letter.records.nbytes:7,} bytes: {plain_us:6.1f} us plain, {encrypted_us:6.1f} us encrypted")
+
+
+if __name__ == "__main__":
+    main()
