@@ -4,7 +4,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH)
 # The requirements files pin every package, so pip has nothing to resolve.
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-deps
 
-.PHONY: setup runtime demo lint test bench chaos linux-lab
+.PHONY: setup runtime demo lint test bench chaos fuzz linux-lab
 
 setup: runtime .venv/dev-installed
 	$(BIN)/hopsight compile
@@ -33,6 +33,9 @@ linux-lab: runtime
 	@sh scripts/linux-lab-packages.sh
 	@rm -rf out/linux-lab
 	@$(BIN)/hopsight lab linux --out out/linux-lab
+
+fuzz: runtime
+	@$(BIN)/python benchmarks/fuzz_parsers.py
 
 .venv/installed: requirements.txt pyproject.toml
 	test -x $(BIN)/pip || sh scripts/toolchain.sh venv $(PYTHON)

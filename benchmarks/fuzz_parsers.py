@@ -173,7 +173,9 @@ def fuzz_join(traffic: Traffic, chance: Random, tally: Counter[str]) -> Iterator
     with showing(lambda: records.tobytes().hex()):
         while True:
             records = dice.choice(true, ROUND)
-            records["switch"] = np.where(dice.random(ROUND) < 0.5, dice.choice(true["switch"], ROUND), records["switch"])
+            records["switch"] = np.where(
+                dice.random(ROUND) < 0.5, dice.choice(true["switch"], ROUND), records["switch"]
+            )
             raw = records.view(np.uint8).reshape(ROUND, -1)
             raw[np.arange(ROUND), dice.integers(raw.shape[1], size=ROUND)] ^= dice.integers(1, 256, ROUND, np.uint8)
             converse(traffic, records, np.flatnonzero(dice.random(traffic.plan.count) < 0.3).astype(np.uint32), tally)
@@ -263,7 +265,9 @@ def main() -> None:
         for number in range(rounds):
             next(fuzzers[number % len(fuzzers)])
         fates = ", ".join(f"{fate} {count:,}" for fate, count in sorted(tally.items()))
-        print(f"{name} survived {rounds * ROUND:,} inputs in {time.monotonic() - started_at:.0f} s: {fates}", flush=True)
+        print(
+            f"{name} survived {rounds * ROUND:,} inputs in {time.monotonic() - started_at:.0f} s: {fates}", flush=True
+        )
 
 
 if __name__ == "__main__":

@@ -53,7 +53,9 @@ def main() -> None:
         for copies in COPIES_PER_LETTER:
             letter = Copies(np.zeros(copies, COPY))
             plain_us, encrypted_us = (
-                statistics.median(cpu_us_per_letter(configure(Path(secret.name), ports, on), letter) for _ in range(RUNS))
+                statistics.median(
+                    cpu_us_per_letter(configure(Path(secret.name), ports, on), letter) for _ in range(RUNS)
+                )
                 for on in (False, True)
             )
             print(f"{letter.records.nbytes:7,} bytes: {plain_us:6.1f} us plain, {encrypted_us:6.1f} us encrypted")

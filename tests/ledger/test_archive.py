@@ -1,16 +1,22 @@
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 
 import duckdb
 import pytest
+from pyarrow.fs import FileSelector
 
+from hopsight.lab.lockdown import Lockdown
+from hopsight.lab.objects import BUCKET
+from hopsight.lab.ports import Ports
 from hopsight.ledger import archiver
 from hopsight.ledger.archive import ArchiveUnavailable
 from hopsight.ledger.archiver import SECONDS_PER_DAY, Archiver
 from hopsight.ledger.history import BadCursor
 from hopsight.ledger.outcomes import outcome_of
 from hopsight.records import Intent, Outcome, batch_id
+from hopsight.security import keys
 
 pytestmark = pytest.mark.cluster
 
@@ -116,3 +122,6 @@ def test_an_s3_archive_gives_back_what_it_took_and_an_outage_loses_nothing(start
         assert stores.ledger.room().unarchived_seals == 0
         assert stores.feed()[0] == sealed
         assert stores.history().find_seal(sealed[3]).paths == b"paths"
+        mover.expire(time.time() + 8 * SECONDS_PER_DAY)
+        left = server.files().get_file_info(FileSelector(BUCKET, recursive=True))
+        assert not [file for file in left if file.extension == "parquet"]

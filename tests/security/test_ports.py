@@ -199,5 +199,4 @@ def test_schemathesis_draws_no_server_error(cluster: Cluster, tmp_path: Path, re
     command += [f"--tls-verify={cluster.config.security.https.authority}"]
     command += [f"--header=Authorization: Bearer {cluster.lockdown.token}"]
     ran = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, env=os.environ | {"NO_PROXY": LOOPBACK})
-    print(ran.stdout)
-    assert ran.returncode == 0, ran.stderr
+    assert ran.returncode == 0, ran.stdout + ran.stderr

@@ -1,6 +1,7 @@
 """A real S3-compatible server for a local cluster's archive: SeaweedFS, on loopback, with TLS and an access key."""
 
 import json
+import os
 import secrets
 import shutil
 import sysconfig
@@ -34,6 +35,8 @@ class ObjectStore:
     """`url` is for the configuration's archive, and `environment` holds the access key."""
 
     def __init__(self, folder: Path, take_port: Callable[[], int], tls: Tls) -> None:
+        # Here and in the nodes, Amazon's library would otherwise call 169.254.169.254 to ask where it is running.
+        os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
         self._folder, self._tls = folder, tls
         self._ports = {flag: take_port() for flag in PORTS}
         self._server: ProcessGroup | None = None
