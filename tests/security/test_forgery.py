@@ -22,10 +22,17 @@ OVERHEARD, FORGED = 4, 12  # for each delivery
 SCENARIO = {
     "seed": 4,
     "duration": 12,
-    "fabric": {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 4},
+    "fabric": {
+        "pods": 2,
+        "tors_per_pod": 2,
+        "leaves_per_pod": 2,
+        "spines_per_plane": 2,
+        "borders": 2,
+        "hosts_per_tor": 4,
+    },
     "noise": {"mirror_loss": 0.01, "mirror_delay_ms": [5, 200], "busy_hosts": 0.01},
     "events": [{"at": 2, "for": 6, "kind": "loss", "switch": "tor-0-1", "rate": 0.01, "direction": "down"}],
-}  # fmt: skip
+}
 
 
 class Attacker:

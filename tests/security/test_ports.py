@@ -185,7 +185,7 @@ def test_outcomes_reach_the_s3_archive_which_takes_only_its_key(cluster: Cluster
     assert any(page.table.num_rows for page in cluster.client.read_outcomes(sample=101))
     assert not cluster.config.archive.path.exists()
     for key in ({"anonymous": True}, {"access_key": "someone", "secret_key": "else"}):
-        with pytest.raises(OSError, match="ACCESS_DENIED|InvalidAccessKeyId|INVALID_ACCESS_KEY_ID"):
+        with pytest.raises(OSError, match=r"ACCESS_DENIED|InvalidAccessKeyId|INVALID_ACCESS_KEY_ID"):
             pyarrow.fs.S3FileSystem(**cluster.lockdown.objects.endpoint, **key).open_input_file(path)
 
 
