@@ -30,6 +30,7 @@ from hopsight.topology.load import build_fabric
 
 BOOT, WARM_UP_S = 1000.0, 3.0  # a monotonic clock does not start at 0 either
 ZERO = BOOT + WARM_UP_S
+DRAINS_PER_S = 8  # a dead switch can fill the recorder in less than a second
 SAMPLE = 211  # of the probes that no switch harmed, the ground truth keeps one in so many
 
 
@@ -79,8 +80,9 @@ class Simulation:
     def run(self) -> Record:
         truth, readings, view = [], [], console.Reading()
         for second in range(-1, math.ceil(self.scenario.duration) + READ_AFTER_END_S + 1):
-            self._agenda.run_until(now := ZERO + second)
-            truth.append(self._network.recorder.drain())
+            for now in np.linspace(ZERO + second - 1, ZERO + second, DRAINS_PER_S + 1)[1:].tolist():
+                self._agenda.run_until(now)
+                truth.append(self._network.recorder.drain())
             view = view.followed_by(self._ledger.views, now)
             alerting = [name for name, event in self._ledger.latest_alerts().items() if event.state != "resolved"]
             report = console.Picture(self.site.fabric, view, alerting, now).report()

@@ -1,0 +1,67 @@
+"""The production cores in virtual time. These are small versions of benchmarks/accuracy.py and false_alarms.py."""
+
+from pathlib import Path
+
+import pytest
+
+from hopsight.inputs import BadInput
+from hopsight.lab.scenario import Scenario, SwitchFault, load_scenario
+from hopsight.lab.sim.campaigns import CAMPAIGNS
+from hopsight.lab.sim.draws import undecidable
+from hopsight.lab.sim.findings import Findings, findings_of
+from hopsight.lab.sim.simulation import Simulation
+
+DRILLS = Path(__file__).parents[3] / "drills"
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+
+
+def scenario_of(*events: dict, duration: float = 11, **fabric: object) -> Scenario:
+    fields = {"fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
+    return Scenario.model_validate({"duration": duration, "events": events, **fields})
+
+
+def simulate(scenario: Scenario) -> Findings:
+    return findings_of(Simulation(scenario).run())
+
+
+def test_a_seed_replays_exactly() -> None:
+    scenario = scenario_of({"at": 1, "kind": "loss", "switch": "tor-0-1", "rate": 0.001}, duration=5)
+    first, second = (Simulation(scenario).run() for _ in range(2))
+    assert first.firing
+    assert (first.alerts, first.run) == (second.alerts, second.run)
+
+
+def test_only_a_drill_fails_processes() -> None:
+    with pytest.raises(BadInput, match="only a drill"):
+        Simulation(load_scenario(DRILLS / "crashes.yaml"))
+
+
+def test_a_fault_that_no_probe_meets_is_reported_as_missed() -> None:
+    findings = simulate(scenario_of({"at": 1, "kind": "loss", "switch": "tor-0-1", "rate": 1, "direction": "across"}))
+    assert findings.timings[0].late
+    assert "never alerted" in findings.problems[0]
+
+
+def test_a_fault_is_found_next_to_a_known_one() -> None:
+    known = {"at": 0, "kind": "loss", "switch": "leaf-1-0", "rate": 0.001, "direction": "up"}
+    beside = {"at": 2, "kind": "loss", "switch": "tor-1-2", "rate": 0.001, "direction": "up", "stage": "egress"}
+    assert not simulate(scenario_of(known, beside | {"eats_mirror": True}, duration=12, mirror_egress=False)).problems
+
+
+def test_a_very_bad_link_is_not_pinned_on_its_sound_end_alone() -> None:
+    link = {"at": 1, "kind": "loss", "switch": "tor-1-2", "peer": "leaf-1-0", "stage": "egress", "rate": 0.86}
+    assert not simulate(scenario_of(link, duration=6, erspan=1)).problems
+
+
+@pytest.mark.parametrize(("name", "seed"), [("quiet", 0), ("whisper", 0), ("mixed", 0), ("innocent", 0), ("innocent", 1)])
+def test_a_random_scenario_keeps_the_promises(name: str, seed: int) -> None:
+    assert not simulate(CAMPAIGNS[name](seed)).problems
+
+
+def test_the_quiet_campaign_draws_every_decidable_case() -> None:
+    scenarios = [CAMPAIGNS["quiet"](seed) for seed in range(100)]
+    faults = [(event, s.fabric) for s in scenarios for event in s.events if isinstance(event, SwitchFault)]
+    assert not any(undecidable(fault, shape) for fault, shape in faults)
+    cases = {(fault.switch.split("-")[0], fault.direction, fault.stage, fault.eats_mirror) for fault, _ in faults}
+    assert len(cases) == 4 * 4 * 2 * 2 - 5  # a ToR has no `across`, and cannot be seen to eat replies
