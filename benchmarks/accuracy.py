@@ -49,7 +49,8 @@ def compare(job: tuple[str, int]) -> tuple[str, dict[str, tuple[list[Timing], in
 
     simulation = Simulation(CAMPAIGNS[name](seed), sealed)
     records = {OURS: simulation.run()}
-    for problem in findings_of(records[OURS]).problems[:3]:
+    findings = findings_of(records[OURS])
+    for problem in [*(timing for timing in findings.timings if timing.late), *findings.problems[:3]]:
         print(f"{name} --seed {seed}: {problem}", flush=True)
     for method, rule in rules.items():
         names = simulation.site.fabric.names
@@ -106,6 +107,9 @@ def main(quiet: int = 3000, whisper: int = 300, rates: int = 400, seed: int = 0,
         print(f"\n{name}")
         for method, found in methods.items():
             print(f"  {method:<37} {summary(found)}; {wronged[name, method]} healthy switches named")
+        for behind_surge, label in ((True, "at the ports of stalled hosts"), (False, "everywhere else")):
+            some = [timing for timing in methods[OURS] if timing.behind_surge == behind_surge]
+            print(f"    ours, {label:<29} {summary(some)}")
         in_time = np.mean([not timing.late for timing in methods[OURS]])
         held &= bool(in_time >= MUST_BE_IN_TIME.get(name, 0)) and not wronged[name, OURS]
     if plot:

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass, field
+from itertools import product
 
 from hopsight.localizer.boundaries import AFTER, BEFORE, LIKELY, Clue, Hop, Path, Symptom
 from hopsight.plan import Flow
@@ -20,7 +21,7 @@ class Culprit:
     switch: int
     share: float  # of the probes in flows that it harms
     losing_at: float
-    sides: set[int]
+    harms: set[tuple[int, bool, bool]]  # see Finding.harms
     peer: int | None = None
     recheck: list[tuple[int, Flow]] = field(default_factory=list)  # none for a switch that may not be named
     belief: float = MOST_BELIEF
@@ -31,11 +32,12 @@ class Culprit:
         share = alert.loss.estimate if alert.loss and alert.kind in ("loss", "corruption") else 1.0
         flows = [(prober, Flow(port, payload, nic, tuple(way))) for prober, port, payload, nic, *way in alert.recheck]
         sides = {True: {BEFORE}, False: {AFTER}, None: {BEFORE, AFTER}}[alert.eats_copies]
-        return cls(fabric.number[alert.switch], share, now, sides, fabric.number.get(alert.peer or ""), flows)
+        harms = set(product(sides, (False, True), (False, True)))
+        return cls(fabric.number[alert.switch], share, now, harms, fabric.number.get(alert.peer or ""), flows)
 
     def strikes(self, hop: Hop, side: int) -> bool:
         far_end = hop.switch == self.peer and self.switch == (hop.following if side == AFTER else hop.source)
-        return far_end or (hop.switch == self.switch and side in self.sides)
+        return far_end or (hop.switch == self.switch and (side, hop.from_below, hop.to_below) in self.harms)
 
     def weight_in(self, clue: Clue) -> float:
         """The chance that a probe which this fault dropped would leave that clue."""

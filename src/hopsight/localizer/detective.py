@@ -82,9 +82,12 @@ class Detective:
 
     def _note_last_hop(self, path: Path, now: float) -> None:
         trail = path.trail
-        if trail.flow.nic >= 0 and trail.answered > trail.sent / 2:
-            host_side = max(point for point in path.points if point < 2 * trail.outward_hops)
-            singles = sum(f.runs for f in trail.breaks if f.point == host_side and 2 * f.runs > f.probes)
+        if trail.flow.nic < 0 or trail.answered <= trail.sent / 2:
+            return
+        host_side = max(point for point in path.points if point < 2 * trail.outward_hops)
+        singles = sum(f.runs for f in trail.breaks if f.point == host_side and 2 * f.runs > f.probes)
+        # Heavier loss elsewhere on the path breaks a stalled host's one silence into many.
+        if 2 * singles >= trail.sent - trail.answered:
             self._surveyor.lost_on_last_hop(path.switch_at(host_side), singles, now)
 
     def work(self, now: float, most_inquiries: int = 40) -> None:
@@ -104,19 +107,20 @@ class Detective:
     def _weigh(self, inquiry: Inquiry, symptom: Symptom, switch: int, now: float) -> None:
         near = {switch}.union(*(clue.switches() for clue in inquiry.clues if switch in clue.switches()))
         score, faults = inquiry.explain()
+        rivals = {inquiry.theory(fault).switch for fault in faults} | self.culprits.keys()
         faults = [fault for fault in faults if inquiry.theory(fault).switch in near]
         for fault in faults:
-            if (finding := decide(inquiry, score, fault, self._thresholds)) and self._settle(finding, now):
+            if (finding := decide(inquiry, score, fault, self._thresholds)) and self._settle(finding, rivals, now):
                 self._due[symptom, switch] = None  # what is left is weighed afresh
                 return
         for fault in [*faults, *filter(None, [inquiry.strongest(inquiry.about(switch))] if not faults else [])]:
             self._pursue(inquiry, fault, now)
             self._due.pop((symptom, inquiry.theory(fault).switch), None)
 
-    def _settle(self, finding: Finding, now: float) -> bool:
+    def _settle(self, finding: Finding, rivals: set[int], now: float) -> bool:
         """Names the switch if it was in view, and otherwise only remembers that the loss is there."""
         switch, since, mirrors = finding.switch, finding.clues[0].at, self._mirrors
-        shown, down = witnesses(finding), False
+        shown, down = witnesses(finding, rivals), False
         if finding.symptom is Symptom.DEAD_FLOW and not mirrors.heard(switch, since):
             # Dead, or only unmirrored? A dead switch also stops carrying the probes that bounce off it.
             down = not self._surveyor.carrying[switch] and not mirrors.bypassed[switch]
@@ -129,7 +133,7 @@ class Detective:
             return False  # it is in view, and more evidence will come
         share = 1.0 if finding.symptom is Symptom.DEAD_FLOW else finding.share
         culprit = self.culprits.setdefault(switch, Culprit(switch, share, now, set(), finding.peer))
-        culprit.sides |= finding.sides
+        culprit.harms |= finding.harms
         culprit.share, culprit.belief, culprit.losing_at, culprit.clean_probes = share, MOST_BELIEF, now, 0
         self.dossier.close(switch, share)
         for symptom in Symptom:

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from itertools import product
 
 import numpy as np
 
@@ -48,6 +49,16 @@ class Finding:
         return {place.side for hop, place in places if hop.switch == self.switch and place.weight >= LIKELY}
 
     @property
+    def harms(self) -> set[tuple[int, bool, bool]]:
+        """The side of the ingress copy, `from_below` and `to_below` of each way through it that is taken to be bad."""
+        trait, value = (self.theory.trait, self.theory.value) if self.theory.switch == self.switch else (blame.ANY, 0)
+        return {
+            (side, from_below, to_below)
+            for side, from_below, to_below in product(self.sides, (False, True), (False, True))
+            if trait >= blame.CHIP_IN or value == (0, from_below, to_below, from_below and to_below)[trait]
+        }
+
+    @property
     def share(self) -> float:
         return min(1.0, self.harmed / self.crossed)
 
@@ -79,14 +90,16 @@ def decide(inquiry: Inquiry, score: float, fault: Fault, thresholds: Thresholds)
     return Finding(theory, switch, peer, clues, crossed, margin) if margin >= thresholds.switch else None
 
 
-def witnesses(finding: Finding) -> list[Clue]:
-    """The clues that may be shown: the switch is at their boundary, and its mirror was working for them."""
+def witnesses(finding: Finding, rivals: set[int]) -> list[Clue]:
+    """The clues that may be shown: the switch is at their boundary, and its mirror was working for them. Those
+    that one of the other faulty switches could have caused are left out, if enough remain."""
     shown = []
     for clue in finding.clues:
         passed, missed = clue.path.by_switch[finding.switch]
         if finding.switch in clue.boundary() and (clue.symptom is Symptom.DEAD_FLOW or missed < 0.9 * passed):
             shown.append(clue)
-    return shown if sum(clue.count for clue in shown) >= LEAST_PROBES else []
+    undisputed = [clue for clue in shown if not clue.switches() & rivals - {finding.switch}]
+    return next((clues for clues in (undisputed, shown) if sum(clue.count for clue in clues) >= LEAST_PROBES), [])
 
 
 def firing(fabric: Fabric, finding: Finding, shown: list[Clue], down: bool, seq: int, at: float) -> AlertEvent:

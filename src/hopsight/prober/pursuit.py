@@ -23,7 +23,7 @@ TRACERS, SHORTEST_BURST, GLANCE, QUICK_BURST = 4, 32, 256, 4200
 # Burst lengths, as the probes that a fault at the promised rate would drop from them.
 CONFIRM_DROPS, PATIENT_DROPS, EVIDENCE_DROPS, SIBLING_DROPS = 4, 16, 3, 2
 SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING, FLOOD = 3, 3, 600, 500, 24
-LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 30.0
+LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, INSIST_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 1.0, 30.0
 LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
 URGENT, ORDINARY, SPARE = 0.0, 0.1, 0.5  # how much of an allowance each kind of need must leave
 
@@ -76,7 +76,9 @@ class Pursuit:
         self._heat = np.zeros(len(fabric))  # leads that crossed each switch lately
         self._wear = np.zeros(len(fabric))  # marked bursts at each place lately
         self._hot: set[int] = set()
-        self._taken = self._shed = 0.0
+        self._insisted_at: dict[int | frozenset[int], float] = {}
+        self._taken = self._shed = 0
+        self.followed = 1.0  # the share of recent leads that it could afford to take up
         self._pace, self._flooded = 1.0, False
         self.urgent = False  # a step towards an alert is waiting
 
@@ -88,10 +90,6 @@ class Pursuit:
     @property
     def idle(self) -> bool:
         return not self._orders and not self._waiting
-
-    @property
-    def followed(self) -> float:
-        return (self._taken + 20) / (self._taken + self._shed + 20)
 
     def order(self, order: Order, now: float) -> None:
         self._orders.append((now, order))
@@ -140,7 +138,7 @@ class Pursuit:
     def _advance(self, lead: Lead, focus: Focus, now: float) -> bool:
         """Takes the lead's next step. False if it has to wait for its turn."""
         explained = self._explained(lead)
-        if explained and not lead.insisted and not self._insist(lead):
+        if explained and not lead.insisted and not self._insist(lead, now):
             return True
         if lead.loss:
             return self._gather(lead, focus, now, explained)
@@ -164,7 +162,7 @@ class Pursuit:
             path = [*path, *self._fabric.above[last], *self._fabric.below[last]]  # it may have died at any of them
         return not self.losing.isdisjoint(path)
 
-    def _insist(self, lead: Lead) -> bool:
+    def _insist(self, lead: Lead, now: float) -> bool:
         """A known fault on the path may hide another. Try the same NIC by other paths; where there are none,
         follow the lead all the same as far as a small allowance goes. Returns whether to go on with this one."""
         self.counters["leads_explained"] += 1
@@ -174,7 +172,12 @@ class Pursuit:
             flow = lead.flow._replace(port=self._port())
             self._waiting.append(Lead(flow, lead.place, lead.born_at, reroutes=lead.reroutes + 1))
             return False
-        lead.insisted = (self._explained_racks if lead.flow.nic >= 0 else self._explained_tours).spend(1)
+        # Racks take turns, and so do known faults, or a loud one's leads would take the whole allowance.
+        turn = lead.place if lead.flow.nic >= 0 else frozenset(self.losing.intersection(lead.flow.waypoints))
+        self._insisted_at = {other: at for other, at in self._insisted_at.items() if now - at < INSIST_GAP_S}
+        allowance = self._explained_racks if lead.flow.nic >= 0 else self._explained_tours
+        if turn not in self._insisted_at and allowance.spend(1):
+            lead.insisted, self._insisted_at[turn] = True, now
         lead.loss = self._promised_loss  # an unmarked burst would only show the known fault again
         return lead.insisted
 
@@ -246,7 +249,9 @@ class Pursuit:
         self._pace = max(0.1, self._pace / 2) if congested else min(1.0, self._pace + 0.25)
         self._heat *= np.exp(-seconds / HEAT_S)
         self._wear *= np.exp(-seconds / 5)
-        self._taken, self._shed = (count * np.exp(-seconds / 5) for count in (self._taken, self._shed))
+        # An average of shares, since a flood's counts would outweigh the calm after it for half a minute.
+        self.followed += ((self._taken + 4) / (self._taken + self._shed + 4) - self.followed) * min(1.0, seconds / 2)
+        self._taken = self._shed = 0
         level, warm = self._fabric.level, self._heat > 0.1
         usual = (np.bincount(level, self._heat) / np.maximum(np.bincount(level, warm), 1))[level]
         self._hot = set(np.flatnonzero(self._heat > usual + 3 * np.sqrt(usual) + 1).tolist())

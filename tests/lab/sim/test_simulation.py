@@ -54,7 +54,9 @@ def test_a_very_bad_link_is_not_pinned_on_its_sound_end_alone() -> None:
     assert not simulate(scenario_of(link, duration=6, erspan=1)).problems
 
 
-@pytest.mark.parametrize(("name", "seed"), [("quiet", 0), ("whisper", 0), ("mixed", 0), ("innocent", 0), ("innocent", 1)])
+@pytest.mark.parametrize(
+    ("name", "seed"), [("quiet", 0), ("whisper", 0), ("mixed", 0), ("innocent", 0), ("innocent", 1)]
+)
 def test_a_random_scenario_keeps_the_promises(name: str, seed: int) -> None:
     assert not simulate(CAMPAIGNS[name](seed)).problems
 

@@ -16,6 +16,7 @@ class Timing:
     seconds: float  # infinite if it was never alerted
     named: str
     required: bool
+    behind_surge: bool  # it is at a ToR's ports to its hosts alone, while those hosts are stalled
 
     @property
     def late(self) -> bool:
@@ -25,7 +26,8 @@ class Timing:
         fields = self.fault.model_dump(exclude_defaults=True, exclude={"kind", "switch", "at"})
         found = f"{self.seconds:6.2f} s  {self.named}" if self.named else "   never" if self.required else "   (none)"
         details = " ".join(f"{name}={value}" for name, value in fields.items())
-        return f"at {self.fault.at:6.1f}  {self.fault.kind} on {self.fault.switch} ({details}): {found}"
+        surge = "  (its hosts are stalled)" * self.behind_surge
+        return f"at {self.fault.at:6.1f}  {self.fault.kind} on {self.fault.switch} ({details}): {found}{surge}"
 
 
 @dataclass(frozen=True)
@@ -46,10 +48,15 @@ def timings_of(record: Record) -> list[Timing]:
 
 
 def _timing(record: Record, fault: Fault, required: bool) -> Timing:
+    at_host_ports = (fault.spec.direction, fault.spec.stage) in (("down", "egress"), ("up", "ingress"))
+    behind_surge = at_host_ports and any(
+        fault.spec.switch in surge.switches and surge.start < fault.end and fault.start < surge.end
+        for surge in record.host_trouble
+    )
     for alert in record.firing:
         if alert.seen_at >= fault.start and blames(alert, fault):
-            return Timing(fault.spec, alert.seen_at - fault.start, _named(alert), required)
-    return Timing(fault.spec, math.inf, "", required)
+            return Timing(fault.spec, alert.seen_at - fault.start, _named(alert), required, behind_surge)
+    return Timing(fault.spec, math.inf, "", required, behind_surge)
 
 
 def _named(alert: Alert) -> str:
