@@ -194,6 +194,7 @@ class Config(Strict):
     archive: Archive = Archive()
     security: Security = Security()
     notify: Notify = Notify()
+    lab: Path | None = Field(None, description="a running lab's folder; the console can then inject faults into it")
 
     @model_validator(mode="after")
     def _one_ledger(self) -> Self:
@@ -255,4 +256,5 @@ def load_config(path: Path) -> Config:
     config.archive.path = folder / config.archive.path
     config.security.anchor(folder)
     config.notify.anchor(folder)
+    config.lab = config.lab and folder / config.lab
     return config

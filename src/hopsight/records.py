@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 from enum import IntEnum
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 from pydantic import BaseModel
@@ -57,6 +57,7 @@ class Evidence(BaseModel):
     last_seen: str | None
     next: str | None
     path: list[str | None] = []  # the switches on its flow's way out and back; null where none was seen
+    last_point: int = -1  # where it was last seen well: 2h entering hop h of `path`, 2h + 1 leaving it, -1 nowhere
 
 
 class Loss(BaseModel):
@@ -65,6 +66,16 @@ class Loss(BaseModel):
     high: float
     lost: int
     of: int
+
+    @classmethod
+    def measured(cls, lost: float, of: float) -> "Loss":
+        """With the 95% interval of a Poisson rate, by the Wilson-Hilferty approximation."""
+        low, high = (
+            max(0, n * (1 - 1 / (9 * n) + z / (3 * n**0.5)) ** 3) if n else 0
+            for n, z in ((lost, -1.96), (lost + 1, 1.96))
+        )
+        estimate, low, high = (min(1.0, count / of) for count in (lost, low, high))
+        return cls(estimate=estimate, low=low, high=high, lost=round(lost), of=round(of))
 
 
 class AlertEvent(BaseModel):
@@ -132,6 +143,11 @@ class Notice(BaseModel):
     text: str
 
 
+class Tally(NamedTuple):
+    lost: float = 0
+    of: float = 0
+
+
 @dataclass(frozen=True)
 class Coverage:
     """One localizer's view, with an entry for each switch in the fabric's order."""
@@ -140,3 +156,5 @@ class Coverage:
     floors: np.ndarray  # float32: the least one-way loss that would be alerted in time; 1 if none would
     notices: list[Notice] = field(default_factory=list)
     nodes: dict[str, dict[str, float]] = field(default_factory=dict)  # each live node's counters
+    rechecks: dict[str, Tally] = field(default_factory=dict)  # for each open alert, since this localizer learnt of it
+    peers: Tally = field(default_factory=Tally)  # recent crossings of the switches that are not at fault

@@ -37,8 +37,8 @@ def drill(
 
     from hopsight.lab.cluster import NotReady
     from hopsight.lab.drill.runner import length_s, run_drill
-    from hopsight.lab.network.control import LabError
     from hopsight.lab.scenario import load_scenario
+    from hopsight.lab_socket import LabError
 
     scenario = load_scenario(scenario_file)
     scenario.seed = scenario.seed if seed is None else seed

@@ -24,7 +24,8 @@ LOCAL_LAB = LOCAL_CONFIG.parent
 
 @contextmanager
 def _lab(folder: Path) -> Iterator["LabClient"]:
-    from hopsight.lab.network.control import LabClient, LabError
+    from hopsight.lab.network.control import LabClient
+    from hopsight.lab_socket import LabError
 
     try:
         yield LabClient(folder)

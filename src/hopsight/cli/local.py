@@ -55,6 +55,7 @@ def up(
             raise BadInput(f"${TOKEN_VARIABLE}: is needed to print the alerts, since the API asks for tokens")
         with Supervisor(config_file, config.state_dir / "logs") as nodes, Client.of(config, token) as client:
             nodes.start()
+            print(f"console: {config.api_urls[0]}/", flush=True)
             sandbox.narrate(nodes, client)
     else:
         with sandbox.running(load_scenario(scenario_file) if scenario_file else sandbox.SMALL_FABRIC) as cluster:

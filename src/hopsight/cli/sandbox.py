@@ -16,8 +16,8 @@ from hopsight.cli.kernels import compile_all
 from hopsight.cli.queries import LOCAL_CONFIG
 from hopsight.console.client import ApiUnavailable, Client
 from hopsight.lab.cluster import Cluster, NotReady
-from hopsight.lab.network.control import LabError
 from hopsight.lab.scenario import HostTrouble, Noise, Scenario, Shape, SwitchFault
+from hopsight.lab_socket import LabError
 from hopsight.records import Notice
 from hopsight.supervisor import Supervisor
 
@@ -44,16 +44,16 @@ def running(scenario: Scenario) -> Iterator[Cluster]:
     try:
         with display.waiting("compiling the hot loops; only the first time is slow"):
             compile_all()
-        with _claim_folder() as folder, Cluster(scenario, folder) as cluster:
+        with _claim_folder() as folder, Cluster(scenario, folder, controls=True) as cluster:
             with display.waiting("starting the lab and the cluster") as progress:
                 cluster.wait_until_ready(lambda missing: progress.update(f"waiting: {missing}"))
             hopsight = os.path.relpath(Path(sys.executable).with_name("hopsight"))
             options = "" if folder == LOCAL_CONFIG.parent else f" --config {cluster.config_path}"
             display.say(f"{len(cluster.nodes.roles)} nodes are watching {cluster.client.coverage().switches} switches.")
-            display.say(f"  API:    http://{cluster.addresses[0]}")
-            display.say(f"  logs:   {folder / 'logs'}")
-            display.say(f"  status: {hopsight} status{options}")
-            display.say(f"  faults: {hopsight} lab inject loss switch=leaf-0-0 rate=0.01 --for 20 --folder {folder}")
+            display.say(f"  console: http://{cluster.addresses[0]}/")
+            display.say(f"  logs:    {folder / 'logs'}")
+            display.say(f"  status:  {hopsight} status{options}")
+            display.say(f"  faults:  {hopsight} lab inject loss switch=leaf-0-0 rate=0.01 --for 20 --folder {folder}")
             yield cluster
     except (NotReady, LabError) as error:
         print(error, file=sys.stderr)

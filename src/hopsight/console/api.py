@@ -86,7 +86,7 @@ def create_app(node: ApiNode) -> FastAPI:
         redoc_url=None,
         lifespan=_lifespan,
         dependencies=[DOCUMENTED],
-        responses=_problems(401, 403),
+        responses=problems(401, 403),
         exception_handlers=dict.fromkeys(_STATUS_CODES, _explain),
     )
     app.state.node = node
@@ -107,11 +107,11 @@ async def _explain(_: Request, error: Exception) -> Response:
     return JSONResponse({"detail": str(error)}, code)
 
 
-def _problems(*codes: int) -> dict[int | str, dict[str, Any]]:
+def problems(*codes: int) -> dict[int | str, dict[str, Any]]:
     return {code: {"model": Problem, "description": _MEANINGS[code]} for code in codes}
 
 
-def _number_of(switch: str, fabric: Fabric) -> int:
+def number_of(switch: str, fabric: Fabric) -> int:
     if switch not in fabric.number:
         raise HTTPException(404, f"the topology has no switch {switch}")
     return fabric.number[switch]
@@ -146,32 +146,32 @@ def switches(node: Node) -> list[SwitchCoverage]:
     return [picture.switch(number) for number in range(len(node.fabric))]
 
 
-@router.get("/switches/{switch:path}", responses=_problems(404))
+@router.get("/switches/{switch:path}", responses=problems(404))
 async def one_switch(node: Node, switch: str) -> SwitchReport:
     """One switch's coverage, notices and last alert."""
     picture = node.tracker.picture()
     return SwitchReport(
-        **picture.switch(_number_of(switch, node.fabric)).model_dump(),
+        **picture.switch(number_of(switch, node.fabric)).model_dump(),
         alerts=node.tracker.board.last.get(switch, []),
         notices=[notice for notice in picture.notices if notice.switch == switch],
     )
 
 
-@router.get("/alerts", responses=_problems(503))
+@router.get("/alerts", responses=problems(503))
 def open_alerts(node: Node) -> AlertPage:
     """The events of the open alerts, worst first, and the cursor from which the feed continues them."""
     board = node.tracker.current_board()
     return AlertPage(events=board.worst_first(), cursor=str(board.cursor), caught_up=True)
 
 
-@router.post("/alerts/{switch:path}/ack", responses=_problems(404, 409, 503))
+@router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 503))
 def acknowledge(node: Node, switch: str, ack: Acknowledgement, caller: Caller) -> AlertEvent:
     """Answers once the acknowledgement is durable. An alert is acknowledged once: a repeat returns the first."""
-    _number_of(switch, node.fabric)
+    number_of(switch, node.fabric)
     return node.history.acknowledge(switch, caller.name if caller else ack.by, ack.note or None, ack.seq)
 
 
-@router.get("/probes/{probe_id}", responses=_problems(404, 503))
+@router.get("/probes/{probe_id}", responses=problems(404, 503))
 def probe(node: Node, probe_id: Annotated[int, Path(ge=0, lt=2**64)]) -> ProbeReport:
     """One probe's outcome and path."""
     seal = node.history.find_seal(probe_id)
@@ -183,7 +183,7 @@ def probe(node: Node, probe_id: Annotated[int, Path(ge=0, lt=2**64)]) -> ProbeRe
     return ProbeReport.model_validate({"probe_id": str(probe_id), "outcome": outcome, **details})
 
 
-@router.get("/feeds/alerts", responses=_problems(503))
+@router.get("/feeds/alerts", responses=problems(503))
 def alert_feed(node: Node, cursor: Cursor = "", wait_s: WaitS = 0) -> AlertPage:
     """Alert events in the order of their commits, each once. A waiting request returns at the next commit."""
     page = node.history.alerts(int(cursor or 0), wait_s)
@@ -193,7 +193,7 @@ def alert_feed(node: Node, cursor: Cursor = "", wait_s: WaitS = 0) -> AlertPage:
 @router.get(
     "/feeds/outcomes",
     response_class=Response,
-    responses={200: {"content": {arrow.MEDIA_TYPE: {}}}} | _problems(400, 410, 503),
+    responses={200: {"content": {arrow.MEDIA_TYPE: {}}}} | problems(400, 410, 503),
 )
 def outcome_feed(
     node: Node,

@@ -41,9 +41,9 @@ class Picture:
         self.blind = view is not reading.coverage
         self.notices = view.notices
         self._fabric, self._view = fabric, view
-        self._reasons = view.reasons.copy()
-        self._reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
-        self._states = _STATE_OF_REASON[self._reasons]
+        self.reasons = view.reasons.copy()
+        self.reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
+        self._states = _STATE_OF_REASON[self.reasons]
 
     def report(self) -> CoverageReport:
         return CoverageReport(
@@ -57,7 +57,7 @@ class Picture:
         )
 
     def switch(self, number: int) -> SwitchCoverage:
-        reason = Reason(self._reasons[number])
+        reason = Reason(self.reasons[number])
         return SwitchCoverage(
             switch=self._fabric.names[number],
             tier=self._fabric.tiers[number],

@@ -11,6 +11,7 @@ from hopsight.config import Config, split_address
 from hopsight.console.api import ApiNode, create_app
 from hopsight.console.notify.couriers import couriers_for
 from hopsight.console.tracker import Tracker
+from hopsight.console.web.routes import with_console
 from hopsight.ledger import archiver
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.history import History
@@ -49,7 +50,7 @@ def run(config: Config, name: str) -> None:
             courier.start()
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
         settings = uvicorn.Config(
-            create_app(node),
+            with_console(create_app(node)),
             host=host,
             port=port,
             log_level="warning",

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field, replace
 import structlog
 
 from hopsight.console.coverage import Picture, Reading
+from hopsight.console.curves import Curves
 from hopsight.ledger.client import ALERTS_PER_READ, Ledger, LedgerUnavailable
 from hopsight.ledger.history import History
 from hopsight.records import AlertEvent
@@ -15,6 +16,7 @@ from hopsight.topology.fabric import Fabric
 
 COVERAGE_POLL_S = 0.5
 ROOM_POLL_S = 5.0
+EARLIER_ALERTS = 10  # for each switch; older ones are only in the feed
 
 log = structlog.get_logger()
 
@@ -26,15 +28,22 @@ class Board:
     cursor: int = 0
     last: dict[str, list[AlertEvent]] = field(default_factory=dict)
     open: frozenset[str] = frozenset()
+    earlier: dict[str, list[list[AlertEvent]]] = field(default_factory=dict)  # the alerts before the last
 
     def followed_by(self, events: list[AlertEvent]) -> "Board":
         if not events:
             return self
-        last = dict(self.last)
+        last, earlier = dict(self.last), dict(self.earlier)
         for event in events:
+            if event.state == "firing" and event.switch in last:
+                earlier[event.switch] = [*earlier.get(event.switch, ()), last[event.switch]][-EARLIER_ALERTS:]
             last[event.switch] = [event] if event.state == "firing" else [*last.get(event.switch, ()), event]
         still_open = frozenset(switch for switch, story in last.items() if story[-1].state != "resolved")
-        return Board(self.cursor + len(events), last, still_open)
+        return Board(self.cursor + len(events), last, still_open, earlier)
+
+    def stories(self, switch: str) -> list[list[AlertEvent]]:
+        """The events of each of its latest alerts, the newest alert first."""
+        return [self.last[switch], *reversed(self.earlier.get(switch, ()))] if switch in self.last else []
 
     def worst_first(self) -> list[AlertEvent]:
         def rank(switch: str) -> tuple[float, str]:
@@ -49,6 +58,7 @@ class Tracker:
 
     def __init__(self, fabric: Fabric, ledger: Ledger, history: History) -> None:
         self.board = Board()
+        self.curves = Curves()
         self.trouble: str | None = None  # what is wrong with the ledger, as a sentence for the operator
         self._fabric, self._ledger, self._history = fabric, ledger, history
         self._reading = Reading()
@@ -90,5 +100,9 @@ class Tracker:
         self.board = self.current_board(wait_s=max(0, due_at - time.monotonic()))
         if (now := time.monotonic()) >= due_at:
             self._reading = self._reading.followed_by(self._ledger.read_coverage(), now)
+            if view := self._reading.coverage:
+                self.curves.add(
+                    view, {switch: self.board.last[switch][0].seq for switch in self.board.open}, time.time()
+                )
         if now - self._room_checked_at > ROOM_POLL_S:
             self.trouble, self._room_checked_at = self._ledger.room().refusal, now

@@ -68,14 +68,22 @@ class Cluster:
     The folder gets the configuration, the topology, the nodes' disks and the lab's control socket.
     """
 
-    def __init__(self, scenario: Scenario, folder: Path, log_dir: Path | None = None, secure: bool = False) -> None:
+    def __init__(
+        self,
+        scenario: Scenario,
+        folder: Path,
+        log_dir: Path | None = None,
+        secure: bool = False,
+        controls: bool = False,
+    ) -> None:
+        """With `controls` the console can reach the lab. In a drill nothing of the system may."""
         self.scenario, self.folder = scenario, folder.resolve()
         self.config_path = self.folder / CONFIG
         self._ports, self._running = Ports(), ExitStack()
         self._relayed: list[tuple[str, int, int]] = []
         self._log_dir = log_dir or self.folder / "logs"
         self.lockdown = Lockdown(self.folder, self._ports.take) if secure else None
-        self._write_files()
+        self._write_files(controls)
         self.config = load_config(self.config_path)
         self.addresses = [api.http.reach for api in self.config.apis.values()]
         self.lab = Lab(scenario, self.config, self.folder)
@@ -118,12 +126,14 @@ class Cluster:
         self._relay.heal(node)
         self.lab.reconnect(node)
 
-    def _write_files(self) -> None:
+    def _write_files(self, controls: bool) -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
         (self.folder / TOPOLOGY).write_text(topology_of(self.scenario).model_dump_json())
         (self.folder / SECRET).touch(mode=0o600)
         (self.folder / SECRET).write_text(secrets.token_hex(32))
         config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET}
+        if controls:
+            config["lab"] = "."
         if self.scenario.probe_budget:
             config["probing"] = {"budget": self.scenario.probe_budget}
         for node in self.scenario.cluster.names():

@@ -6,7 +6,7 @@ import msgpack
 import numpy as np
 import zstandard
 
-from hopsight.records import AlertEvent, Coverage, Intent, Notice, Outcome, Seal
+from hopsight.records import AlertEvent, Coverage, Intent, Notice, Outcome, Seal, Tally
 
 _ZSTD_LEVEL = 1
 
@@ -53,11 +53,17 @@ def decode_alert(data: bytes) -> AlertEvent:
 
 def encode_coverage(coverage: Coverage) -> bytes:
     reasons, floors = coverage.reasons.astype(np.uint8).tobytes(), coverage.floors.astype("<f4").tobytes()
-    return _pack(reasons, floors, [notice.model_dump() for notice in coverage.notices], coverage.nodes)
+    notices = [notice.model_dump() for notice in coverage.notices]
+    return _pack(reasons, floors, notices, coverage.nodes, coverage.rechecks, coverage.peers)
 
 
 def decode_coverage(data: bytes) -> Coverage:
-    reasons, floors, notices, nodes = _unpack(data)
+    reasons, floors, notices, nodes, rechecks, peers = _unpack(data)
     return Coverage(
-        np.frombuffer(reasons, np.uint8), np.frombuffer(floors, "<f4"), [Notice(**notice) for notice in notices], nodes
+        np.frombuffer(reasons, np.uint8),
+        np.frombuffer(floors, "<f4"),
+        [Notice(**notice) for notice in notices],
+        nodes,
+        {switch: Tally(*counts) for switch, counts in rechecks.items()},
+        Tally(*peers),
     )

@@ -11,6 +11,7 @@ from hopsight.localizer.boundaries import AFTER, NEGLIGIBLE, UNKNOWN, Clue, Path
 from hopsight.localizer.crossings import FLOWS, PROBES, Crossings
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.messages import Break
+from hopsight.records import Tally
 from hopsight.topology.fabric import Fabric
 
 MEMORY_S, MOST_CLUES = 60.0, 96
@@ -119,6 +120,9 @@ class Dossier:
 
     def background(self) -> float:
         return BACKGROUND_MARGIN * max(self._background, PRIOR_LOSS)
+
+    def tally_without(self, switches: list[int]) -> Tally:
+        return Tally(*(float(np.delete(counts, switches).sum()) for counts in (self._lost, self._crossed)))
 
     def inquiry(self, symptom: Symptom, switch: int, known: set[int], now: float) -> Inquiry | None:
         """Everything that bears on a switch, on those that could be blamed instead, and on their own rivals."""

@@ -2,6 +2,7 @@
 
 import time
 from collections import Counter, defaultdict
+from dataclasses import replace
 from random import Random
 
 import numpy as np
@@ -16,7 +17,7 @@ from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.verdict import Finding, Thresholds, firing
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Order, Post
 from hopsight.plan import LOWEST_PORT, Burst, Flow
-from hopsight.records import AlertEvent
+from hopsight.records import AlertEvent, Coverage, Tally
 from hopsight.site import Site
 from hopsight.wire.probe import ID_BYTES
 
@@ -161,11 +162,17 @@ class Localizer:
             nodes |= {f"{LOCALIZER}/{name}": {} for name in self._post.live(LOCALIZER)}  # a standby is only alive
             nodes[f"{LOCALIZER}/{self._post.name}"] = dict(self.counters)
             alerted, unseen = ([c.switch for c in culprits if bool(c.recheck) == named] for named in (True, False))
+            coverage = self._with_tallies(self._surveyor.report(alerted, unseen, nodes, now))
             self._publishing = True
             self._clerk.ask(
-                "publish_coverage", self._post.name, self._surveyor.report(alerted, unseen, nodes, now),
+                "publish_coverage", self._post.name, coverage,
                 then=lambda _: setattr(self, "_publishing", False),
             )  # fmt: skip
+
+    def _with_tallies(self, coverage: Coverage) -> Coverage:
+        culprits, names = self._detective.culprits, self._site.fabric.names
+        rechecks = {names[c.switch]: Tally(c.rechecks_lost, c.rechecked) for c in culprits.values() if c.recheck}
+        return replace(coverage, rechecks=rechecks, peers=self._detective.dossier.tally_without(list(culprits)))
 
     def _advise(self, now: float) -> None:
         culprits = self._detective.culprits.values()

@@ -4,8 +4,6 @@ import math
 from dataclasses import dataclass
 from itertools import product
 
-import numpy as np
-
 from hopsight.localizer import blame
 from hopsight.localizer.blame import Fault, Inquiry, Theory
 from hopsight.localizer.boundaries import BEFORE, LIKELY, Clue, Symptom
@@ -113,11 +111,12 @@ def firing(fabric: Fabric, finding: Finding, shown: list[Clue], down: bool, seq:
             last_seen=name(clue.boundary()[0]),
             next=name(clue.boundary()[1]),
             path=[name(hop.switch) for hop in clue.path.hops],
+            last_point=clue.found.point,
         )
         for clue in shown[-MOST_PROBES:]
         for probe_id in clue.found.probe_ids[: max(1, MOST_PROBES // len(shown))]
     ]
-    theory, (low, high) = finding.theory, _interval(finding.harmed, finding.crossed)
+    theory = finding.theory
     on_chip = theory.switch == finding.switch and theory.trait in (blame.CHIP_IN, blame.CHIP_OUT)
     chip = theory.value if on_chip else fabric.chips.get(finding.switch, {}).get(finding.peer or -1)
     flows = dict.fromkeys(clue.path.trail[:2] for clue in reversed(shown))
@@ -130,7 +129,7 @@ def firing(fabric: Fabric, finding: Finding, shown: list[Clue], down: bool, seq:
         peer=name(finding.peer),
         chip=chip,
         direction=_direction(finding, shown),
-        loss=Loss(estimate=finding.share, low=low, high=high, lost=finding.harmed, of=round(finding.crossed)),
+        loss=Loss.measured(finding.harmed, finding.crossed),
         evidence=evidence,
         eats_copies=finding.sides == {BEFORE} if len(finding.sides) == 1 else None,
         ruled_out=_ruled_out(fabric, finding, shown),
@@ -169,9 +168,3 @@ def _ruled_out(fabric: Fabric, finding: Finding, shown: list[Clue]) -> list[str]
         odds = f"10^{min(finding.margin / math.log(10), 99):.0f}"
         reasons.append(f"its neighbours {', '.join(names[:8])}: faults there fit the evidence {odds} times worse")
     return reasons
-
-
-def _interval(count: int, of: float) -> tuple[float, float]:
-    """The 95% interval of a Poisson rate, by the Wilson-Hilferty approximation."""
-    low, high = (n * (1 - 1 / (9 * n) + z / (3 * np.sqrt(n))) ** 3 for n, z in ((count, -1.96), (count + 1, 1.96)))
-    return min(1.0, float(low / of)), min(1.0, float(high / of))

@@ -8,7 +8,7 @@ import numpy as np
 from hopsight.config import Probing
 from hopsight.jit import hot, signed
 from hopsight.plan import PROBE, Plan, expand
-from hopsight.records import INDEX_BITS
+from hopsight.records import INDEX_BITS, batch_of
 from hopsight.ring import Ring, find_row
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import LENGTH, WAYPOINTS
@@ -111,6 +111,20 @@ class Flights:
             )  # fmt: skip
             matched, self.slow_tours = matched + found, self.slow_tours + slow_tours
         return matched, int(packets.trains["count"].sum()) - matched
+
+
+def packet_as_sent(fabric: Fabric, probing: Probing, tokens: Tokens, plan: Plan, probe_id: int) -> bytes:
+    """One probe of a focus batch, written again by the code that sent it."""
+    assert plan.routes is not None
+    batch = batch_of(probe_id)
+    index, data, trains = probe_id - batch, np.zeros(2 * MTU, np.uint8), np.zeros(1, TRAIN)
+    token = np.array([index ^ (slot_of(batch) << INDEX_BITS | tokens.mask(batch))], np.uint32)
+    encipher(tokens.keys, token)
+    _write_probes(
+        plan.probes(fabric, plan.routes, index, index + 1), token, 0, batch, int(fabric.prober_address[plan.prober]),
+        probing.dscp, probing.port, fabric.nic_address, fabric.address, plan.routes, data, trains,
+    )  # fmt: skip
+    return data[: trains[0]["size"]].tobytes()
 
 
 @hot

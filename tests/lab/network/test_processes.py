@@ -15,8 +15,9 @@ from typer.testing import CliRunner
 from hopsight.cli.lab import app
 from hopsight.config import Config, split_address
 from hopsight.inputs import BadInput
-from hopsight.lab.network.control import Lab, LabError
+from hopsight.lab.network.control import Lab
 from hopsight.lab.scenario import parse_event
+from hopsight.lab_socket import LabError
 from hopsight.wire.trains import TrainSender, pack
 
 pytestmark = pytest.mark.cluster

@@ -1,23 +1,15 @@
 """Starting the lab and telling it what to do. Times here are Unix seconds."""
 
-import contextlib
 import json
-import os
-import socket
 import subprocess
 import sys
-from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
 
 from hopsight.config import Config
-from hopsight.inputs import BadInput
 from hopsight.lab.scenario import LabEvent, Scenario
-
-
-class LabError(Exception):
-    """The lab is not running, or could not do what was asked."""
+from hopsight.lab_socket import LabError, ask_lab
 
 
 @dataclass(frozen=True)
@@ -53,16 +45,6 @@ class Counters:
     out_of_memory: int  # copies and replies that there was no room to hold
     slow_probes: int  # waited over 20 ms in a gateway socket
     worst_wait_ms: float
-
-
-@contextlib.contextmanager
-def control_address(folder: Path) -> Iterator[str]:
-    """The lab's Unix socket, by a name that is short enough however deep the folder is."""
-    descriptor = os.open(folder, os.O_PATH)
-    try:
-        yield f"/proc/self/fd/{descriptor}/lab.sock"
-    finally:
-        os.close(descriptor)
 
 
 class LabClient:
@@ -108,19 +90,7 @@ class LabClient:
         return Recording(**self._ask("write_wire", path=str(path.resolve())))
 
     def _ask(self, verb: str, **arguments: object) -> Any:
-        try:
-            with socket.socket(socket.AF_UNIX) as line, control_address(self.folder) as address:
-                line.connect(address)
-                line.sendall(json.dumps({"verb": verb, "arguments": arguments}).encode() + b"\n")
-                with line.makefile() as replies:
-                    reply = json.loads(replies.readline())
-        except (OSError, ValueError) as error:
-            raise LabError(f"{self.folder}: no lab is running there") from error
-        if "bad_input" in reply:
-            raise BadInput(reply["bad_input"])
-        if "error" in reply:
-            raise LabError(reply["error"])
-        return reply["result"]
+        return ask_lab(self.folder, verb, **arguments)
 
 
 class Lab(LabClient):

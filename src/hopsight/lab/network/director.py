@@ -17,11 +17,12 @@ import numpy as np
 from hopsight.config import Config
 from hopsight.inputs import BadInput
 from hopsight.lab.network.anycast import CHECK_EVERY_S, HealthCheck
-from hopsight.lab.network.control import EventReport, LabError, Recording
+from hopsight.lab.network.control import EventReport, Recording
 from hopsight.lab.network.dataplane.tables import TRUTH
 from hopsight.lab.network.model import Network
 from hopsight.lab.network.worker import fork_worker
 from hopsight.lab.scenario import Event, ProcessFailure, Scenario, parse_event
+from hopsight.lab_socket import LabError
 from hopsight.topology.load import load_fabric
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 

@@ -11,9 +11,9 @@ from pathlib import Path
 from hopsight.config import Config
 from hopsight.inputs import BadInput
 from hopsight.lab.network.anycast import CHECK_EVERY_S
-from hopsight.lab.network.control import LabError, control_address
 from hopsight.lab.network.director import Director
 from hopsight.lab.scenario import Scenario
+from hopsight.lab_socket import LabError, control_address
 
 VERBS = ("begin", "inject", "end", "active", "set_cut", "counters", "start_recording", "stop_recording", "write_wire")
 

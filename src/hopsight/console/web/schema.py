@@ -1,0 +1,129 @@
+"""What the console's routes take and give."""
+
+from typing import Literal
+
+from pydantic import BaseModel, Field
+
+from hopsight.console.schema import State, SwitchCoverage
+from hopsight.inputs import Strict
+from hopsight.records import Loss, Notice
+
+
+class Row(BaseModel):
+    tier: str
+    switches: list[int] = Field(description="positions in the layout's `names`")
+
+
+class Pod(BaseModel):
+    name: str = Field(description="empty for the switches that are in no pod")
+    rows: list[Row]
+
+
+class Meaning(BaseModel):
+    coverage: State
+    why: str
+
+
+class Layout(BaseModel):
+    """What changes only with the topology or the configuration."""
+
+    version: str
+    names: list[str]
+    pods: list[Pod]
+    meanings: dict[str, Meaning] = Field(description="of each letter in an overview's `reasons`")
+    apis: list[str] = Field(description="every API node's address")
+    lab: bool
+
+
+class AlertLine(BaseModel):
+    switch: str
+    seq: int = Field(description="of the firing event")
+    state: Literal["firing", "acknowledged", "resolved"]
+    fault: str
+    fired_at: float
+    open_s: int
+    affected: str
+    by: str | None
+    note: str | None
+
+
+class Overview(BaseModel):
+    layout: str = Field(description="the version of the layout that `reasons` follows")
+    blind: bool
+    troubles: list[str] = Field(description="with hopsight itself")
+    reasons: str = Field(description="a letter for each switch")
+    alerts: list[AlertLine] = Field(description="the open ones, worst first")
+    notices: list[Notice]
+
+
+class CurvePoint(BaseModel):
+    start: float
+    end: float
+    own: Loss
+    peers: Loss | None
+
+
+class Ladder(BaseModel):
+    """A path, and the probes that were harmed at one place on it."""
+
+    forward: list[str | None]
+    back: list[str | None] = Field(description="empty for a tour, which visits no host")
+    leg: Literal["probe", "reply"]
+    last_point: int = Field(description="2h if last seen well entering hop h of both legs together, 2h + 1 if leaving")
+    last_seen: str | None
+    next: str | None
+    probe_ids: list[str]
+
+
+class Happening(BaseModel):
+    at: float
+    state: str
+    text: str
+
+
+class AlertView(BaseModel):
+    line: AlertLine
+    kind: str
+    direction: str
+    chip: int | None
+    peer: str | None
+    loss: Loss | None
+    curve: list[CurvePoint]
+    ladders: list[Ladder]
+    ruled_out: list[str]
+    history: list[Happening]
+    others: list[AlertLine] = Field(description="the same switch's other recent alerts")
+
+
+class SwitchView(SwitchCoverage):
+    address: str
+    alerts: list[AlertLine] = Field(description="its recent ones, the newest first")
+    notices: list[Notice]
+    above: list[str]
+    below: list[str]
+    hosts: list[str]
+
+
+class Nic(BaseModel):
+    address: str
+    switch: str
+
+
+class HostView(BaseModel):
+    host: str
+    verdict: Literal["network", "maybe", "hosts", "unknown", "clear"]
+    answer: str = Field(description="to the question: is it the network?")
+    nics: list[Nic]
+    alerts: list[AlertLine] = Field(description="open on its ToRs or above them")
+    notices: list[Notice]
+    gaps: list[SwitchCoverage] = Field(description="some of the switches on its paths that are not fully watched")
+
+
+class Match(BaseModel):
+    kind: Literal["switch", "host", "probe"]
+    name: str
+    exact: bool
+
+
+class Injection(Strict):
+    fields: dict[str, str | float | list[float]] = Field(description="of a scenario's event, but for `at`")

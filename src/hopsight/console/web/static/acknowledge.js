@@ -1,0 +1,41 @@
+// Taking an alert in hand. The engineer's name is typed once, and remembered.
+
+import { explain, request } from "./api.js";
+import { fill, h } from "./dom.js";
+
+export function nameField() {
+  const input = h("input", {
+    id: "by", required: true, maxlength: 100, size: 14, autocomplete: "name",
+    value: localStorage.getItem("by"), oninput: () => localStorage.setItem("by", input.value),
+  });
+  return h("label.by", "Your name", input);
+}
+
+/** A form until the alert is acknowledged, and then who did it. The page must also hold a `nameField`. */
+export function acknowledger(name, seq) {
+  const note = h("input", { placeholder: "Note (optional)", "aria-label": `Note on ${name}`, maxlength: 2000 });
+  const [button, problem, taken] = [h("button", "Acknowledge"), h("span.problem", { role: "status" }), h("p.taken")];
+  const form = h("form.acknowledge", { onsubmit: send }, note, button, problem);
+
+  async function send(event) {
+    event.preventDefault();
+    const by = document.querySelector("#by");
+    if (!by.reportValidity()) return;
+    button.disabled = true;
+    fill(problem);
+    try {
+      const body = { by: by.value, note: note.value, seq };
+      await request(`alerts/${encodeURIComponent(name)}/ack`, { method: "POST", body });
+    } catch (error) {
+      fill(problem, `Not confirmed: ${explain(error)}.`);
+      button.disabled = false;
+    }
+  }
+
+  function draw(line) {
+    form.hidden = line.state !== "firing";
+    fill(taken, line.by && ["Acknowledged by ", h("strong", line.by), line.note && `: ${line.note}`]);
+  }
+
+  return { element: h("div", form, taken), draw };
+}

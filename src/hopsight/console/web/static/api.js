@@ -1,0 +1,41 @@
+// Talking to the API, with a bearer token if it asks for one. The token lasts as long as the tab.
+
+const dialog = document.querySelector("#token");
+
+/** The API answered, and said no. */
+export class Refusal extends Error {}
+
+dialog.querySelector("form").addEventListener("submit", ({ target }) => {
+  sessionStorage.setItem("token", target.elements.token.value.trim());
+  target.reset();
+});
+
+function askForToken(status, hadOne) {
+  dialog.querySelector("p").textContent =
+    status === 403 ? "That needs an operator's token."
+    : hadOne ? "That token was not accepted."
+    : "A viewer's token shows everything. An operator's can also acknowledge.";
+  if (!dialog.open) dialog.showModal();
+}
+
+export async function request(path, { method = "GET", body, patienceMs = 10_000 } = {}) {
+  const token = sessionStorage.getItem("token");
+  const reply = await fetch(path, {
+    method,
+    body: body && JSON.stringify(body),
+    headers: { ...(token && { Authorization: `Bearer ${token}` }), ...(body && { "Content-Type": "application/json" }) },
+    cache: "no-store",
+    signal: AbortSignal.timeout(patienceMs),
+  });
+  if (reply.ok) return reply;
+  const stillCurrent = token === sessionStorage.getItem("token");
+  if ([401, 403].includes(reply.status) && stillCurrent) askForToken(reply.status, token);
+  const { detail } = await reply.json().catch(() => ({}));
+  throw new Refusal(typeof detail === "string" ? detail : (detail?.[0]?.msg ?? reply.statusText));
+}
+
+export const read = async (path, options) => (await request(path, options)).json();
+
+export const withQuery = (path, query) => `${path}?${new URLSearchParams(query)}`;
+
+export const explain = (error) => (error instanceof Refusal ? error.message : "the API did not answer");

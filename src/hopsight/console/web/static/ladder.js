@@ -1,0 +1,35 @@
+// A probe's way out and its reply's way back, hop by hop, with the boundary at which it was harmed.
+
+import { h } from "./dom.js";
+import { link } from "./parts.js";
+
+export const rung = (state, who, remark) => h(`li.${state}`, h("span", who), remark && h("small", remark));
+
+export const hopName = (name) => (name ? link("switch", name) : h("span.quiet", "unknown switch"));
+
+export const legs = (forward, back) => h("div.ladders",
+  h("div", h("h3", "Forward: the probe"), h("ol.ladder", forward)),
+  h("div", h("h3", "Return: its reply"), back.length ? h("ol.ladder", back) : h("p.quiet", "None. A tour visits no server.")));
+
+export function boundaryWords({ last_point: point, last_seen: last, next }, kind) {
+  const [seen, after] = kind === "corruption" ? ["intact", "changed"] : ["seen", "not seen"];
+  if (!last) return `${after} at ${next ?? "any switch"}`;
+  const where = next !== last ? `at ${next ?? "any later switch"}` : point % 2 ? "coming back" : "leaving it";
+  return `last ${seen} ${point % 2 ? "leaving" : "entering"} ${last}, ${after} ${where}`;
+}
+
+export function evidenceLadder(ladder, { kind, line }) {
+  const { forward, back, last_point: point } = ladder;
+  const lastHop = Math.floor(point / 2);
+  const boundary = rung("boundary", kind === "corruption" ? "Corrupted here" : "Lost here", boundaryWords(ladder, kind));
+  const state = (hop) => (hop <= lastHop ? "passed" : "beyond");
+  const hops = (names, first) => names.map((name, at) => [
+    rung(state(first + at), hopName(name), name === line.switch && "named in this alert"),
+    first + at === lastHop && boundary,
+  ]);
+  const server = rung(`end.${state(forward.length)}`, "server");
+  const home = rung("end.beyond", "prober");
+  return legs(
+    [rung("end.passed", "prober"), point < 0 && boundary, hops(forward, 0), back.length ? server : home],
+    back.length ? [server.cloneNode(true), hops(back, forward.length), home] : []);
+}

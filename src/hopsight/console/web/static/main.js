@@ -1,0 +1,110 @@
+// Picks the view that the URL names, keeps its data coming, and says so when it stops coming.
+//
+// A view is {title, element, draw(world, data)}. `source` is where its data comes from, if it has any of its own;
+// with `once`, that is asked only until it has answered.
+
+import { explain, read } from "./api.js";
+import { fill, h } from "./dom.js";
+import { href } from "./parts.js";
+import { alertView } from "./views/alert.js";
+import { fabricView, overviewView } from "./views/overview.js";
+import { labView } from "./views/lab.js";
+import { hostView, probeView, searchView, switchView } from "./views/lookup.js";
+import { capital, span } from "./words.js";
+import { World } from "./world.js";
+
+const WORLD_EVERY_MS = 400, VIEW_EVERY_MS = 1000, WATCHDOG_EVERY_MS = 250;
+const VIEWS = new Map(Object.entries({
+  "": overviewView, fabric: fabricView, lab: labView, search: searchView,
+  alert: alertView, switch: switchView, host: hostView, probe: probeView,
+}));
+
+const world = new World();
+const [main, pulse, warning, search] = ["main", "#pulse", "#warning", "#search"].map((at) => document.querySelector(at));
+const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+let page; // {view, data, problem}
+
+function named(hash) {
+  try {
+    const [kind, ...names] = hash.replace(/^#\/?/, "").split("/").map(decodeURIComponent);
+    return (VIEWS.get(kind) ?? overviewView)(...names);
+  } catch {
+    return overviewView();
+  }
+}
+
+async function open() {
+  const mine = (page = { view: named(location.hash) });
+  const { source, once } = mine.view;
+  for (const link of document.querySelectorAll("nav a")) {
+    link.ariaCurrent = link.hash === (location.hash || "#/") ? "page" : null;
+  }
+  scrollTo(0, 0);
+  draw();
+  while (source && page === mine && !(once && mine.data)) {
+    try {
+      [mine.data, mine.problem] = [await read(source, { patienceMs: once ? 30_000 : 2000 }), null];
+    } catch (error) {
+      mine.problem = explain(error);
+    }
+    draw();
+    await sleep(VIEW_EVERY_MS);
+  }
+}
+
+function draw() {
+  const { view, data, problem } = page;
+  drawFrame();
+  // With the API gone, the last data stays up under the warning. Otherwise nothing would say that it is old.
+  if (!world.overview || (view.source && !data) || (problem && !world.stale)) {
+    main.replaceChildren(h("p.nothing", problem ? `${capital(problem)}.` : "Loading…"));
+    return;
+  }
+  if (!view.element.isConnected) main.replaceChildren(view.element);
+  view.draw(world, data);
+}
+
+function drawFrame() {
+  const state = world.stale ? "stale" : world.overview.blind ? "blind" : "live";
+  const waiting = world.overview?.alerts.filter((line) => line.state === "firing").length;
+  document.body.dataset.state = state;
+  document.title = `${state === "live" ? "" : `[${state}] `}${waiting ? `(${waiting}) ` : ""}${page.view.title} · hopsight`;
+  document.querySelector("#lab-link").hidden = !world.layout?.lab;
+  fill(pulse, world.overview ? capital(state) : "Connecting");
+  fill(warning, world.overview && { stale: staleWarning, blind: blindWarning, live: troubleWarning }[state]());
+}
+
+function staleWarning() {
+  const others = world.layout.apis.filter((address) => address !== location.origin);
+  return h("p",
+    h("strong", "This page is stale. "),
+    `The API last answered ${span(world.ageMs / 1000)} ago. Nothing here is known to be healthy, and there may be new alerts.`,
+    others.map((address) => [" ", h("a", { href: `${address}/${location.hash}` }, `Try ${address}`)]));
+}
+
+const blindWarning = () => h("p",
+  h("strong", "hopsight is blind. "), "Nothing is known to be healthy: ", world.overview.troubles.join("; "), ".");
+
+const troubleWarning = () => world.overview.troubles.length > 0 && h("p",
+  h("strong", "hopsight itself needs attention: "), world.overview.troubles.join("; "), ".");
+
+search.addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = href("search", search.elements.text.value.trim());
+  search.reset();
+});
+addEventListener("keydown", (event) => {
+  if (event.key !== "/" || event.target.matches("input, select")) return;
+  event.preventDefault();
+  search.elements.text.focus();
+});
+addEventListener("hashchange", open);
+document.addEventListener("visibilitychange", draw);
+// A request that hangs must not hold up the warning.
+setInterval(() => world.overview && world.stale && draw(), WATCHDOG_EVERY_MS);
+
+open();
+for (;;) {
+  await world.refresh().then(draw, () => {}); // a failure shows as staleness
+  await sleep(WORLD_EVERY_MS);
+}

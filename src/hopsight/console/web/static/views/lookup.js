@@ -1,0 +1,87 @@
+// Search, and the pages that it leads to: a switch, a host and a probe.
+
+import { withQuery } from "../api.js";
+import { fill, h } from "../dom.js";
+import { hopName, legs, rung } from "../ladder.js";
+import { alertRows, card, facts, href, link, links, mark, noticeRows, quiet } from "../parts.js";
+import { capital, percent } from "../words.js";
+
+const OUTCOMES = {
+  answered: "It was answered in time.",
+  host_timeout: "It reached its server, which answered late or not at all. That is not the network.",
+  network_timeout: "It, or its reply, was lost in the network.",
+  insufficient_evidence: "No reply came, and the copies do not show why.",
+};
+const VERDICT_MARKS = { network: "faulty", maybe: "faulty", hosts: "partial", unknown: "unobserved", clear: "healthy" };
+
+/** A view with no form in it, so it can be worked out afresh at each draw. */
+function plainView(title, source, content, once = false) {
+  const element = h("div.narrow.stack");
+  return { title, source, once, element, draw: (world, data) => fill(element, content(world, data)) };
+}
+
+const heading = (kind, name) => h("div.title", quiet(kind), h("h1", name));
+
+const markedSwitch = (world) => (name) => h("span", mark(world.meaningOf(name).coverage), link("switch", name));
+
+export const searchView = (text) => plainView("Search", withQuery("console/search", { q: text }), (_, matches) => {
+  const exact = matches.filter((match) => match.exact);
+  if (exact.length === 1) location.replace(href(exact[0].kind, exact[0].name));
+  return [
+    heading("Search", text),
+    card("Best matches",
+      h("ul.rows", matches.map(({ kind, name }) => h("li", h("span.tag", capital(kind)), link(kind, name)))),
+      !matches.length && quiet("No switch or host has that in its name, or has that address.")),
+  ];
+}, true);
+
+export const switchView = (name) => plainView(name, withQuery("console/switch", { name }), (world, found) => {
+  const { coverage, why } = world.meaningOf(name);
+  const floor = world.sighted && found.floor < 1 ? percent(found.floor) : "None, at present";
+  return [
+    heading("Switch", name),
+    h("section.card",
+      h("p.answer", mark(coverage), h("span", h("strong", `${capital(coverage)}: `), `${why}.`)),
+      facts({ Tier: found.tier, Pod: found.pod, Address: found.address, "Least loss alerted in time": floor }),
+      noticeRows(found.notices)),
+    card("Recent alerts", found.alerts.length ? alertRows(found.alerts) : quiet("None.")),
+    card("Wiring",
+      found.above.length > 0 && [h("h3", "Above"), links(found.above, markedSwitch(world))],
+      found.below.length > 0 && [h("h3", "Below"), links(found.below, markedSwitch(world))],
+      found.hosts.length > 0 && [h("h3", "Servers"), links(found.hosts, (host) => link("host", host))]),
+  ];
+});
+
+export const hostView = (name) => plainView(name, withQuery("console/host", { name }), (world, host) => {
+  const [verdict, answer] = world.stale ? ["unknown", "hopsight cannot say: this page is stale."] : [host.verdict, host.answer];
+  return [
+    heading("Server", name),
+    card("Is it the network?", h("p.answer", mark(VERDICT_MARKS[verdict]), answer), alertRows(host.alerts), noticeRows(host.notices)),
+    host.gaps.length > 0 && card("Not fully seen on its paths",
+      h("ul.rows", host.gaps.map((gap) => h("li", markedSwitch(world)(gap.switch), capital(gap.why))))),
+    card("Its ports",
+      h("ul.rows", host.nics.map((nic) => h("li", h("span.name", nic.address), "on", markedSwitch(world)(nic.switch)))),
+      quiet("Host trouble is reported by the rack. One server that is down, or its own cable, raises nothing here.")),
+  ];
+});
+
+function probeRung({ switch: name, ingress, egress, changed }) {
+  const seen = [ingress && "entering", egress && "leaving"].filter(Boolean).join(" and ");
+  const remark = changed ? "its payload had changed" : seen ? `seen ${seen}` : "no copy";
+  return rung(changed ? "boundary" : seen ? "passed" : "beyond", hopName(name), remark);
+}
+
+export const probeView = (id) => plainView(`Probe ${id}`, `probes/${encodeURIComponent(id)}`, (_, probe) => [
+  heading("Probe", id),
+  h("section.card",
+    h("p.answer", h("span.tag", probe.outcome), OUTCOMES[probe.outcome]),
+    facts({
+      From: probe.prober && `${probe.prober}, port ${probe.source_port}`,
+      To: probe.target ? link("host", probe.target) : probe.prober && "Itself, on a tour",
+      Payload: probe.payload_bytes && `${probe.payload_bytes} bytes`,
+      Mirrored: probe.marked ? "Yes" : "No",
+    })),
+  card("Its path", probe.hops.length
+    ? legs(...["probe", "reply"].map((leg) => probe.hops.filter((hop) => hop.leg === leg).map(probeRung)))
+    : [quiet("Hops are kept only for mirrored probes that were lost."), links(probe.route, (name) => link("switch", name))]),
+], true);

@@ -1,0 +1,63 @@
+// What the page knows of the whole fabric, and whether it may still be believed.
+
+import { read } from "./api.js";
+
+const STALE_AFTER_MS = 2500;
+const OUT_OF_DATE = { coverage: "unobserved", why: "this page has lost touch with the API" };
+
+export class World {
+  layout = null;
+  overview = null;
+  #askedAt = -Infinity; // an answer is only known to be newer than its question
+  #askedAtWallClock = 0;
+  #numbers = new Map();
+
+  async refresh() {
+    const asked = [performance.now(), Date.now()];
+    let [overview, layout] = await Promise.all([
+      read("console/overview", { patienceMs: STALE_AFTER_MS }),
+      this.layout ?? read("console/layout"),
+    ]);
+    if (layout.version !== overview.layout) layout = await read("console/layout");
+    if (layout.version !== overview.layout) return;
+    if (layout !== this.layout) this.#numbers = new Map(layout.names.map((name, number) => [name, number]));
+    [this.layout, this.overview, this.#askedAt, this.#askedAtWallClock] = [layout, overview, ...asked];
+  }
+
+  /** The monotonic clock may stand still while a laptop sleeps, so the wall clock gets a say too. */
+  get ageMs() {
+    return Math.max(performance.now() - this.#askedAt, Date.now() - this.#askedAtWallClock);
+  }
+
+  get stale() {
+    return this.ageMs > STALE_AFTER_MS;
+  }
+
+  /** Whether the absence of an alert means anything. */
+  get sighted() {
+    return !this.stale && !this.overview.blind;
+  }
+
+  /** For each letter of `overview.reasons`. Every view reads coverage through this, so none shows stale health. */
+  get meanings() {
+    if (!this.stale) return this.layout.meanings;
+    const doubted = ([letter, meaning]) => [letter, meaning.coverage === "faulty" ? meaning : OUT_OF_DATE];
+    return Object.fromEntries(Object.entries(this.layout.meanings).map(doubted));
+  }
+
+  meaningOf(name) {
+    return this.meanings[this.overview.reasons[this.#numbers.get(name)]] ?? OUT_OF_DATE;
+  }
+
+  /** The switches that share each reason: [{coverage, why, names}]. */
+  groups() {
+    const { meanings, layout, overview } = this;
+    const groups = new Map();
+    layout.names.forEach((name, number) => {
+      const meaning = meanings[overview.reasons[number]];
+      if (!groups.has(meaning)) groups.set(meaning, { ...meaning, names: [] });
+      groups.get(meaning).names.push(name);
+    });
+    return [...groups.values()];
+  }
+}
