@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import accumulate
 from typing import NamedTuple
 
 import msgpack
@@ -68,6 +69,7 @@ class Plan:
     segments: np.ndarray
     routes: np.ndarray | None = None
     round: int = 0  # its number in its batch
+    joins: tuple[tuple[int, int], ...] = ()  # of a joined plan: where each round starts, and its number
 
     @classmethod
     def of_bursts(cls, prober: int, bursts: list[Burst]) -> "Plan":
@@ -90,7 +92,13 @@ class Plan:
             segments.append(plan.segments.copy())
             segments[-1]["first"] += sum(map(len, routes)) * (plan.segments["kind"] == ROUTES)
             routes.append(plan.route_table(routes[0]))
-        return cls(rounds[0].prober if rounds else 0, 0, np.concatenate(segments), np.concatenate(routes))
+        starts = accumulate((plan.count for plan in rounds), initial=0)
+        joins = tuple((start, plan.round) for plan, start in zip(rounds, starts, strict=False))
+        return cls(rounds[0].prober if rounds else 0, 0, np.concatenate(segments), np.concatenate(routes), joins=joins)
+
+    def round_of(self, index: int) -> tuple[int, int]:
+        """The start and the number of the round that sent a probe. Its token was made from them."""
+        return max((join for join in self.joins if join[0] <= index), default=(0, self.round))
 
     @cached_property
     def tracers(self) -> list[int]:
@@ -126,13 +134,13 @@ class Plan:
 
     def encode(self) -> bytes:
         routes = None if self.routes is None else self.routes.tobytes()
-        return msgpack.packb([self.prober, self.seed, self.segments.tobytes(), routes, self.round])
+        return msgpack.packb([self.prober, self.seed, self.segments.tobytes(), routes, self.round, self.joins])
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Plan":
-        prober, seed, segments, routes, number = msgpack.unpackb(encoded)
+        prober, seed, segments, routes, number, joins = msgpack.unpackb(encoded, use_list=False)
         table = None if routes is None else np.frombuffer(routes, np.int32).reshape(-1, WAYPOINTS + MAX_HOPS).copy()
-        return cls(prober, seed, np.frombuffer(segments, SEGMENT).copy(), table, number)
+        return cls(prober, seed, np.frombuffer(segments, SEGMENT).copy(), table, number, joins)
 
     def fits(self, fabric: Fabric, tours: np.ndarray) -> bool:
         """Whether every item is in this fabric. Compiled loops rely on it."""

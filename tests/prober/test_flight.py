@@ -1,13 +1,14 @@
 """The prober's packets, read by Scapy, and what it makes of the replies."""
 
 import ipaddress
+from dataclasses import replace
 
 import numpy as np
 import pytest
 from scapy.layers.inet import IP, TCP
 
 from hopsight.plan import NICS, SEGMENT, Burst, Flow, Plan
-from hopsight.prober.flight import Flights, Round, unanswered
+from hopsight.prober.flight import Flights, Round, packet_as_sent, unanswered
 from hopsight.prober.lookout import Lookout
 from hopsight.records import batch_id
 from hopsight.wire.tokens import slot_of
@@ -63,3 +64,16 @@ def test_only_a_silence_between_prompt_replies_is_suspect(site, silent, suspects
     flights.hear(pack([reset(probe) for index, probe in enumerate(probes) if index not in silent], 100.001))
     found, _ = Lookout(site.fabric, site.tours.table, flights).look_over(batch, 100.1)
     assert found["port"].tolist() == [IP(probes[index]).sport for index in suspects]
+
+
+def test_a_probe_is_rebuilt_byte_for_byte_from_its_batchs_sealed_plan(site):
+    flights = Flights(site.fabric, site.tours.table, site.probing, site.tokens, 0)
+    flows = [Flow(20000, 8, 1), Flow(30000, 1460, -1, (0, 2, 1)), Flow(40000, 512, -1, (1, 3, 0))]
+    rounds = [replace(Plan.of_bursts(0, [Burst(flow, 5)]), round=number) for number, flow in enumerate(flows)]
+    sent = []
+    for plan in rounds:
+        first = BATCH + len(sent)
+        for packets, _ in flights.write(Round(first, plan, 1, flights.claim(first, plan))):
+            sent += unpack(packets)
+    sealed = Plan.decode(Plan.joined(rounds).encode())
+    assert [packet_as_sent(site.fabric, site.probing, site.tokens, sealed, BATCH + at) for at in range(15)] == sent

@@ -70,7 +70,7 @@ class Hop(BaseModel):
 class ProbeReport(BaseModel):
     probe_id: str
     outcome: Literal["answered", "host_timeout", "network_timeout", "insufficient_evidence"]
-    marked: bool
+    marked: bool | None = Field(description="null if its plan is lost")
     prober: str | None = None
     target: str | None = Field(None, description="the host; null for a tour, which visits none")
     target_address: str | None = None

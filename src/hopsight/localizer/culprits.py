@@ -56,7 +56,7 @@ class Culprit:
     def saw_loss(self, clue: Clue, background: float, now: float) -> None:
         count = clue.found.probes if clue.symptom is Symptom.DEAD_FLOW else clue.count
         self.belief = min(MOST_BELIEF, self.belief + count * math.log1p(self.share / (clue.innocent + background)))
-        self.rechecks_lost += clue.found.probes * any(flow == clue.path.trail.flow for _, flow in self.recheck)
+        self.rechecks_lost += clue.found.probes
         if self.belief >= STILL_LOSING:
             self.losing_at, self.clean_probes = now, 0
 
@@ -65,7 +65,7 @@ class Culprit:
         passed = min(path.trail.passed[2 * at] for at, hop in enumerate(path.hops) if hop.switch == self.switch)
         self.belief = max(0.0, self.belief - self.share * passed)
         self.clean_probes += passed
-        self.rechecked += path.entered([hop.switch for hop in path.hops].index(self.switch))
+        self.rechecked += path.trail.sent
 
     def explains(self, now: float) -> bool:
         """Once its rechecks come back clean, loss beside it is news again: it may be a neighbour's."""

@@ -118,7 +118,9 @@ def packet_as_sent(fabric: Fabric, probing: Probing, tokens: Tokens, plan: Plan,
     assert plan.routes is not None
     batch = batch_of(probe_id)
     index, data, trains = probe_id - batch, np.zeros(2 * MTU, np.uint8), np.zeros(1, TRAIN)
-    token = np.array([index ^ (slot_of(batch) << INDEX_BITS | tokens.mask(batch))], np.uint32)
+    start, number = plan.round_of(index)
+    stamp = slot_of(batch + start, number) << INDEX_BITS | tokens.mask(batch + start)
+    token = np.array([(index - start) ^ stamp], np.uint32)
     encipher(tokens.keys, token)
     _write_probes(
         plan.probes(fabric, plan.routes, index, index + 1), token, 0, batch, int(fabric.prober_address[plan.prober]),

@@ -32,12 +32,17 @@ def capture_of(
         probe_id = int(probe.probe_id)
         seal = seals[batch_of(probe_id)]
         plan = seal and Plan.decode(seal.intent.plan)
-        if seal and plan and plan.routes is not None and plan.fits(fabric, plan.routes):
+        if seal and plan and plan.routes is not None and plan.fits(fabric, plan.routes) and _is_in(plan, probe_id):
             packet = packet_as_sent(fabric, probing, tokens, plan, probe_id)
             frames += _frames(probe, packet, describe_probe(fabric, seal, probe_id)["hops"], fabric)
             rebuilt += 1
     summary = f"{describe_fault(firing)}. This file has {rebuilt} of the alert's {len(firing.evidence)} probes."
     return pcapng.encode(frames, f"{summary} {REBUILT}", firing.at) if frames else None
+
+
+def _is_in(plan: Plan, probe_id: int) -> bool:
+    """Not so if its prober died before it had reported the round."""
+    return probe_id - batch_of(probe_id) < plan.count
 
 
 def _frames(probe: Evidence, packet: bytes, hops: list[dict], fabric: Fabric) -> Iterator[pcapng.Frame]:

@@ -13,9 +13,9 @@ export const moment = (unixS) =>
   new Date(unixS * 1000).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
 
 export function span(seconds) {
-  if (seconds < 120) return `${Math.floor(seconds)} s`;
+  if (seconds < 120) return `${Math.floor(seconds)}\u00a0s`;
   const minutes = Math.floor(seconds / 60);
-  return minutes < 120 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+  return minutes < 120 ? `${minutes}\u00a0min` : `${Math.floor(minutes / 60)}\u00a0h ${minutes % 60}\u00a0min`;
 }
 
 export const sentence = (line) => `${line.fault}, for ${span(line.open_s)}; ${line.affected}`;

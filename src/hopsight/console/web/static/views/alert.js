@@ -9,7 +9,7 @@ import { alertRows, card, facts, link, links, quiet, stateTag } from "../parts.j
 import { capital, count, moment, percent, sentence } from "../words.js";
 
 const DIRECTIONS = { down: "Down, towards the servers", up: "Up, away from the servers", across: "East-west", any: "Not narrowed down" };
-const MOST_LADDERS = 3;
+const MOST_LADDERS = 2;
 
 function summary({ line, loss, kind, chip, peer, direction }) {
   return facts({
@@ -28,7 +28,7 @@ function lossCard(alert) {
   return card("Loss over time",
     alert.loss && lossChart(alert),
     quiet(alert.curve.length
-      ? "The first, narrow band raised the alert. The rest are rechecks of the flows that showed the fault."
+      ? "The first, narrow band raised the alert. The rest are rechecks of the flows that showed the fault. Some of those cross the switch more than once, and so read higher."
       : "This API node has seen no recheck of it. Curves are kept in memory, for each switch's last alert."));
 }
 
@@ -42,7 +42,8 @@ function laddersCard(alert) {
 }
 
 const probeRows = (alert) => h("ul.rows", alert.ladders.map((ladder, at) => h("li", h("div",
-  h("p", h("strong", `Path ${at + 1}, ${ladder.leg === "probe" ? "forward" : "return"}: `), boundaryWords(ladder, alert.kind)),
+  h("strong", `Path ${at + 1}, ${ladder.leg === "probe" ? "forward" : "return"}`),
+  quiet(capital(boundaryWords(ladder, alert.kind))),
   links(ladder.probe_ids, (id) => link("probe", id))))));
 
 const historyCard = ({ history, others }) => card("History",

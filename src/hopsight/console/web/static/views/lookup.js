@@ -12,6 +12,7 @@ const OUTCOMES = {
   network_timeout: "It, or its reply, was lost in the network.",
   insufficient_evidence: "No reply came, and the copies do not show why.",
 };
+const BY_NUMBER = new Intl.Collator("en", { numeric: true }).compare;
 const VERDICT_MARKS = { network: "faulty", maybe: "faulty", hosts: "partial", unknown: "unobserved", clear: "healthy" };
 
 /** A view with no form in it, so it can be worked out afresh at each draw. */
@@ -48,7 +49,7 @@ export const switchView = (name) => plainView(name, withQuery("console/switch", 
     card("Wiring",
       found.above.length > 0 && [h("h3", "Above"), links(found.above, markedSwitch(world))],
       found.below.length > 0 && [h("h3", "Below"), links(found.below, markedSwitch(world))],
-      found.hosts.length > 0 && [h("h3", "Servers"), links(found.hosts, (host) => link("host", host))]),
+      found.hosts.length > 0 && [h("h3", "Servers"), links(found.hosts.toSorted(BY_NUMBER), (host) => link("host", host))]),
   ];
 });
 
@@ -79,7 +80,7 @@ export const probeView = (id) => plainView(`Probe ${id}`, `probes/${encodeURICom
       From: probe.prober && `${probe.prober}, port ${probe.source_port}`,
       To: probe.target ? link("host", probe.target) : probe.prober && "Itself, on a tour",
       Payload: probe.payload_bytes && `${probe.payload_bytes} bytes`,
-      Mirrored: probe.marked ? "Yes" : "No",
+      Mirrored: probe.marked !== null && (probe.marked ? "Yes" : "No"),
     })),
   card("Its path", probe.hops.length
     ? legs(...["probe", "reply"].map((leg) => probe.hops.filter((hop) => hop.leg === leg).map(probeRung)))

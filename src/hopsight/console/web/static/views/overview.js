@@ -86,7 +86,7 @@ export function overviewView() {
     const [groups, lines] = [world.groups(), world.overview.alerts];
     fill(top, headline(world, groups));
     alerts.draw(lines);
-    name.hidden = !lines.length;
+    name.hidden = !lines.some((line) => line.state === "firing");
     fill(none, !lines.length && quiet(world.sighted ? "None." : "None that this page knows of."));
     fill(gaps, blindSpots(world, groups, 12));
     fill(hosts, hostTrouble(world));
