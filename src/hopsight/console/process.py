@@ -48,9 +48,10 @@ def run(config: Config, name: str) -> None:
         for courier in couriers:
             stack.callback(courier.stop)
             courier.start()
+        app = with_console(create_app(node))
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
         settings = uvicorn.Config(
-            with_console(create_app(node)),
+            app,
             host=host,
             port=port,
             log_level="warning",
