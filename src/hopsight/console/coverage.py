@@ -83,7 +83,7 @@ class Picture:
         )
 
     def reason_counts(self) -> dict[Reason, int]:
-        return dict(zip(Reason, np.bincount(self._reasons, minlength=len(Reason)).tolist(), strict=True))
+        return dict(zip(Reason, np.bincount(self.reasons, minlength=len(Reason)).tolist(), strict=True))
 
     def _counts(self) -> dict[State, int]:
         return dict(zip(STATES, np.bincount(self._states, minlength=len(STATES)).tolist(), strict=True))
