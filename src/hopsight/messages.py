@@ -108,6 +108,8 @@ class Trail(NamedTuple):
     breaks: list[Break]
     numbered: int  # probes that left their ToR, and whose copies' numbers could have said `skipped`
     false_skips: int  # how many of those did say so
+    # For each point, the answered probes whose copies on that leg ended there; the last entry is for no copy at all.
+    ends: list[int] | None = None
 
 
 class Trails(NamedTuple):

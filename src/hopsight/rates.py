@@ -13,7 +13,7 @@ CENSUS_PER_NIC = 3.03  # three a second, and a little for the slices that a busy
 MIRROR_TESTS_PER_SWITCH = 5.0  # marked tours a second; only a pinned probe shows which switch lost a copy
 PURSUIT_S = 2.0  # set aside for getting from a first missing reply to a durable alert
 PURSUIT_SUCCESS = 0.95  # the share of a fault's missing replies that lead there
-FLEET_MARKED_FOCUS, LEAST_MARKED_FOCUS, LEAST_UNMARKED_FOCUS = 500_000, 80_000, 400_000
+FLEET_MARKED_FOCUS, LEAST_MARKED_FOCUS, LEAST_UNMARKED_FOCUS = 500_000, 120_000, 400_000
 
 
 @dataclass(frozen=True)

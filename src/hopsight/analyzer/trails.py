@@ -12,7 +12,7 @@ from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import MAX_HOPS, waypoints_of
 
 IDS_PER_BREAK = 8
-COPIES, PASSED, MISSED = range(3)
+COPIES, PASSED, MISSED, ENDS = range(4)
 CASUALTY = np.dtype([("point", "i2"), ("until", "i2"), ("skipped", "?"), ("index", "i4")], align=True)
 
 
@@ -43,19 +43,19 @@ def trails_of(
             if kind
             else Flow(port, payload, first)
         )
-        points, casualties = np.zeros((3, 2 * len(path)), np.int64), np.empty(count, CASUALTY)
+        points, casualties = np.zeros((4, 2 * len(path) + 1), np.int64), np.empty(count, CASUALTY)
         tor = fabric.nic_switch[flow.nic]
         numbered = bool(flow.nic >= 0 and fabric.erspan[tor] >= 2 and fabric.egress[tor])
         sent, found, pairs, false_skips = _tally(traces[span], unanswered[span], numbered, smooth, points, casualties)
         breaks: dict[tuple[int, int, bool], list[int]] = {}
         for point, until, skipped, index in casualties[:found].tolist():
             breaks.setdefault((point, until, skipped), []).append(first_id + span.start + index)
-        copies, passed, missed = points.tolist()
+        copies, passed, missed, ends = points.tolist()
         trails.append(
             Trail(
                 plan.prober, flow, tag, sent, count - int(np.count_nonzero(unanswered[span])), path,
                 int(traces[span.start]["outward_hops"]), copies, passed, missed,
-                [_break(*where, ids) for where, ids in breaks.items()], pairs, false_skips,
+                [_break(*where, ids) for where, ids in breaks.items()], pairs, false_skips, ends,
             )
         )  # fmt: skip
     return trails
@@ -82,7 +82,7 @@ def _find_path(traces, routes, levels, path):
 def _tally(traces, unanswered, numbered, smooth, points, casualties):
     """Returns the probes that entered the fabric, the casualties among them, `numbered` and `false_skips`."""
     count, tor_in = len(traces), 2 * signed(traces[0]["outward_hops"]) - 2
-    traceless = 0
+    traceless, outward = 0, (4 << tor_in) - 1
     for i in range(count):
         traceless += unanswered[i] and not traces[i]["seen"]
     sent = found = pairs = false_skips = 0
@@ -97,12 +97,14 @@ def _tally(traces, unanswered, numbered, smooth, points, casualties):
                 continue
         sent += 1
         last = last_point(seen)
-        reached = last if unanswered[i] else points.shape[1]
-        for point in range(points.shape[1]):
-            copied = seen >> point & 1
+        if not unanswered[i]:
+            points[ENDS, last_point(seen & outward)] += 1
+            points[ENDS, last] += last > tor_in + 1
+        for point in range(points.shape[1] - 1):
+            copied, passed = seen >> point & 1, point < last or not unanswered[i]
             points[COPIES, point] += copied
-            points[PASSED, point] += point < reached
-            points[MISSED, point] += (point < reached) & (1 - copied)
+            points[PASSED, point] += passed
+            points[MISSED, point] += passed & (1 - copied)
         # If the next probe's ingress copy has the very next number, the ToR made no copy in between.
         skipped = False
         if numbered and i + 1 < count and (seen & signed(traces[i + 1]["seen"])) >> tor_in & 1:

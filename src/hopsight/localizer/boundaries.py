@@ -128,6 +128,15 @@ class Path:
                 break
         return range(first, place + 1 + (place not in self.points))
 
+    def spill_together(self, point: int) -> float:
+        """The same as `spill`, where copies go missing together, as when an analyzer or the management path falls
+        behind for a moment. Answered probes show how often a probe that got further looks as if it had not."""
+        leg_end = 2 * self._outward if point < 2 * self._outward else 2 * len(self.hops)
+        if not self.trail.ends or not any(point < later < leg_end for later in self.points):
+            return 0.0
+        further = sum(self.trail.ends[point + 1 : leg_end])
+        return sum(self.lost_at[point + 1 : -1]) * self.trail.ends[point] / (further + 1)
+
     def spill(self, reach: Reach) -> float:
         """How many probes lost further on are expected to look as if they were lost here.
 

@@ -69,9 +69,10 @@ class Surveyor:
         steady[:, :2] += self._spread(prompt)[:, None]
         steady[self._tors] = prompt[:, None]  # a bounce does not test a ToR's ports to its hosts
 
-        followed = min((watch.followed for watch in watches), default=1.0)
-        self._rate = (steady + solos).min(axis=1) * followed
-        self._rate[self._tors] = prompt * followed
+        self._rate = (steady + solos).min(axis=1) * np.mean([watch.followed for watch in watches] or [1.0])
+        self._rate[self._tors] = prompt
+        for watch in watches:
+            self._rate[self._tors][watch.first_rack :][: len(watch.racks)] *= watch.followed
         self._probed = (self._spread(sent) > 0) & bool(watches)
         pace = min((watch.pace for watch in watches), default=1.0)  # more tours are no help to an overloaded prober
         starved = (steady < STARVED_SHARE * pace * self._goals) & self._probed[:, None]

@@ -55,7 +55,7 @@ class Dossier:
         reach = path.reach(found.point, path.miss_chance)
         if reach.end > 0.9 or (reach.end > 0.3 and not found.skipped):
             return None  # the host, or the prober, gets the benefit of the doubt
-        spill = path.spill(reach)
+        spill = max(path.spill(reach), path.spill_together(found.point))
         if found.skipped:
             tor = path.switch_at(found.point)
             spill *= min(1.0, (2 * self._false_skips[tor] + 3) / (self._numbered[tor] + 1))

@@ -25,6 +25,7 @@ CONFIRM_DROPS, PATIENT_DROPS, EVIDENCE_DROPS, SIBLING_DROPS = 4, 16, 3, 2
 SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING, FLOOD = 3, 3, 600, 500, 24
 LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, INSIST_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 1.0, 30.0
 LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
+FLOOD_SHARE, REROUTE_GAP_S = 6e-5, 0.5  # leads for each scout; background loss makes a quarter of that
 URGENT, ORDINARY, SPARE = 0.0, 0.1, 0.5  # how much of an allowance each kind of need must leave
 
 
@@ -67,7 +68,7 @@ class Pursuit:
         self.probes = Allowance(rates.focus / probers, 10.0 if rates.capped else 0.5)
         self._marked = Allowance(rates.marked_focus / probers, 1.0)
         self._admissions, self._patience = Allowance(LEADS_PER_S, 0.1), Allowance(PATIENT_PER_S, 1.0)
-        self._explained_racks, self._explained_tours = Allowance(4, 1.0), Allowance(2, 1.0)  # leads
+        self._explained_racks, self._explained_tours = Allowance(4, 1.0), Allowance(0.5, 4.0)  # leads
         self.losing: set[int] = set()
         self.counters: Counter[str] = Counter()
         self._orders: deque[tuple[float, Order]] = deque(maxlen=MOST_BURSTS)
@@ -77,8 +78,10 @@ class Pursuit:
         self._wear = np.zeros(len(fabric))  # marked bursts at each place lately
         self._hot: set[int] = set()
         self._insisted_at: dict[int | frozenset[int], float] = {}
-        self._taken = self._shed = 0
-        self.followed = 1.0  # the share of recent leads that it could afford to take up
+        self._rerouted_at = np.full(len(fabric), -np.inf)
+        self._taken = self._shed = self._tested = 0  # since the last `age`: leads, leads and probes
+        self._watch_rate = float(rates.rack_rate(np.diff(fabric.rack_start)).sum()) / probers
+        self.followed = 1.0  # what the scouts are worth, from 0 to 1, given the leads that it could not afford
         self._pace, self._flooded = 1.0, False
         self.urgent = False  # a step towards an alert is waiting
 
@@ -116,11 +119,11 @@ class Pursuit:
         """Long and lingering bursts get rounds of their own, so that they do not hold up the quick ones."""
         for allowance in (self.probes, self._marked, self._patience, self._explained_racks, self._explained_tours):
             allowance.refill(now, self._pace)
-        self._flooded, self.urgent = len(self._waiting) > FLOOD, False
+        self._flooded, self.urgent = self._flooded or len(self._waiting) > 4 * FLOOD, False
         focus, quick, long, lingering = Focus(), Focus(), Focus(), Focus(linger=True)
         while self._orders and len(focus.bursts) < MOST_BURSTS:
             ordered_at, (bursts, linger) = self._orders.popleft()
-            reserve = URGENT if bursts[0].tag else SPARE if linger else ORDINARY
+            reserve = SPARE if linger and not bursts[0].tag else URGENT
             if now - ordered_at < LEAD_LIFE_S and self._pay(bursts, reserve):
                 (lingering if linger else focus).bursts.extend(bursts)
                 purpose = "cross_checks" if bursts[0].tag else "starved_racks" if linger else "rechecks"
@@ -166,11 +169,14 @@ class Pursuit:
         """A known fault on the path may hide another. Try the same NIC by other paths; where there are none,
         follow the lead all the same as far as a small allowance goes. Returns whether to go on with this one."""
         self.counters["leads_explained"] += 1
-        if lead.loss == 1 or (lead.flow.nic >= 0 and lead.place in self.losing):
+        if lead.flow.nic >= 0 and lead.place in self.losing:
             return False
         if lead.flow.nic >= 0 and lead.reroutes < MOST_REROUTES:
-            flow = lead.flow._replace(port=self._port())
-            self._waiting.append(Lead(flow, lead.place, lead.born_at, reroutes=lead.reroutes + 1))
+            if lead.reroutes or now >= self._rerouted_at[lead.place] + REROUTE_GAP_S:
+                self._rerouted_at[lead.place], flow = now, lead.flow._replace(port=self._port())
+                self._waiting.append(Lead(flow, lead.place, lead.born_at, reroutes=lead.reroutes + 1))
+            return False
+        if lead.loss == 1:
             return False
         # Racks take turns, and so do known faults, or a loud one's leads would take the whole allowance.
         turn = lead.place if lead.flow.nic >= 0 else frozenset(self.losing.intersection(lead.flow.waypoints))
@@ -202,7 +208,8 @@ class Pursuit:
         self._marked_at[lead.place] = now
         self._wear[lead.place] += 1
         self.counters["leads_marked"] += 1
-        self.counters["marked_for_leads"] += sum(burst.probes for burst in bursts)
+        purpose = "explained_leads" if explained else "leads" if lead.loss >= self._promised_loss else "quiet_leads"
+        self.counters[f"marked_for_{purpose}"] += sum(burst.probes for burst in bursts)
         focus.bursts += bursts
         return True
 
@@ -235,13 +242,14 @@ class Pursuit:
         lead.tried += len(answered)
         replies = np.count_nonzero(answered)
         lost = len(answered) - replies - int(answered[::-1].argmax())
+        self._tested += int(replies) * self.losing.isdisjoint(lead.path)
         # Background loss alone takes one probe from a patient burst quite often.
         enough = 2 if len(answered) > self._length(CONFIRM_DROPS) and self._hot.isdisjoint(lead.path) else 1
         if not replies:
             lead.loss = 1.0
         elif lost >= enough:  # a few drops say little about the rate: then assume the one that this burst was sized for
             lead.loss = 0.6 * lost / len(answered) if lost >= 8 else CONFIRM_DROPS / max(len(answered), GLANCE)
-        self.urgent |= lead.loss > 0 and not self._flooded and not self._explained(lead)
+        self.urgent |= lead.loss > 0 and not self._explained(lead)
         self._waiting.append(lead)
 
     def age(self, seconds: float, congested: bool) -> None:
@@ -249,9 +257,12 @@ class Pursuit:
         self._pace = max(0.1, self._pace / 2) if congested else min(1.0, self._pace + 0.25)
         self._heat *= np.exp(-seconds / HEAT_S)
         self._wear *= np.exp(-seconds / 5)
+        # A lead that is shed wastes the scouts that found it, but a long burst on a clear path does their work too.
         # An average of shares, since a flood's counts would outweigh the calm after it for half a minute.
-        self.followed += ((self._taken + 4) / (self._taken + self._shed + 4) - self.followed) * min(1.0, seconds / 2)
-        self._taken = self._shed = 0
+        worth = (self._taken + 4) / (self._taken + self._shed + 4) + self._tested / (self._watch_rate * seconds)
+        self.followed += (min(1.0, worth) - self.followed) * min(1.0, seconds / 1.5)
+        self._flooded = self._taken + self._shed > seconds * (FLOOD + FLOOD_SHARE * self._watch_rate)
+        self._taken = self._shed = self._tested = 0
         level, warm = self._fabric.level, self._heat > 0.1
         usual = (np.bincount(level, self._heat) / np.maximum(np.bincount(level, warm), 1))[level]
         self._hot = set(np.flatnonzero(self._heat > usual + 3 * np.sqrt(usual) + 1).tolist())
