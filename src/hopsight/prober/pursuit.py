@@ -1,7 +1,7 @@
 """Following up a missing reply, from a lead to the marked bursts that are evidence.
 
 The lost probe's flow is sent again, so it takes the same path, whatever that is. First unmarked, which is
-cheap and clears most leads, with a few marked tracers that show the path. A lead that loses another probe,
+cheap and clears most leads, with a few marked tracers that show the path. A lead that loses two more probes,
 on a path that no known fault explains, is sent marked.
 """
 
@@ -36,7 +36,9 @@ class Lead:
     born_at: float
     path: list[int] | None = None
     tried: int = 0  # unmarked probes so far
-    loss: float = 0.0  # as they showed it
+    lost: int = 0  # of those
+    loss: float = 0.0  # the rate to size marked bursts for, once there is reason to send any
+    patient: bool = False
     reroutes: int = 0
     insisted: bool = False
 
@@ -145,7 +147,7 @@ class Pursuit:
             return True
         if lead.loss:
             return self._gather(lead, focus, now, explained)
-        if lead.tried >= self._length(CONFIRM_DROPS):
+        if lead.patient or lead.tried >= self._length(CONFIRM_DROPS) * (1 + lead.lost):
             self._be_patient(lead, focus)
             return True
         tracer = [Burst(lead.flow, TRACERS, True, TRACER_TAG)] if lead.path is None else []
@@ -190,9 +192,10 @@ class Pursuit:
     def _be_patient(self, lead: Lead, focus: Focus) -> None:
         """One much longer burst, for loss too quiet for the first. Paths with too many leads always get it."""
         burst = Burst(lead.flow, self._length(PATIENT_DROPS), False)
-        if lead.tried >= burst.probes or lead.reroutes:
+        if lead.patient or lead.reroutes:
             return
         if (not self._hot.isdisjoint(lead.path or ()) or self._patience.spend(burst.probes)) and self._pay([burst]):
+            lead.patient = True
             focus.add(burst, lead)
 
     def _gather(self, lead: Lead, focus: Focus, now: float, explained: bool) -> bool:
@@ -243,13 +246,16 @@ class Pursuit:
         replies = np.count_nonzero(answered)
         lost = len(answered) - replies - int(answered[::-1].argmax())
         self._tested += int(replies) * self.losing.isdisjoint(lead.path)
-        # Background loss alone takes one probe from a patient burst quite often.
-        enough = 2 if len(answered) > self._length(CONFIRM_DROPS) and self._hot.isdisjoint(lead.path) else 1
+        # One drop in a long burst says nothing: background loss is as likely to cause that as a fault is.
+        lead.lost += lost
+        enough = 1 if len(answered) <= GLANCE or (lead.patient and not self._hot.isdisjoint(lead.path)) else 2
         if not replies:
             lead.loss = 1.0
-        elif lost >= enough:  # a few drops say little about the rate: then assume the one that this burst was sized for
+        elif (
+            lead.lost >= enough
+        ):  # a few drops say little about the rate: then assume the one that this burst was sized for
             lead.loss = 0.6 * lost / len(answered) if lost >= 8 else CONFIRM_DROPS / max(len(answered), GLANCE)
-        self.urgent |= lead.loss > 0 and not self._explained(lead)
+        self.urgent |= (lead.loss > 0 or lost > 0) and not self._explained(lead)
         self._waiting.append(lead)
 
     def age(self, seconds: float, congested: bool) -> None:
