@@ -7,9 +7,8 @@ rule_files: [rules.yml]
 
 scrape_configs:
   - job_name: hopsight
-    # Anywhere but on loopback, also:
-    #   scheme: https
-    #   tls_config: {ca_file: /etc/prometheus/hopsight-ca.pem}
-    #   authorization: {credentials_file: /etc/prometheus/hopsight-viewer.token}
+    scheme: https
+    tls_config: {ca_file: hopsight-authority.pem}
+    authorization: {credentials_file: hopsight.token} # a viewer's, from `hopsight keys grant`
     static_configs:
       - targets: [api-0.example:8080, api-1.example:8080]

@@ -113,11 +113,15 @@ class Tools:
         settings = (SHIPPED / "alertmanager.yml").read_text().replace("http://pager.example", pager.url)
         return self._serve("prometheus-alertmanager", settings, "--storage.path", "--cluster.listen-address=")
 
-    def prometheus(self, targets: list[str]) -> Server:
+    def prometheus(self, targets: list[str], authority: Path, token: str) -> Server:
         settings = yaml.safe_load((SHIPPED / "prometheus.yml").read_text())
         settings["global"] = {"scrape_interval": "1s", "evaluation_interval": "1s"}
         settings["rule_files"] = [str(SHIPPED / name) for name in settings["rule_files"]]
-        settings["scrape_configs"][0]["static_configs"] = [{"targets": targets}]
+        settings["scrape_configs"][0] |= {
+            "static_configs": [{"targets": targets}],
+            "tls_config": {"ca_file": str(authority)},
+            "authorization": {"credentials": token},
+        }
         return self._serve("prometheus", yaml.safe_dump(settings), "--storage.tsdb.path")
 
     def _serve(self, name: str, settings: str, storage_flag: str, *flags: str) -> Server:

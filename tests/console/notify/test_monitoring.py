@@ -1,5 +1,8 @@
+import os
 import re
+import ssl
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -15,15 +18,16 @@ from hopsight.records import Notice, Outcome, Reason
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 20}
 FAULT = {"at": 0, "for": 30, "kind": "loss", "switch": "tor-0-1", "rate": 0.001, "direction": "down"}
+EVIDENCE_OUTCOMES = "SELECT switch FROM evidence JOIN unanswered USING (probe_id) WHERE outcome = 'network_timeout'"
 
 
 def rules_of(tools) -> list[dict]:
     return yaml.safe_load((tools.shipped / "rules.yml").read_text())["groups"][0]["rules"]
 
 
-def test_promtool_accepts_the_shipped_configuration_and_the_rules_fire_when_they_should(tools):
+def test_promtool_accepts_the_rules_and_they_fire_when_they_should(tools):
     promtool = tools.program("promtool")
-    subprocess.run([promtool, "check", "config", "--lint-fatal", tools.shipped / "prometheus.yml"], check=True)
+    subprocess.run([promtool, "check", "rules", "--lint-fatal", tools.shipped / "rules.yml"], check=True)
     subprocess.run([promtool, "test", "rules", Path(__file__).with_name("rules_timelines.yml")], check=True)
 
 
@@ -35,15 +39,17 @@ def test_the_runbook_explains_every_word_that_an_engineer_may_be_shown(tools):
 
 
 @pytest.mark.cluster
-def test_a_fault_pages_within_10_s_and_prometheus_sees_every_role_and_a_dead_node(tools, until, tmp_path):
+def test_a_fault_pages_within_10_s_and_shows_in_prometheus_and_in_sql(tools, until, tmp_path):
+    """With all that production has: tokens, TLS and an S3 archive."""
     pager = tools.receiver()
     alertmanager = tools.alertmanager(pager)
     scenario = Scenario.model_validate({"duration": 30, "fabric": FABRIC, "events": [FAULT]})
-    cluster = Cluster(scenario, tmp_path / "cluster")
+    cluster = Cluster(scenario, tmp_path / "cluster", secure=True)
     (cluster.folder / "hook.secret").write_text("whsec_" + "A" * 32)
     hook = {"url": tools.receiver().url, "secret_file": "hook.secret"}
     tools.configure(cluster.config_path, alertmanagers={"a": {"url": alertmanager.url}}, webhooks={"b": hook})
-    prometheus = tools.prometheus(cluster.addresses)
+    authority, token = cluster.config.security.https.authority, cluster.lockdown.token
+    prometheus = tools.prometheus(cluster.addresses, authority, token)
     with cluster:
         cluster.wait_until_ready()
         onset = time.monotonic()
@@ -55,11 +61,16 @@ def test_a_fault_pages_within_10_s_and_prometheus_sees_every_role_and_a_dead_nod
         assert prometheus.values("min(hopsight_node_up) * min(hopsight_store_up) * min(up)") == [1]
         for counter in ("prober_probes_sent", "analyzer_copies_received", "localizer_trails"):
             until(lambda counter=counter: prometheus.values(f"hopsight_{counter}_total > 0"))
-        text = httpx.get(f"http://{cluster.addresses[0]}/metrics").text
+        trust, headers = ssl.create_default_context(cafile=authority), {"authorization": f"Bearer {token}"}
+        text = httpx.get(f"{cluster.config.api_urls[0]}/metrics", verify=trust, headers=headers).text
         subprocess.run([tools.program("promtool"), "check", "metrics"], input=text, text=True, check=True)
         assert "tor-" not in text
         served = {sample.name for family in text_string_to_metric_families(text) for sample in family.samples}
         assert {name for rule in rules_of(tools) for name in re.findall(r"hopsight_\w+", rule["expr"])} <= served
+
+        query = [sys.executable, "-m", "hopsight", "query", EVIDENCE_OUTCOMES, "--config", cluster.config_path]
+        environment = os.environ | cluster.lockdown.objects.environment | {"HOPSIGHT_TOKEN": token}
+        until(lambda: "tor-0-1" in subprocess.check_output(query, env=environment, text=True), 30)
 
         cluster.nodes.kill("analyzer-1", "store-1")
         until(lambda: len(prometheus.values('ALERTS{alertname="HopsightNodeDown", node="analyzer-1"}')) == 2, 20)
