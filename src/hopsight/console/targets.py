@@ -1,0 +1,53 @@
+"""Where archived probes went, worked out from their batches' plans, a column at a time."""
+
+import functools
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hopsight.jit import hot
+from hopsight.plan import PROBE, Plan, expand
+from hopsight.topology.load import load_fabric
+from hopsight.topology.routes import Tours
+
+SQL_TYPE = "STRUCT(prober VARCHAR, host VARCHAR, tor VARCHAR, marked BOOLEAN)"
+
+
+class Targets:
+    def __init__(self, topology: Path) -> None:
+        self._fabric = fabric = load_fabric(topology)
+        self._tours = Tours(fabric).table
+        self._probers, self._hosts = pa.array(fabric.prober_names), pa.array(fabric.nic_host)
+        self._tors = pa.array(fabric.names).take(fabric.nic_switch)
+        self._plan = functools.lru_cache(maxsize=64)(self._decode)
+
+    def of(self, plans: pa.ChunkedArray, indexes: pa.ChunkedArray) -> pa.Array:
+        """A tour has no host. Nothing is known of a probe whose plan does not fit the topology."""
+        runs, wanted = pc.run_end_encode(plans.combine_chunks()), indexes.to_numpy()
+        probes, probers = np.zeros(len(wanted), PROBE), np.full(len(wanted), -1)
+        ends = runs.run_ends.to_pylist()
+        for encoded, rows in zip(runs.values.to_pylist(), map(slice, [0, *ends], ends), strict=True):
+            if plan := self._plan(encoded):
+                probers[rows], routes = plan.prober, plan.route_table(self._tours)
+                _expand_each(plan.segments, plan.seed, wanted[rows], self._fabric.rack_start, routes, probes[rows])
+        unknown = probers < 0
+        nics = pa.array(probes["nic"], mask=unknown | (probes["nic"] < 0))
+        columns = {
+            "prober": self._probers.take(pa.array(probers, mask=unknown)),
+            "host": self._hosts.take(nics),
+            "tor": self._tors.take(nics),
+            "marked": pa.array(probes["marked"] > 0, mask=unknown),
+        }
+        return pa.StructArray.from_arrays(list(columns.values()), list(columns))
+
+    def _decode(self, encoded: bytes) -> Plan | None:
+        plan = Plan.decode(encoded)
+        return plan if plan.fits(self._fabric, self._tours) else None
+
+
+@hot
+def _expand_each(segments, seed, indexes, rack_start, routes, out):
+    for at in range(len(indexes)):
+        expand(segments, seed, 0, 1, indexes[at], indexes[at] + 1, rack_start, routes, out[at:])
