@@ -31,3 +31,9 @@ archive:
   # For a store with a private certificate, add &tls_ca_file_path=/etc/hopsight/s3-authority.pem
   url: s3://hopsight/archive?endpoint_override=s3.example:443&region=us-east-1
   retention_days: 7
+
+notify:
+  console_url: https://api-0.example:8080
+  alertmanagers:
+    am-0: {url: "https://am-0.example:9093"}
+    am-1: {url: "https://am-1.example:9093"}

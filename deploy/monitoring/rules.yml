@@ -94,7 +94,7 @@ groups:
           max by (node) (
             rate(hopsight_prober_replies_overflowed_total[1m])
             + rate(hopsight_prober_sends_failed_total[1m])
-            + rate(hopsight_prober_batches_cut_short_total[1m])
+            + rate(hopsight_prober_rounds_cut_short_total[1m])
           ) > 0
         for: 5m
         labels: {severity: warning}

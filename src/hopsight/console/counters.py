@@ -1,6 +1,7 @@
 """What each role counts. docs/runbook.md says what to do about each."""
 
 _MAILBOX = {
+    "callers_refused": "Connections to the mailbox without the cluster's key.",
     "letters_dropped": "Messages to another node that were dropped because its queue was full.",
     "letters_forged": "Messages with a wrong signature.",
     "letters_stale": "Messages that came too late to be believed.",
@@ -12,7 +13,7 @@ COUNTERS = {
         "probes_sent": "Probes sent.",
         "sends_failed": "Sends that the kernel refused.",
         "batches_refused": "Batches not sent because the ledger did not take their intent.",
-        "batches_cut_short": "Batches whose deadline passed before all of them was sent.",
+        "rounds_cut_short": "Rounds of probes whose deadline passed while they were being sent.",
         "replies": "Replies matched to a probe.",
         "replies_discarded": "Packets at the reply port that matched no probe in flight.",
         "replies_overflowed": "Drops at the reply socket because it was full.",
@@ -20,6 +21,10 @@ COUNTERS = {
         "leads_shed": "Suspects not followed up, for want of probe budget.",
         "leads_explained": "Suspects put down to a fault that is already known.",
         "leads_marked": "Suspects that lost a second probe, and were sent again marked.",
+        "marked_for_leads": "Marked probes spent on suspects.",
+        "marked_for_cross_checks": "Marked probes spent on telling suspect switches apart.",
+        "marked_for_rechecks": "Marked probes spent on seeing whether an open alert's fault has ended.",
+        "marked_for_starved_racks": "Marked probes spent on racks whose hosts answer too few scouts.",
         **_MAILBOX,
     },
     "analyzer": {
@@ -39,3 +44,6 @@ COUNTERS = {
     },
     "localizer": {"trails": "Marked bursts weighed as evidence.", **_MAILBOX},
 }
+
+# These go down as well as up.
+GAUGES = {"pace_percent": "The share of its planned scouts that a prober sends; less while its wire is congested."}

@@ -14,7 +14,7 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from hopsight.config import Config
-from hopsight.console.counters import COUNTERS
+from hopsight.console.counters import COUNTERS, GAUGES
 from hopsight.console.coverage import Picture
 from hopsight.console.notify.courier import Courier
 from hopsight.console.schema import Status
@@ -81,7 +81,8 @@ class Scrape:
             # Known counters start at 0, or Prometheus would miss their first increase.
             for counter in sorted(set(meanings).union(*of_role.values()) - {"started_at"}):
                 values = {(name,): counters.get(counter, 0) for name, counters in of_role.items()}
-                yield _counters(f"{role}_{counter}", meanings.get(counter, counter), ("node",), values)
+                family = _gauges if counter in GAUGES else _counters
+                yield family(f"{role}_{counter}", (meanings | GAUGES).get(counter, counter), ("node",), values)
 
     def _stores(self) -> Iterator[Metric]:
         stores, context = self.config.stores, tls.calling(self.config.security.tls)

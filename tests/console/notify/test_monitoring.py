@@ -11,6 +11,7 @@ import pytest
 import yaml
 from prometheus_client.parser import text_string_to_metric_families
 
+import hopsight
 from hopsight.console.counters import COUNTERS
 from hopsight.lab.cluster import Cluster
 from hopsight.lab.scenario import Scenario
@@ -29,6 +30,14 @@ def test_promtool_accepts_the_rules_and_they_fire_when_they_should(tools):
     promtool = tools.program("promtool")
     subprocess.run([promtool, "check", "rules", "--lint-fatal", tools.shipped / "rules.yml"], check=True)
     subprocess.run([promtool, "test", "rules", Path(__file__).with_name("rules_timelines.yml")], check=True)
+
+
+def test_the_counters_that_the_rules_watch_are_still_counted(tools):
+    """A known counter is served as 0 until it is counted, so a renamed one would silence its rule for ever."""
+    for rule in rules_of(tools):
+        for role, counter in re.findall(r"hopsight_(prober|analyzer|localizer)_(\w+)_total", rule["expr"]):
+            sources = Path(hopsight.__file__).with_name(role).glob("*.py")
+            assert any(f'"{counter}"' in source.read_text() for source in sources), rule["alert"]
 
 
 def test_the_runbook_explains_every_word_that_an_engineer_may_be_shown(tools):
