@@ -11,8 +11,8 @@ import numpy as np
 
 from hopsight.analyzer.paths import PATH
 from hopsight.plan import NICS, Plan
+from hopsight.prober.batches import REPORT_AFTER_S
 from hopsight.prober.flight import HOST_TIMEOUT_S
-from hopsight.prober.prober import REPORT_AFTER_S
 from hopsight.records import Seal
 
 TRIPLE, MARKS_TO_ALERT, MARK_LIFE_S = 3, 5, 60.0
