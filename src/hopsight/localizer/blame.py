@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.jit import kernel
-from hopsight.localizer.boundaries import NEGLIGIBLE, UNKNOWN, Clue, Hop, Symptom
+from hopsight.localizer.boundaries import LIKELY, NEGLIGIBLE, UNKNOWN, Clue, Hop, Symptom
 from hopsight.topology.fabric import Fabric
 
 ANY, ENTERS_FROM_BELOW, LEAVES_DOWNWARD, ACROSS, CHIP_IN, CHIP_OUT, PORT_IN, PORT_OUT = range(8)
@@ -125,6 +125,11 @@ class Inquiry:
 
     def port_to(self, switch: int, peer: int) -> np.ndarray:
         return (self.switch == switch) & (self.trait >= PORT_IN) & (self.value == peer)
+
+    def caused_by(self, fault: Fault) -> list[Clue]:
+        """The clues that it is likely to have left."""
+        likely = np.flatnonzero(self.weights[fault.theory] >= LIKELY)
+        return [self.clues[at] for at in likely[likely >= fault.since].tolist()]
 
     def certainty(self, fault: Fault) -> np.ndarray:
         """For each clue, the chance that this fault, rather than no fault, caused it."""

@@ -157,6 +157,7 @@ class Clue:
     found: Break
     places: list[Place]
     innocent: float  # the rate, for each probe or flow, at which it would happen with no fault
+    is_background: bool = False  # whether it is counted as what healthy switches lose
     support: tuple[np.ndarray, np.ndarray] | None = field(default=None, init=False)  # blame keeps its reading here
 
     @property

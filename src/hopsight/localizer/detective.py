@@ -7,7 +7,7 @@ from random import Random
 import numpy as np
 
 from hopsight.localizer.blame import Fault, Inquiry
-from hopsight.localizer.boundaries import LIKELY, UNKNOWN, Clue, Path, Symptom
+from hopsight.localizer.boundaries import UNKNOWN, Clue, Path, Symptom
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
 from hopsight.localizer.dossier import Dossier
@@ -110,6 +110,7 @@ class Detective:
         rivals = {inquiry.theory(fault).switch for fault in faults} | self.culprits.keys()
         faults = [fault for fault in faults if inquiry.theory(fault).switch in near]
         for fault in faults:
+            self.dossier.set_aside(inquiry.caused_by(fault))
             if (finding := decide(inquiry, score, fault, self._thresholds)) and self._settle(finding, rivals, now):
                 self._due[symptom, switch] = None  # what is left is weighed afresh
                 return
@@ -143,10 +144,7 @@ class Detective:
         return True
 
     def _pursue(self, inquiry: Inquiry, fault: Fault, now: float) -> None:
-        theory, weights = inquiry.theory(fault), inquiry.weights[fault.theory]
-        clues = [
-            clue for clue, w in zip(inquiry.clues[fault.since :], weights[fault.since :], strict=True) if w >= LIKELY
-        ]
+        theory, clues = inquiry.theory(fault), inquiry.caused_by(fault)
         if fault.gain < self._thresholds.pursue or not clues or now - clues[-1].at > COLD_S:
             return
         clue, trail = clues[-1], clues[-1].path.trail

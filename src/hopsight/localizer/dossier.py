@@ -16,9 +16,9 @@ from hopsight.topology.fabric import Fabric
 
 MEMORY_S, MOST_CLUES = 60.0, 96
 # What a healthy switch is taken to lose until its peers have shown otherwise, and how many crossings that counts for.
-PRIOR_LOSS, PRIOR_CROSSINGS, BACKGROUND_MARGIN, BACKGROUND_S = 2e-6, 1e6, 1.5, 300.0
+PRIOR_LOSS, PRIOR_CROSSINGS, BACKGROUND_MARGIN, BACKGROUND_S = 2e-6, 2e6, 1.5, 300.0
 INNOCENT_CORRUPTION, INNOCENT_DEAD_FLOW, INNOCENT_DEAD_END, DEAD_END_WAIT_S = 1e-6, 1e-4, 0.02, 3.0
-LEAST_SHARE = 8  # times the background; a switch that loses less is not at fault
+LEAST_SHARE = 5  # times the background; a switch that loses less is not at fault
 SURPRISE = 4  # lost probes are a clue only if they are this many times what loss further on would leave here
 
 
@@ -87,15 +87,22 @@ class Dossier:
                 del self._clues[switch][:-MOST_CLUES]
             if clue.symptom is Symptom.LOSS and clue.innocent < 1e-4:
                 self._lost[path.hops[clue.places[0].hop].switch] += clue.count
+                clue.is_background = True
+
+    def set_aside(self, clues: list[Clue]) -> None:
+        """A likely fault's clues say nothing about the background. Several quiet faults could hide in one they made."""
+        for clue in clues:
+            if clue.is_background:
+                first, clue.is_background = clue.path.hops[clue.places[0].hop].switch, False
+                self._lost[first] = max(0.0, self._lost[first] - clue.count)
 
     def close(self, switch: int, share: float) -> None:
-        """The switch is found to be at fault: its clues are explained, and say nothing about the background."""
+        """The switch is found to be at fault: its clues are explained."""
         for clue in self._clues.pop(switch, []):
             if switch not in clue.switches():
                 clue.innocent += share * sum(p.weight for p in clue.places if clue.path.hops[p.hop].switch == switch)
                 continue
-            first = clue.path.hops[clue.places[0].hop].switch
-            self._lost[first] = max(0.0, self._lost[first] - clue.count * (clue.symptom is Symptom.LOSS))
+            self.set_aside([clue])
             for other in clue.switches(NEGLIGIBLE) & self._clues.keys():
                 self._clues[other] = [kept for kept in self._clues[other] if kept is not clue]
 
