@@ -1,6 +1,5 @@
 """The shell around a prober, an analyzer or a localizer: its mailbox, its ledger calls and its sleep."""
 
-import contextlib
 import ctypes
 import gc
 import os
@@ -21,8 +20,11 @@ from hopsight.mailbox import Mailbox
 
 log = structlog.get_logger()
 
-MEMBERS_S = 4.0
+MEMBERS_S, LONGEST_SLEEP_S = 4.0, 0.1
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
+
+
+Tick = Callable[[list[tuple[str, tuple]]], float]
 
 
 class ThreadClerk:
@@ -66,7 +68,7 @@ class Node:
         self._registrar, self._members_at = self.clerk(), 0.0
         self._poller = zmq.Poller()
         self._poller.register(self.mailbox.inbox, zmq.POLLIN)
-        self.wake_on(self._wake)
+        self._poller.register(self._wake, zmq.POLLIN)
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "running", False))
         # Batches' arrays come and go many times a second; handing them back to the kernel costs page faults.
         libc = ctypes.CDLL(None)
@@ -77,27 +79,27 @@ class Node:
         self._clerks.append(ThreadClerk(self._ledger, self._wake))
         return self._clerks[-1]
 
-    def wake_on(self, descriptor: int) -> None:
-        self._poller.register(descriptor, zmq.POLLIN)
+    def serve(self, tick: Tick, counters: Counter[str], expecting: Callable[[], bool] = lambda: True) -> None:
+        """Until SIGTERM, hands `tick` the letters that came. It returns when it wants to be called again.
 
-    def serve(self, tick: Callable[[list[tuple[str, tuple]]], float], counters: Counter[str]) -> None:
-        """Until SIGTERM, hands `tick` the letters that came. It returns when it wants to be called again."""
+        Waking is much of a quiet node's cost, so letters wake it early only while it is `expecting` one.
+        """
         counters["started_at"] = int(time.time() * 1000)
         self.mailbox.counters = counters
         gc.freeze()  # or each full collection would walk the topology's millions of objects
         log.info("started", node=self.mailbox.label)
         due = 0.0
         while self.running:
-            due = tick(self._wait(due))
+            due = tick(self._wait(due, expecting()))
 
-    def _wait(self, until: float) -> list[tuple[str, tuple]]:
-        """Sleeps until then, or until there is something to do. Returns the letters that came."""
-        ready = dict(self._poller.poll(max(0, round(min(until - time.monotonic(), 0.1) * 1000 + 0.4))))
-        if self._wake in ready:
-            with contextlib.suppress(BlockingIOError):
-                os.eventfd_read(self._wake)
-            for clerk in self._clerks:
-                clerk.deliver()
+    def _wait(self, until: float, lightly: bool) -> list[tuple[str, tuple]]:
+        seconds = max(0.0, min(until - time.monotonic(), LONGEST_SLEEP_S))
+        if not lightly:
+            time.sleep(seconds)
+        elif self._wake in dict(self._poller.poll(round(seconds * 1000 + 0.4))):
+            os.eventfd_read(self._wake)
+        for clerk in self._clerks:
+            clerk.deliver()
         if time.monotonic() >= self._members_at:
             self._members_at = float("inf")
             self._registrar.ask("members", then=self._meet)

@@ -40,6 +40,7 @@ class Analyzer:
         self._owned: dict[int, Owned] = {}
         self._passed, self._missed = np.zeros((2, len(site.fabric)), np.uint32)
         self._shuffle_at = self._health_at = 0.0
+        self._unheard = 0  # rounds set aside lately whose prober has not yet said what it heard
 
     def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
         """Returns when it next has something to do."""
@@ -61,11 +62,14 @@ class Analyzer:
                     self._seal(sender, message, now)
         self._sealer.tick(now)
         if now >= self._health_at:
-            self._health_at = now + HEALTH_S
+            self._health_at, self._unheard = now + HEALTH_S, 0
             self._tell_health()
             for first in [first for first, owned in self._owned.items() if owned.expires_at < now]:
                 self._disown(first)
         return self._shuffle_at
+
+    def expecting(self) -> bool:
+        return self._unheard > 0
 
     def _read_copies(self) -> bool:
         """Whether it caught up."""
@@ -76,7 +80,10 @@ class Analyzer:
             if self._capture.nearly_full:
                 break
         for owner, records in self._capture.shuffle(self._post.live(ANALYZER)):
-            self._post.send(ANALYZER, owner, messages.Copies(records))
+            if owner == self._post.name:
+                self._join.add(records)
+            else:
+                self._post.send(ANALYZER, owner, messages.Copies(records))
         return not packets
 
     def _expect(self, message: messages.Expect, now: float) -> None:
@@ -94,6 +101,7 @@ class Analyzer:
     def _set_aside(self, prober: str, first: int) -> None:
         owned = self._owned[first]
         if owned.plan.has_evidence:
+            self._unheard += 1
             owned.set_aside = owned.traces.view(np.uint8).copy().view(owned.traces.dtype)
         paths = tracer_paths(self._site.fabric, owned.plan, owned.traces)
         self._post.send(PROBER, prober, messages.Traced(first, paths))
@@ -102,6 +110,7 @@ class Analyzer:
         owned = self._owned[first]
         traces, owned.set_aside = owned.set_aside, None
         if traces is not None:
+            self._unheard = max(0, self._unheard - 1)
             trails = trails_of(self._site.fabric, first, owned.plan, traces, _mask(missing, len(traces)), smooth)
             self._tell_localizers(messages.Trails(trails))
 

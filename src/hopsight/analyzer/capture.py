@@ -44,7 +44,7 @@ class Capture:
         """Everything read so far, by owner."""
         held, self._held = self._held, 0
         self._counters["copies_received"] += held
-        if self._discards.any():
+        if any(self._discards.tolist()):
             self._counters.update(dict(zip(DISCARDS, self._discards.tolist(), strict=True)))
             self._discards[:] = 0
         if not analyzers:

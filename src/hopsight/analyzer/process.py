@@ -43,4 +43,4 @@ def run(config: Config, name: str) -> None:
                     health.sendto(*health.recvfrom(64))
         return analyzer.tick(letters, now)
 
-    node.serve(tick, analyzer.counters)
+    node.serve(tick, analyzer.counters, analyzer.expecting)

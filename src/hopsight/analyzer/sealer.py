@@ -12,7 +12,7 @@ import numpy as np
 from hopsight.messages import ANALYZER, Clerk, Post
 from hopsight.records import Intent, Outcome, Seal
 
-SURVEY_S, STANDBY_S, ORPHAN_S, ORPHAN_STAGGER_S = 0.75, 1.0, 6.0, 0.4
+SURVEY_S, STANDBY_S, ORPHAN_S, ORPHAN_STAGGER_S = 1.0, 0.5, 5.9, 0.3
 MOST_WAITING = 20_000
 _NONE = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
 

@@ -21,7 +21,7 @@ from hopsight.ledger.outcomes import Selection
 from hopsight.records import AlertEvent, Seal, batch_of
 
 ALERT_RECHECK_S = 1.0  # in case no watch is working
-OUTCOME_POLL_S = 0.2
+OUTCOME_POLL_S = 0.5
 PAGE_ROWS = 2_000_000
 PAGE_SEALS = 1024
 SEGMENTS_PER_READ = 2000

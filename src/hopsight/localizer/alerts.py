@@ -6,7 +6,7 @@ from functools import partial
 from hopsight.messages import Clerk
 from hopsight.records import AlertEvent
 
-REFRESH_S = 0.5
+REFRESH_S = 1.5
 
 
 class AlertBook:

@@ -148,6 +148,8 @@ class Detective:
         if fault.gain < self._thresholds.pursue or not clues or now - clues[-1].at > COLD_S:
             return
         clue, trail = clues[-1], clues[-1].path.trail
+        if len(clues) == clue.count == 1 and clue.symptom is Symptom.LOSS and self._is_by_the_way(clue):
+            return
         if any((case := self._cases.get((clue.symptom, s))) and case.busy_until > now for s in clue.switches()):
             return
         case = self._cases.setdefault((clue.symptom, theory.switch), Case())
@@ -167,3 +169,15 @@ class Detective:
             self._surveyor.unlocated_at[list(clue.switches() - {UNKNOWN})] = now
         if bursts:
             self._order(trail.prober, Order(bursts, linger))
+
+    def _is_by_the_way(self, clue: Clue) -> bool:
+        """Whether the burst was sent for another switch's sake. A lone drop there is nearly always background loss,
+        and following it up would turn up more of the same. The scouts will raise it again if it is real."""
+        trail = clue.path.trail
+        if trail.tag:
+            return trail.tag - 1 not in clue.switches()
+        tor = clue.path.hops[trail.outward_hops - 1].switch
+        if trail.flow.nic >= 0 and self._surveyor.is_troubled(tor):
+            return tor not in clue.switches()
+        crossed = clue.path.by_switch.keys() & self.culprits.keys()
+        return any(self.culprits[switch].is_rechecked_by(clue.path) for switch in crossed)

@@ -11,7 +11,7 @@ from hopsight import messages
 from hopsight.localizer.alerts import AlertBook
 from hopsight.localizer.boundaries import Clue
 from hopsight.localizer.coverage import Surveyor
-from hopsight.localizer.culprits import UNSEEN_MEMORY_S, Culprit
+from hopsight.localizer.culprits import CLEAN_DROPS, UNSEEN_MEMORY_S, Culprit
 from hopsight.localizer.detective import SHORTEST_ROUND, Detective
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.verdict import Finding, Thresholds, firing
@@ -23,6 +23,7 @@ from hopsight.wire.probe import ID_BYTES
 
 SURVEY_S, RECHECK_S, WARM_UP_S, ASLEEP_S = 0.5, 1.0, 1.2, 5.0
 LONGEST_RECHECK, STARVED_RACK_DROPS, MOST_STARVED_RACKS = 4000, 3, 40
+IDLE_RECHECKS = 0.15  # once a switch has been seen clean; if its fault returns, the scouts say so too
 
 
 class Localizer:
@@ -125,7 +126,9 @@ class Localizer:
                     del self._detective.culprits[switch]
             elif not culprit.is_clean(now):
                 prober, flow = self._random.choice(culprit.recheck)
-                rechecks[prober].append(Burst(flow, int(np.clip(1 / culprit.share, SHORTEST_ROUND, LONGEST_RECHECK))))
+                probes = int(np.clip(1 / culprit.share, SHORTEST_ROUND, LONGEST_RECHECK))
+                if culprit.clean_probes * culprit.share < CLEAN_DROPS or self._random.random() < IDLE_RECHECKS:
+                    rechecks[prober].append(Burst(flow, probes))
             elif self._book.is_open(name):
                 cleared = {"state": "resolved", "at": time.time(), "evidence": [], "by": None, "note": None}
                 self._book.append(self._book.latest[name].model_copy(update=cleared))

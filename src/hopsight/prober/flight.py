@@ -110,7 +110,7 @@ class Flights:
                 self._fabric.nic_address, self.horizon, self.slow_at, self.slow_replies,
             )  # fmt: skip
             matched, self.slow_tours = matched + found, self.slow_tours + slow_tours
-        return matched, int(packets.trains["count"].sum()) - matched
+        return matched, sum(packets.trains["count"].tolist()) - matched
 
 
 def packet_as_sent(fabric: Fabric, probing: Probing, tokens: Tokens, plan: Plan, probe_id: int) -> bytes:

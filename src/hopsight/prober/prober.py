@@ -80,6 +80,9 @@ class Prober:
             self._report_watch(now)
         return min([now + SLICE_S, *due])
 
+    def expecting(self) -> bool:
+        return any(errand.back_at < np.inf for errand in self._errands.values())
+
     def _hear(self) -> None:
         while packets := self._wire.receive():
             matched, useless = self._flights.hear(packets)

@@ -59,4 +59,4 @@ def run(config: settings.Config, name: str) -> None:
             wire.flush()  # see messages.Heard
         return prober.tick(letters)
 
-    node.serve(tick, prober.counters)
+    node.serve(tick, prober.counters, prober.expecting)

@@ -243,9 +243,9 @@ class Pursuit:
             self._heat[[switch for switch in seen if switch >= 0]] += self.losing.isdisjoint(seen)
         lead.path = path or lead.path or []
         lead.tried += len(answered)
-        replies = np.count_nonzero(answered)
+        replies = int(np.count_nonzero(answered))
         lost = len(answered) - replies - int(answered[::-1].argmax())
-        self._tested += int(replies) * self.losing.isdisjoint(lead.path)
+        self._tested += replies * self.losing.isdisjoint(lead.path)
         # One drop in a long burst says nothing: background loss is as likely to cause that as a fault is.
         lead.lost += lost
         enough = 1 if len(answered) <= GLANCE or (lead.patient and not self._hot.isdisjoint(lead.path)) else 2
