@@ -9,7 +9,7 @@ from hopsight.config import Probing, Promise
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import Tours
 
-CENSUS_PER_NIC = 3.03  # three a second, and a little for the slices that a busy prober skips
+CENSUS_SLACK = 1.01  # for the slices that a busy prober skips
 MIRROR_TESTS_PER_SWITCH = 5.0  # marked tours a second; only a pinned probe shows which switch lost a copy
 PURSUIT_S = 2.0  # set aside for getting from a first missing reply to a durable alert
 PURSUIT_SUCCESS = 0.95  # the share of a fault's missing replies that lead there
@@ -41,19 +41,20 @@ def needed_rate(promise: Promise) -> float:
 def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, tours: Tours) -> Rates:
     needed, nics, racks = needed_rate(promise), len(fabric.nic_address), len(fabric) - fabric.first_tor
     goal, probers = needed * probing.headroom, len(fabric.prober_address)
-    scouts = max(0.0, goal - CENSUS_PER_NIC * int(np.diff(fabric.rack_start).min()))
+    census = CENSUS_SLACK * probing.census
+    scouts = max(0.0, goal - census * int(np.diff(fabric.rack_start).min()))
     marked_focus = min(max(FLEET_MARKED_FOCUS * racks / 10_000, LEAST_MARKED_FOCUS * probers), 50 * goal * racks)
     focus = max(0.25 * scouts * racks, LEAST_UNMARKED_FOCUS * probers)
     sweeps_per_crossing = [np.count_nonzero(fabric.level == n) / k for n, k in enumerate(tours.crossings_per_sweep)]
-    steady = CENSUS_PER_NIC * nics + scouts * racks + goal * sum(sweeps_per_crossing)
+    steady = census * nics + scouts * racks + goal * sum(sweeps_per_crossing)
     steady += MIRROR_TESTS_PER_SWITCH * fabric.first_tor
     if probing.budget is None or probing.budget * nics >= steady + focus:
         across = [needed * math.sqrt(probing.headroom)] * len(sweeps_per_crossing)  # a sweep costs several scouts
-        return Rates(needed, CENSUS_PER_NIC, scouts, MIRROR_TESTS_PER_SWITCH, across, focus, marked_focus, False)
+        return Rates(needed, census, scouts, MIRROR_TESTS_PER_SWITCH, across, focus, marked_focus, False)
 
     # Under a cap: the census first, then a share for focus, without which nothing is ever alerted. The rest
     # brings whole levels up to the promise from the top, where one switch's fault hurts the most servers.
-    census = min(CENSUS_PER_NIC, 0.985 * probing.budget)
+    census = min(census, 0.985 * probing.budget)
     spare = (probing.budget - census) * nics
     mirror_tests = min(MIRROR_TESTS_PER_SWITCH, 0.05 * spare / fabric.first_tor)
     left = spare - min(focus, 0.35 * spare) - mirror_tests * fabric.first_tor

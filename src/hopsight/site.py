@@ -21,7 +21,7 @@ class Site:
 
     @classmethod
     def of(cls, fabric: Fabric, promise: Promise, probing: Probing, secret: bytes) -> "Site":
-        tours = Tours(fabric)
+        tours = Tours(fabric, probing.longest_sweep)
         return cls(fabric, tours, promise, probing, plan_rates(promise, probing, fabric, tours), Tokens(secret))
 
     @classmethod

@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from hopsight.cli import drill, keys, lab, local, queries, roles, simulate, stores
+from hopsight.cli import drill, keys, lab, local, plan, queries, roles, simulate, stores
 from hopsight.inputs import BadInput
 
 app = typer.Typer(
@@ -18,6 +18,7 @@ app.add_typer(queries.app)
 app.add_typer(local.app)
 app.add_typer(drill.app)
 app.add_typer(simulate.app)
+app.add_typer(plan.app)
 app.add_typer(roles.app)
 app.add_typer(stores.app)
 app.add_typer(keys.app, name="keys")

@@ -134,8 +134,7 @@ class Cluster:
         config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET}
         if controls:
             config["lab"] = "."
-        if self.scenario.probe_budget:
-            config["probing"] = {"budget": self.scenario.probe_budget}
+        config["probing"] = self.scenario.system_probing.model_dump(exclude_defaults=True)
         for node in self.scenario.cluster.names():
             section = node.partition("-")[0] + "s"
             services, udp = PORTS[section]

@@ -9,6 +9,7 @@ from typing import Annotated, Literal, Self
 
 from pydantic import AfterValidator, ConfigDict, Field, RootModel, field_validator, model_validator
 
+from hopsight.config import Probing
 from hopsight.inputs import Strict, read_model, validate
 
 
@@ -199,9 +200,14 @@ class Scenario(Strict):
     fabric: Shape
     cluster: Machines = Machines()
     probe_budget: float | None = Field(None, gt=0)
+    probing: Probing = Field(Probing(), description="the system's own settings, for experiments; no drill needs it")
     noise: Noise = Noise()
     record: Record = Record()
     events: list[Event] = []
+
+    @property
+    def system_probing(self) -> Probing:
+        return self.probing.model_copy(update={"budget": self.probe_budget})
 
     @model_validator(mode="before")
     @classmethod

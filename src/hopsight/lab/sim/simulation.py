@@ -8,7 +8,7 @@ from random import Random
 import numpy as np
 
 from hopsight.analyzer.analyzer import Analyzer
-from hopsight.config import Probing, Promise
+from hopsight.config import Promise
 from hopsight.console import coverage as console
 from hopsight.inputs import BadInput
 from hopsight.lab.drill.checks.coverage import READ_AFTER_END_S
@@ -41,7 +41,7 @@ class Simulation:
         self.scenario = scenario = scenario.model_copy(deep=True)
         scenario.record.sample = SAMPLE
         fabric, secret = build_fabric(topology_of(scenario)), f"seed {scenario.seed}".encode()
-        self.site = Site.of(fabric, Promise(), Probing(budget=scenario.probe_budget), secret)
+        self.site = Site.of(fabric, Promise(), scenario.system_probing, secret)
         self._agenda, self._random = Agenda(BOOT), Random(scenario.seed)
         self._network = Network(scenario, fabric, origin=BOOT)
         self._ledger = MemoryLedger(self._agenda, lambda at, seal: sealed(at - ZERO, seal))

@@ -1,0 +1,42 @@
+import math
+from dataclasses import replace
+
+import pytest
+
+from hopsight.config import Probing, Promise
+from hopsight.prober.costs import costs_of
+from hopsight.prober.pacer import NOTICE_S, Pacer
+from hopsight.rates import PURSUIT_S, needed_rate, plan_rates
+
+
+def test_the_needed_rate_misses_no_more_often_than_promised():
+    promise = Promise(loss=0.002, seconds=7, miss_chance=1e-3)
+    assert math.exp(-needed_rate(promise) * promise.loss * (promise.seconds - PURSUIT_S)) <= promise.miss_chance
+
+
+def test_a_probe_to_a_host_costs_twelve_copies(site):
+    costs = costs_of(replace(site, rates=replace(site.rates, mirror_tests=0)))
+    assert costs.copies == pytest.approx(12 * costs.census, rel=0.02)
+    assert costs.tor_floor == pytest.approx(site.promise.loss / site.probing.headroom)
+
+
+@pytest.mark.parametrize("budget", [1, 3, 4, 50, 2000])
+def test_a_budget_holds_with_all_of_the_focus_spent(site, budget):
+    rates = plan_rates(site.promise, Probing(budget=budget), site.fabric, site.tours)
+    costs = costs_of(replace(site, rates=rates))
+    assert costs.census + costs.scouts + costs.tours + costs.focus_allowance <= budget * costs.nics + 2
+    assert rates.focus > 0 and (costs.tor_floor > site.promise.loss) == (budget < 2000)
+
+
+def test_a_lagging_wire_sheds_scouts_until_it_recovers():
+    pacer, paces = Pacer(), []
+    for second, lag_s in enumerate([0, 0.3, 0, 0.3, 0.3, 0.3, *[0] * 20]):
+        pacer.review(horizon=second - lag_s, now=second)
+        paces.append(pacer.pace)
+    assert paces[:4] == [1.0] * 4 and min(paces) == pytest.approx(0.64) and paces[-1] == 1.0
+
+
+def test_late_tours_make_the_prober_wait_longer_before_suspecting():
+    pacer = Pacer()
+    pacer.observe(hiccups=5, horizon=10.0, now=10.0)
+    assert pacer.notice_s > NOTICE_S and pacer.hiccup_at == 10.0
