@@ -189,11 +189,15 @@ def test_outcomes_reach_the_s3_archive_which_takes_only_its_key(cluster: Cluster
             pyarrow.fs.S3FileSystem(**cluster.lockdown.objects.endpoint, **key).open_input_file(path)
 
 
-@pytest.mark.parametrize("real_switch", [True, False])
-def test_schemathesis_draws_no_server_error(cluster: Cluster, tmp_path: Path, real_switch: bool):
-    # A switch that exists, or little would get past a 404. Long polls would only add waiting.
-    fixed = '[parameters]\n"query.wait_s" = 0\n' + f'"path.switch" = "{FAULT.switch}"\n' * real_switch
-    (tmp_path / "schemathesis.toml").write_text(fixed)
+@pytest.mark.parametrize("real_names", [True, False])
+def test_schemathesis_draws_no_server_error(cluster: Cluster, tmp_path: Path, real_names: bool):
+    fixed: dict[str, object] = {"query.wait_s": 0}  # long polls would only add waiting
+    if real_names:  # or little would get past a 404
+        firing = cluster.client.switch(FAULT.switch).alerts[0]
+        fixed |= dict.fromkeys(("path.switch", "query.switch", "query.name"), firing.switch)
+        fixed |= {"query.seq": firing.seq, "path.probe_id": firing.evidence[0].probe_id}
+    lines = ["[parameters]", *(f'"{name}" = {json.dumps(value)}' for name, value in fixed.items())]
+    (tmp_path / "schemathesis.toml").write_text("\n".join(lines))
     command = [sys.executable, "-m", "schemathesis.cli", "run", f"{cluster.config.api_urls[0]}/openapi.json"]
     command += ["--checks=not_a_server_error", "--max-examples=60", "--seed=1", "--no-color"]
     command += [f"--tls-verify={cluster.config.security.https.authority}"]
