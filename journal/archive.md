@@ -60,7 +60,7 @@ that all was well whenever no new file was due, although the last one had failed
 ## Limits
 
 - On separate machines the archive must be one shared folder, or `archive.url`. That goes through pyarrow.fs, and has been
-  run only with `file://`, never against S3.
+  run against SeaweedFS (security.md), but no other S3 server.
 - Finding an old probe reads the table of contents from its start: some 20,000 records for 7 days. Not measured at that size.
 - An archiver killed in mid-write leaves a hidden draft behind, and retention leaves each day's empty folder.
 - An etcd cluster that someone else runs must be compacted and defragmented by them.

@@ -89,6 +89,8 @@ def join_copies(records, slots, traces, level, copies):
             continue
         trace, egress = traces[row], int(flags & EGRESS != 0)
         outward, chosen = signed(trace["outward_hops"]), -1
+        if flags & REPLY and trace["tor"] < 0:  # a tour has no way back, and later loops have no room for one
+            continue
         if flags & REPLY:
             hop, chosen = outward + last_level - level[switch], MAX_LEVELS + last_level - level[switch]
         elif trace["route"] >= 0:
