@@ -62,9 +62,9 @@ def drill(
                 secure,
             )
     except (NotReady, LabError, OSError) as error:
-        _give_up(f"the drill could not run: {error}")
+        give_up(f"the drill could not run: {error}")
     except Exception:  # left alone it would exit 1, which says that a promise was broken
-        _give_up(traceback.format_exc())
+        give_up(traceback.format_exc())
     verdict(out)
 
 
@@ -151,6 +151,6 @@ def _conclude(results: list["Result"]) -> NoReturn:
     raise typer.Exit(2 if len(verdicts) < len(results) else int(passed < len(results)))
 
 
-def _give_up(why: str) -> NoReturn:
+def give_up(why: str) -> NoReturn:
     typer.echo(why, err=True)
     raise typer.Exit(2)

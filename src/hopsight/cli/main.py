@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from hopsight.cli import drill, keys, lab, local, plan, queries, roles, simulate, stores
+from hopsight.cli import drill, fleet, keys, lab, local, plan, queries, roles, simulate, stores
 from hopsight.inputs import BadInput
 
 app = typer.Typer(
@@ -23,6 +23,7 @@ app.add_typer(roles.app)
 app.add_typer(stores.app)
 app.add_typer(keys.app, name="keys")
 app.add_typer(lab.app, name="lab")
+app.add_typer(fleet.app, name="fleet")
 
 
 def main() -> None:

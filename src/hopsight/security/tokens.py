@@ -40,9 +40,13 @@ def _hash(token: str) -> str:
     return hashlib.sha256(token.encode()).hexdigest()
 
 
-def grant(path: Path, holder: Holder) -> str:
-    """A new token, in place of any that the holder had."""
-    token = f"hst_{secrets.token_urlsafe(32)}"
+def new_token() -> str:
+    return f"hst_{secrets.token_urlsafe(32)}"
+
+
+def grant(path: Path, holder: Holder, token: str | None = None) -> str:
+    """A new token, or the one given, in place of any that the holder had."""
+    token = token or new_token()
     known = read_model(path, TokensFile).tokens if path.exists() else {}
     _write(path, known | {holder.name: Grant(role=holder.role, sha256=_hash(token))})
     return token

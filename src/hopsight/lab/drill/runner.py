@@ -10,7 +10,6 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
-import psutil
 import yaml
 
 from hopsight.lab.cluster import Cluster
@@ -68,7 +67,7 @@ class _Drill:
                     cpu_s = self._play(pool)
                     lab_counters = cluster.lab.counters()
                     wire = pool.submit(cluster.lab.write_wire, self._out / files.WIRE)
-                    peaks_mb = cluster.nodes.peak_rss_mb() | {"lab": peak_rss_mb(self._lab_processes())}
+                    peaks_mb = cluster.nodes.peak_rss_mb() | {"lab": peak_rss_mb(self._cluster.lab.processes())}
                     self._watch_until(length_s(self._scenario), "waiting for late outcomes and alerts")
             finally:
                 self._abandoned.set()
@@ -78,7 +77,7 @@ class _Drill:
             recording = wire.result()
             run = Run(
                 **asdict(recording),
-                copies_received=_copies_received(self._out / files.COUNTERS, recording.started_at, recording.ended_at),
+                copies_received=copies_received(self._out / files.COUNTERS, recording.started_at, recording.ended_at),
                 cpu_seconds=cpu_s,
                 peak_rss_mb=peaks_mb,
                 ready_after_s=ready_after_s,
@@ -126,13 +125,10 @@ class _Drill:
             self._sleep_until(min(second, now + TICK_S))
 
     def _cpu_seconds(self) -> dict[str, float]:
-        return self._cluster.nodes.cpu_seconds() | {"lab": cpu_seconds(self._lab_processes())}
-
-    def _lab_processes(self) -> list[psutil.Process]:
-        return [psutil.Process(pid) for pid in self._cluster.lab.pids if psutil.pid_exists(pid)]
+        return self._cluster.nodes.cpu_seconds() | {"lab": cpu_seconds(self._cluster.lab.processes())}
 
 
-def _copies_received(counters_file: Path, started_at: float, ended_at: float) -> int:
+def copies_received(counters_file: Path, started_at: float, ended_at: float) -> int:
     """Each life of each analyzer counts from 0, and is last heard of shortly before it is killed."""
     first: dict[tuple[str, float], float] = {}
     last: dict[tuple[str, float], float] = {}

@@ -11,12 +11,12 @@ CHECK_EVERY_S, PATIENCE_S = 0.1, 1.0
 
 class HealthCheck:
     def __init__(self, network: Network, config: Config, now: float) -> None:
-        self._network, self._healthy = network, network.analyzers
-        self._heard_at = dict.fromkeys(network.analyzers, now)
-        self._addresses = {name: split_address(str(config.analyzers[name].health)) for name in network.analyzers}
+        self._network, self._healthy = network, list(config.analyzers)
+        self._heard_at = dict.fromkeys(config.analyzers, now)
+        self._addresses = {name: split_address(str(config.analyzers[name].health)) for name in config.analyzers}
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._socket.setblocking(False)
-        if all(is_loopback(str(config.analyzers[name].health)) for name in network.analyzers):
+        if all(is_loopback(str(config.analyzers[name].health)) for name in config.analyzers):
             self._socket.bind((LOOPBACK, 0))  # left to itself, it would listen on every interface
 
     def check(self, now: float) -> None:

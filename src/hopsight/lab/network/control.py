@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
 
+import psutil
+
 from hopsight.config import Config
 from hopsight.lab.scenario import LabEvent, Scenario
 from hopsight.lab_socket import LabError, ask_lab
@@ -94,7 +96,10 @@ class LabClient:
 
 
 class Lab(LabClient):
-    """The lab's processes, which end when this one does. `config.topology` must hold `topology_of(scenario)`."""
+    """The lab's processes, which end when this one does. `config.topology` must hold `topology_of(scenario)`.
+
+    It serves only the probers and analyzers that `config` has, so other machines can run the rest of it.
+    """
 
     def __init__(self, scenario: Scenario, config: Config, folder: Path, workers_per_prober: int | None = None) -> None:
         super().__init__(folder)
@@ -121,6 +126,9 @@ class Lab(LabClient):
             self.stop()
             raise LabError(f"the lab did not start: {greeting['error']}")
         self.pids = greeting["pids"]
+
+    def processes(self) -> list[psutil.Process]:
+        return [psutil.Process(pid) for pid in self.pids if psutil.pid_exists(pid)]
 
     def stop(self) -> None:
         process, self._process, self.pids = self._process, None, []

@@ -37,11 +37,15 @@ class Director:
 
     def __init__(self, scenario: Scenario, config: Config, folder: Path, workers_per_prober: int | None) -> None:
         fabric = load_fabric(config.topology)
-        probers = fabric.prober_names
+        probers = [name for name in fabric.prober_names if name in config.probers]
+        nics_each = len(fabric.nic_host) / len(fabric.prober_names)
         spare = min(SPARE_WORKERS, len(os.sched_getaffinity(0)) // (2 * len(probers)))
-        each = workers_per_prober or max(spare, math.ceil(len(fabric.nic_host) / len(probers) / NICS_PER_WORKER))
+        each = workers_per_prober or max(spare, math.ceil(nics_each / NICS_PER_WORKER))
         self._scenario, self._nics = scenario, len(fabric.nic_host)
         self._network = Network(scenario, fabric, config.probing.dscp, time.monotonic(), each * len(probers))
+        for elsewhere in set(scenario.cluster.names()) - {*config.probers, *config.analyzers}:
+            self._network.set_cut(elsewhere, True)
+        self._network.steer(config.analyzers)
         self._gateways = [TrainReceiver(str(config.probers[name].gateway), slots=TRAINS_AT_ONCE) for name in probers]
         _load_socket_kernels(self._gateways[0])
         self.workers = [

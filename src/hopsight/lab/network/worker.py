@@ -34,8 +34,8 @@ def fork_worker(network: Network, config: Config, number: int, prober: str, gate
 
 
 def _forward(network: Network, config: Config, prober: str, gateway: TrainReceiver) -> None:
-    senders = {name: TrainSender(str(config.probers[name].replies)) for name in network.probers}
-    senders |= {name: TrainSender(str(config.analyzers[name].capture)) for name in network.analyzers}
+    senders = {name: TrainSender(str(each.replies)) for name, each in config.probers.items()}
+    senders |= {name: TrainSender(str(each.capture)) for name, each in config.analyzers.items()}
     waiting = select.epoll()
     waiting.register(gateway, select.EPOLLIN | select.EPOLLEXCLUSIVE)  # several workers may share one gateway
     while True:

@@ -1,0 +1,1 @@
+"""Drills on separate machines. Each keeps to a timetable by itself, so none takes orders over the network."""

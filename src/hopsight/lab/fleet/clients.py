@@ -1,0 +1,30 @@
+"""The drill's clients, on a machine whose clock stays true."""
+
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from hopsight.console.client import ApiUnavailable, Client
+from hopsight.lab.cluster import NotReady
+from hopsight.lab.drill.watchers import Watchers, read_again
+from hopsight.lab.fleet.plan import READ_AGAIN_S, DrillClock, FleetPlan
+
+
+def watch(plan: FleetPlan, out: Path) -> None:
+    """Writes both readings. Raises NotReady if the cluster is not ready by second 0."""
+    clock, sample = DrillClock(plan.zero), plan.scenario.record.sample
+    with TemporaryDirectory() as folder:
+        new_client = partial(Client.of, plan.write_config(Path(folder), plan.api), plan.token)
+    out.mkdir(parents=True, exist_ok=True)
+    with new_client() as client:
+        with Watchers(new_client, out, sample):
+            clock.sleep_until(0)
+            missing = ["the API"]
+            with suppress(ApiUnavailable):
+                missing = client.status().waiting_for
+            if missing:
+                raise NotReady(f"not ready at second 0, waiting for: {'; '.join(missing)}")
+            clock.sleep_until(plan.first_reading_ends_at)
+        clock.sleep_until(plan.first_reading_ends_at + READ_AGAIN_S)
+        read_again(client, out, sample)

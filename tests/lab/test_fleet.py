@@ -1,0 +1,60 @@
+"""A drill on separate machines, with a loopback address standing in for each."""
+
+import random
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+import yaml
+
+from hopsight.inputs import BadInput, validate
+from hopsight.lab.drill.reading import read_rows
+from hopsight.lab.fleet.growth import grown_scenario
+from hopsight.lab.fleet.plan import FleetPlan
+
+FIRST = Path(__file__).parents[2] / "drills" / "first.yaml"
+HOPSIGHT = [sys.executable, "-m", "hopsight", "fleet"]
+
+
+def plan_for(edges: list[str], **more: object) -> FleetPlan:
+    machines = {"edges": edges, "stores": ["10.0.1.1", "10.0.1.2", "10.0.1.3"], "api": "10.0.2.1", "first_port": 7400}
+    fields = {"scenario": grown_scenario(2, 1, 20, 30, 2, 15, 1), "zero": 0, "secret": "s" * 16, "token": "t"}
+    return validate(fields | machines | more, FleetPlan, "plan")
+
+
+def test_a_latecomer_knows_the_others_but_they_do_not_know_it(tmp_path: Path) -> None:
+    plan = plan_for(["10.0.0.1", "10.0.0.2"], last_edge_joins_at=5)
+    assert list(plan.write_config(tmp_path, "10.0.0.1").analyzers) == ["analyzer-0"]
+    assert list(plan.write_config(tmp_path, "10.0.0.2").analyzers) == ["analyzer-0", "analyzer-1"]
+
+
+def test_the_machines_must_fit_the_scenario() -> None:
+    with pytest.raises(BadInput, match="edges: the scenario needs"):
+        plan_for(["10.0.0.1"])
+
+
+@pytest.mark.cluster
+def test_every_promise_holds_while_a_machine_joins_and_another_is_lost(tmp_path: Path) -> None:
+    scenario = yaml.safe_load(FIRST.read_text()) | {"cluster": {"probers": 3, "analyzers": 3}, "record": {"sample": 7}}
+    scenario["events"] += [{"at": 14, "for": 5, "kind": "kill", "process": node} for node in ("prober-0", "analyzer-0")]
+    (tmp_path / "scenario.yaml").write_text(yaml.safe_dump(scenario))
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+    machines = [f"{network}.{number}" for number in range(1, 8)]
+    places = ["--edges", ",".join(machines[:3]), "--stores", ",".join(machines[3:6]), "--api", machines[6]]
+    times = ["--starts-in", "40", "--last-edge-joins-at", "2"]
+    subprocess.run(
+        [*HOPSIGHT, "plan", "scenario.yaml", *places, *times, "--out", "plan.json"], cwd=tmp_path, check=True
+    )
+
+    with ExitStack() as running:
+        for address in machines:
+            own = ["--address", address, "--state", f"state/{address}", "--out", f"parts/{address}"]
+            machine = running.enter_context(subprocess.Popen([*HOPSIGHT, "run", "plan.json", *own], cwd=tmp_path))
+            running.callback(machine.terminate)
+        subprocess.run([*HOPSIGHT, "watch", "plan.json", "--out", "parts/clients"], cwd=tmp_path, check=True)
+
+    subprocess.run([*HOPSIGHT, "gather", "plan.json", "parts", "--out", "record"], cwd=tmp_path, check=True)
+    heard = read_rows(tmp_path / "record" / "counters.jsonl")[-1]["nodes"]
+    assert heard["prober-2"]["probes_sent"] and heard["analyzer-2"]["seals_written"]
