@@ -106,7 +106,9 @@ def gather(
     from hopsight.lab.fleet import gather as gathering
 
     done = read_model(outages, RootModel[list[gathering.Outage]]).root if outages else []
-    gathering.gather(_read(plan_file), parts, done, out)
+    made = _read(plan_file)
+    for part in sorted(gathering.gather(made, parts, done, out), key=lambda part: made.nodes_on(part.address)):
+        typer.echo(f"{', '.join(made.nodes_on(part.address))}: {part.summary(made.scenario.duration)}")
     verdict(out)
 
 

@@ -40,6 +40,12 @@ class Part(BaseModel):
     recording: Recording | None = None
     lab: dict[str, float] = {}
 
+    def summary(self, duration: float) -> str:
+        rates = {name: total / duration for name, total in self.machine.items()}
+        copies = f"{self.recording.copies_sent / duration:,.0f} copies/s, " if self.recording else ""
+        traffic = f"{rates['bytes_sent'] / 1e6:.1f} MB/s out, {rates['bytes_received'] / 1e6:.1f} in"
+        return f"{copies}{rates['cpu_seconds']:.2f} cores busy, {traffic}"
+
 
 class Machine:
     """One without a share of the lab may be started again at any time, as after a power loss."""
