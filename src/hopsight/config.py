@@ -183,6 +183,7 @@ class Notify(Strict):
 
 
 class Config(Strict):
+    path: Path = Field(Path(), exclude=True, description="where this was read from; `load_config` sets it")
     topology: Path
     state_dir: Path = Field(Path("state"), description="each node keeps its disk in a folder of its name here")
     secret_file: Path = Field(description="at least 16 random bytes, the same on every machine; keys the tokens")
@@ -252,6 +253,7 @@ def read_secret(path: Path, field: str) -> bytes:
 def load_config(path: Path) -> Config:
     """Relative paths in the file count from its folder."""
     config, folder = read_model(path, Config), path.resolve().parent
+    config.path = path.absolute()
     config.topology = folder / config.topology
     config.state_dir = folder / config.state_dir
     config.secret_file = folder / config.secret_file

@@ -76,8 +76,9 @@ class Peer:
 
 
 class Mailbox:
-    def __init__(self, config: Config, role: str, name: str) -> None:
-        self.name, self.label = name, f"{role}/{name}"
+    def __init__(self, config: Config, role: str, name: str, topology: int = 0) -> None:
+        """Letters name switches by number, so they pass only between nodes with the same `topology` fingerprint."""
+        self.name, self.label, self._topology = name, f"{role}/{name}", topology
         self.counters: Counter[str] = Counter()
         self._key = hashlib.blake2b(config.secret(), person=b"mailbox", digest_size=32).digest()
         self._context = zmq.Context()
@@ -130,7 +131,7 @@ class Mailbox:
 
     def _write(self, peer: Peer, body: bytes) -> None:
         peer.written_at = time.monotonic()
-        header = msgpack.packb([self.label, peer.written_at, peer.stamp])
+        header = msgpack.packb([self.label, peer.written_at, peer.stamp, self._topology])
         try:
             peer.socket.send(b"".join((self._sign(header), bytes([len(header)]), header, body)), zmq.NOBLOCK)
         except zmq.Again:
@@ -155,7 +156,10 @@ class Mailbox:
         if not hmac.compare_digest(letter[:SEAL_BYTES], self._sign(header)):
             self.counters["letters_forged"] += 1
             return None
-        label, stamp, echo = msgpack.unpackb(header)
+        label, stamp, echo, topology = msgpack.unpackb(header)
+        if topology != self._topology:
+            self.counters["letters_from_another_topology"] += 1
+            return None
         if not (peer := self._peers.get(label)):
             return None
         peer.stamp = stamp

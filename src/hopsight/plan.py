@@ -70,6 +70,7 @@ class Plan:
     routes: np.ndarray | None = None
     round: int = 0  # its number in its batch
     joins: tuple[tuple[int, int], ...] = ()  # of a joined plan: where each round starts, and its number
+    topology: int = 0  # the fingerprint of the fabric that its numbers refer to; 0 for any
 
     @classmethod
     def of_bursts(cls, prober: int, bursts: list[Burst]) -> "Plan":
@@ -94,7 +95,8 @@ class Plan:
             routes.append(plan.route_table(routes[0]))
         starts = accumulate((plan.count for plan in rounds), initial=0)
         joins = tuple((start, plan.round) for plan, start in zip(rounds, starts, strict=False))
-        return cls(rounds[0].prober if rounds else 0, 0, np.concatenate(segments), np.concatenate(routes), joins=joins)
+        prober, topology = (rounds[0].prober, rounds[0].topology) if rounds else (0, 0)
+        return cls(prober, 0, np.concatenate(segments), np.concatenate(routes), joins=joins, topology=topology)
 
     def round_of(self, index: int) -> tuple[int, int]:
         """The start and the number of the round that sent a probe. Its token was made from them."""
@@ -134,16 +136,18 @@ class Plan:
 
     def encode(self) -> bytes:
         routes = None if self.routes is None else self.routes.tobytes()
-        return msgpack.packb([self.prober, self.seed, self.segments.tobytes(), routes, self.round, self.joins])
+        return msgpack.packb([self.prober, self.seed, self.segments.tobytes(), routes, self.round, self.joins, self.topology])
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Plan":
-        prober, seed, segments, routes, number, joins = msgpack.unpackb(encoded, use_list=False)
+        prober, seed, segments, routes, *rest = msgpack.unpackb(encoded, use_list=False)
         table = None if routes is None else np.frombuffer(routes, np.int32).reshape(-1, WAYPOINTS + MAX_HOPS).copy()
-        return cls(prober, seed, np.frombuffer(segments, SEGMENT).copy(), table, number, joins)
+        return cls(prober, seed, np.frombuffer(segments, SEGMENT).copy(), table, *rest)
 
     def fits(self, fabric: Fabric, tours: np.ndarray) -> bool:
         """Whether every item is in this fabric. Compiled loops rely on it."""
+        if self.topology not in (0, fabric.fingerprint):
+            return False
         table, rows = self.route_table(tours), self.segments
         limits = np.array([len(fabric.nic_address), len(fabric.rack_start) - 1, len(table)])
         inside = (rows["first"] >= 0) & (rows["span"] > 0) & (rows["first"] + rows["span"] <= limits[rows["kind"]])

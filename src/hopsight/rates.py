@@ -48,6 +48,8 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, tours: Tours)
     sweeps_per_crossing = [np.count_nonzero(fabric.level == n) / k for n, k in enumerate(tours.crossings_per_sweep)]
     steady = census * nics + scouts * racks + goal * sum(sweeps_per_crossing)
     steady += MIRROR_TESTS_PER_SWITCH * fabric.first_tor
+    focus = min(focus, max(probing.max_rate * probers - steady, probing.max_rate * probers / 4))
+    marked_focus = min(marked_focus, focus)
     if probing.budget is None or probing.budget * nics >= steady + focus:
         across = [needed * math.sqrt(probing.headroom)] * len(sweeps_per_crossing)  # a sweep costs several scouts
         return Rates(needed, census, scouts, MIRROR_TESTS_PER_SWITCH, across, focus, marked_focus, False)

@@ -90,10 +90,19 @@ class AlertEvent(BaseModel):
     loss: Loss | None = None
     evidence: list[Evidence] = []
     ruled_out: list[str] = []
-    recheck: list[list[int]] = []  # flows that showed the fault, so that any localizer can see it end
+    recheck: list[list[int]] = []  # flows that showed the fault, as hopsight.localizer.rechecks writes them
     eats_copies: bool | None = None  # whether the dropped probes' copies went missing with them; null if both ways
     by: str | None = None  # who acknowledged
     note: str | None = None
+
+
+class Maintenance(BaseModel):
+    """While this is in the ledger, the ledger takes no new alert for the switch."""
+
+    switch: str
+    by: str
+    note: str = ""
+    at: float  # the writer's wall clock
 
 
 class Reason(IntEnum):
@@ -110,6 +119,7 @@ class Reason(IntEnum):
     last_hop_loss = 8
     loss_not_located = 9
     blind = 10
+    maintenance = 11
 
     @property
     def coverage(self) -> str:
@@ -132,6 +142,7 @@ _REASONS = {
     Reason.last_hop_loss: ("partial", "probes vanish between it and its hosts, and either could be the cause"),
     Reason.loss_not_located: ("partial", "probes vanish near it, and the evidence names no switch"),
     Reason.blind: ("unobserved", "hopsight cannot reach its ledger or has no fresh analysis"),
+    Reason.maintenance: ("unobserved", "it is in maintenance, so its loss raises no alert"),
 }
 
 
@@ -158,3 +169,4 @@ class Coverage:
     nodes: dict[str, dict[str, float]] = field(default_factory=dict)  # each live node's counters
     rechecks: dict[str, Tally] = field(default_factory=dict)  # for each open alert, since this localizer learnt of it
     peers: Tally = field(default_factory=Tally)  # recent crossings of the switches that are not at fault
+    topology: int = 0  # the fingerprint of that fabric; 0 for any of that size

@@ -17,10 +17,14 @@ import zmq
 from hopsight.config import Config
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.mailbox import Mailbox
+from hopsight.messages import PROBER
+from hopsight.site import Site
+from hopsight.topology.reload import TopologyWatch, start_over
 
 log = structlog.get_logger()
 
 MEMBERS_S, LONGEST_SLEEP_S = 4.0, 0.1
+LAST_LETTERS_S, LAST_CALLS_S = 0.2, 2.0
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
 
 
@@ -62,7 +66,9 @@ class ThreadClerk:
 
 class Node:
     def __init__(self, config: Config, role: str, name: str) -> None:
-        self.mailbox, self.running = Mailbox(config, role, name), True
+        self.topology = TopologyWatch(config)
+        self.site = Site.of(self.topology.fabric, config.promise, config.probing, config.secret())
+        self.mailbox, self.running = Mailbox(config, role, name, self.site.fabric.fingerprint), True
         self._ledger, self._wake = Ledger(config), os.eventfd(0, os.EFD_NONBLOCK)
         self._clerks: list[ThreadClerk] = []
         self._registrar, self._members_at = self.clerk(), 0.0
@@ -79,10 +85,11 @@ class Node:
         self._clerks.append(ThreadClerk(self._ledger, self._wake))
         return self._clerks[-1]
 
-    def serve(self, tick: Tick, counters: Counter[str], expecting: Callable[[], bool] = lambda: True) -> None:
+    def serve(self, tick: Tick, counters: Counter[str], expecting: Callable[[], bool] = lambda: True, finished: Callable[[], bool] | None = None) -> None:
         """Until SIGTERM, hands `tick` the letters that came. It returns when it wants to be called again.
 
         Waking is much of a quiet node's cost, so letters wake it early only while it is `expecting` one.
+        The node changes to a new topology once it has `finished`: by default, when no prober is left on the old one.
         """
         counters["started_at"] = int(time.time() * 1000)
         self.mailbox.counters = counters
@@ -91,6 +98,18 @@ class Node:
         due = 0.0
         while self.running:
             due = tick(self._wait(due, expecting()))
+            if self.topology.outdated and (finished() if finished else not self.mailbox.live(PROBER)):
+                self._wind_up()
+                start_over()
+
+    def _wind_up(self) -> None:
+        """A clerk's calls are made in order, so its last seals and alerts are written once one more has returned."""
+        time.sleep(LAST_LETTERS_S)  # ZeroMQ sends from a thread of its own
+        deadline, answers = time.monotonic() + LAST_CALLS_S, list[object]()
+        for clerk in self._clerks:
+            clerk.ask("members", then=answers.append)
+        while len(answers) < len(self._clerks) and time.monotonic() < deadline:
+            self._wait(deadline, True)
 
     def _wait(self, until: float, lightly: bool) -> list[tuple[str, tuple]]:
         seconds = max(0.0, min(until - time.monotonic(), LONGEST_SLEEP_S))

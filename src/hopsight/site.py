@@ -2,10 +2,9 @@
 
 from dataclasses import dataclass
 
-from hopsight.config import Config, Probing, Promise
+from hopsight.config import Probing, Promise
 from hopsight.rates import Rates, plan_rates
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.load import load_fabric
 from hopsight.topology.routes import Tours
 from hopsight.wire.tokens import Tokens
 
@@ -23,7 +22,3 @@ class Site:
     def of(cls, fabric: Fabric, promise: Promise, probing: Probing, secret: bytes) -> "Site":
         tours = Tours(fabric, probing.longest_sweep)
         return cls(fabric, tours, promise, probing, plan_rates(promise, probing, fabric, tours), Tokens(secret))
-
-    @classmethod
-    def load(cls, config: Config) -> "Site":
-        return cls.of(load_fabric(config.topology), config.promise, config.probing, config.secret())

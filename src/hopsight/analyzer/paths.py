@@ -46,7 +46,10 @@ _tours: dict[int, tuple[Fabric, Tours]] = {}
 
 
 def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
-    """`hops` is empty where the seal kept no path: for answered and unmarked probes, and beyond its cap."""
+    """`hops` is empty where the seal kept no path: for answered and unmarked probes, and beyond its cap.
+
+    A probe that was planned under another topology has no target either, since its numbers would name the wrong one.
+    """
     if id(fabric) not in _tours:
         _tours.clear()
         _tours[id(fabric)] = fabric, Tours(fabric)

@@ -9,7 +9,6 @@ from hopsight.config import Config, split_address
 from hopsight.inputs import blaming
 from hopsight.messages import ANALYZER
 from hopsight.runtime import Node
-from hopsight.site import Site
 from hopsight.wire.tap import ONLY_GRE, Tap
 from hopsight.wire.trains import TrainReceiver
 
@@ -26,11 +25,11 @@ def open_capture(config: Config, name: str) -> Tap | TrainReceiver:
 
 
 def run(config: Config, name: str) -> None:
-    site, own = Site.load(config), config.analyzers[name]
+    own = config.analyzers[name]
     node, copies = Node(config, ANALYZER, name), open_capture(config, name)
     health = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     health.bind(split_address(str(own.health)))
-    analyzer = Analyzer(site, copies.receive, node.mailbox, node.clerk())
+    analyzer = Analyzer(node.site, copies.receive, node.mailbox, node.clerk())
     echo_at = 0.0
 
     def tick(letters: list[tuple[str, tuple]]) -> float:

@@ -1,6 +1,7 @@
 """The API's answers as text for a terminal."""
 
 import time
+from typing import TYPE_CHECKING
 
 from pydantic import BaseModel
 from rich.console import Console
@@ -9,7 +10,10 @@ from rich.text import Text
 
 from hopsight.console.schema import CoverageReport, ProbeReport, Status, SwitchReport
 from hopsight.console.wording import describe_event
-from hopsight.records import AlertEvent, Notice
+from hopsight.records import AlertEvent, Maintenance, Notice
+
+if TYPE_CHECKING:
+    from hopsight.analyzer.decode import Copy, HopPath
 
 EVIDENCE_SHOWN = 5
 _STYLES = {
@@ -95,7 +99,8 @@ def show_switch(report: SwitchReport) -> None:
 
 
 def show_probe(report: ProbeReport) -> None:
-    say(f"probe {report.probe_id} ({'marked' if report.marked else 'unmarked'}): {report.outcome}")
+    kind = {True: "marked", False: "unmarked", None: "never sent, or planned under another topology"}[report.marked]
+    say(f"probe {report.probe_id} ({kind}): {report.outcome}")
     if report.prober:
         target = f"{report.target} ({report.target_address})" if report.target else "itself"
         say(f"  from {report.prober}, port {report.source_port}, to {target}, with {report.payload_bytes} bytes")
@@ -117,6 +122,29 @@ def show_status(status: Status) -> None:
     for node, counters in sorted(status.nodes.items()):
         counts = (f"{value:,.0f} {name.replace('_', ' ')}" for name, value in counters.items() if name != "started_at")
         say(f"{node}: {', '.join(counts) or 'standing by'}")
+
+
+def show_maintenance(work: Maintenance) -> None:
+    since = time.strftime("%Y-%m-%d %H:%M", time.localtime(work.at))
+    say(f"{work.switch}: since {since}, by {work.by}" + (f": {work.note}" if work.note else ""))
+
+
+def show_capture(copies: list["Copy"], paths: list["HopPath"], others: int) -> None:
+    for copy in copies:
+        session = f"ERSPAN {'I' * copy.erspan}" + (f" #{copy.sequence}" if copy.sequence is not None else "")
+        side = {True: "leaving ", False: "entering ", None: "from "}[copy.egress]
+        inner = f"{copy.source} > {copy.destination}, TTL {copy.ttl}" if copy.source else "not IPv4"
+        notes = [copy.leg, copy.layers and f"in {copy.layers} layers of IP-in-IP"]
+        print(
+            f"{copy.packet:>6}  {session:<20} {side}{copy.switch}: {', '.join(map(str, filter(None, [inner, *notes])))}"
+        )
+    for path in paths:
+        print(
+            f"probe {path.probe_id or '?'}, {path.prober} to {path.target}: out {' > '.join(path.out) or 'unseen'}",
+            end="",
+        )
+        print(f"; back {' > '.join(path.back) or 'unseen'}" if path.prober != path.target else "")
+    print(f"Copies: {len(copies)}. Probes: {len(paths)}. Packets that are not ERSPAN of Ethernet over IPv4: {others}.")
 
 
 def _state(word: str, width: int = 0) -> Text:

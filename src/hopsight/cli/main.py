@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from hopsight.cli import drill, fleet, keys, lab, local, plan, queries, roles, simulate, stores
+from hopsight.cli import drill, fleet, gear, keys, lab, local, maintenance, plan, queries, roles, simulate, stores
 from hopsight.inputs import BadInput
 
 app = typer.Typer(
@@ -15,6 +15,8 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 app.add_typer(queries.app)
+app.add_typer(maintenance.app, name="maintenance", rich_help_panel=queries.PANEL)
+app.add_typer(gear.app)
 app.add_typer(local.app)
 app.add_typer(drill.app)
 app.add_typer(simulate.app)

@@ -41,7 +41,7 @@ SwitchName = Annotated[str, typer.Argument(metavar="SWITCH")]
 
 
 @contextmanager
-def _connect(apis: list[str] | None, config_file: Path) -> Iterator["Client"]:
+def connect(apis: list[str] | None, config_file: Path) -> Iterator["Client"]:
     """Exits 1 if no API node answers, and 2 if the question is refused."""
     from hopsight.console.client import ApiUnavailable, Client, Refused
 
@@ -75,7 +75,7 @@ def alerts(
     from hopsight.cli import display
 
     show = display.show_json if as_json else display.show_event
-    with _connect(apis, config_file) as client:
+    with connect(apis, config_file) as client:
         page = client.alerts()
         for event in page.events:
             show(event)
@@ -98,7 +98,7 @@ def ack(
     """Acknowledge a switch's open alert."""
     from hopsight.cli import display
 
-    with _connect(apis, config_file) as client:
+    with connect(apis, config_file) as client:
         event = client.ack(name, by or getpass.getuser(), note)
     (display.show_json if as_json else display.show_event)(event)
 
@@ -110,7 +110,7 @@ def switch(
     """Show how well a switch is watched, and its last alert with the evidence."""
     from hopsight.cli import display
 
-    with _connect(apis, config_file) as client:
+    with connect(apis, config_file) as client:
         (display.show_json if as_json else display.show_switch)(client.switch(name))
 
 
@@ -124,7 +124,7 @@ def trace(
     """Show one probe's outcome and hop path."""
     from hopsight.cli import display
 
-    with _connect(apis, config_file) as client:
+    with connect(apis, config_file) as client:
         (display.show_json if as_json else display.show_probe)(client.probe(probe_id))
 
 
@@ -158,7 +158,7 @@ def status(apis: Apis = None, config_file: ConfigFile = LOCAL_CONFIG, as_json: A
     """Show whether hopsight itself is working. Exits 1 if it is not ready."""
     from hopsight.cli import display
 
-    with _connect(apis, config_file) as client:
+    with connect(apis, config_file) as client:
         report = client.status()
     (display.show_json if as_json else display.show_status)(report)
     raise typer.Exit(0 if report.ready else 1)

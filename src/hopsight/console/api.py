@@ -3,6 +3,7 @@
 A route that reads the ledger is a plain function, which runs in a thread. One that reads only memory is async.
 """
 
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ from hopsight.console.schema import (
     CoverageReport,
     ProbeReport,
     Problem,
+    Signature,
     Status,
     SwitchCoverage,
     SwitchReport,
@@ -31,7 +33,7 @@ from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import ALERTS_PER_READ, Ledger, LedgerUnavailable
 from hopsight.ledger.history import BadCursor, History, NotOpen
 from hopsight.ledger.outcomes import Selection, outcome_of
-from hopsight.records import AlertEvent
+from hopsight.records import AlertEvent, Maintenance
 from hopsight.security.tokens import Roster
 from hopsight.topology.fabric import Fabric
 
@@ -169,6 +171,29 @@ def acknowledge(node: Node, switch: str, ack: Acknowledgement, caller: Caller) -
     """Answers once the acknowledgement is durable. An alert is acknowledged once: a repeat returns the first."""
     number_of(switch, node.fabric)
     return node.history.acknowledge(switch, caller.name if caller else ack.by, ack.note or None, ack.seq)
+
+
+@router.get("/maintenance", responses=problems(503))
+def maintenance(node: Node) -> list[Maintenance]:
+    """The switches in maintenance."""
+    return node.ledger.maintenance()
+
+
+@router.put("/maintenance/{switch:path}", responses=problems(404, 503))
+def start_maintenance(node: Node, switch: str, signature: Signature, caller: Caller) -> Maintenance:
+    """Once this answers, the switch raises no new alert. One that is open stays so until the switch is clean."""
+    number_of(switch, node.fabric)
+    work = Maintenance(switch=switch, by=caller.name if caller else signature.by, note=signature.note, at=time.time())
+    node.ledger.start_maintenance(work)
+    return work
+
+
+@router.delete("/maintenance/{switch:path}", status_code=204, responses=problems(404, 503))
+def end_maintenance(node: Node, switch: str) -> None:
+    """If the switch still drops packets, an alert follows."""
+    if all(work.switch != switch for work in node.ledger.maintenance()):  # it may have left the topology
+        number_of(switch, node.fabric)
+    node.ledger.end_maintenance(switch)
 
 
 @router.get("/probes/{probe_id}", responses=problems(404, 503))

@@ -24,7 +24,7 @@ from hopsight.console.schema import (
     SwitchCoverage,
     SwitchReport,
 )
-from hopsight.records import AlertEvent
+from hopsight.records import AlertEvent, Maintenance
 from hopsight.security import tls
 
 ALERT_POLL_S, STOP_CHECK_S = 5.0, 0.25
@@ -105,6 +105,15 @@ class Client:
         body = Acknowledgement(by=by, note=note, seq=seq).model_dump()
         path = f"/alerts/{quote(switch, safe='')}/ack"
         return AlertEvent.model_validate(self._ask("POST", path, BULK_PATIENCE_S, json=body).json())
+
+    def maintenance(self) -> list[Maintenance]:
+        return [Maintenance.model_validate(work) for work in self._ask("GET", "/maintenance").json()]
+
+    def start_maintenance(self, switch: str, by: str, note: str = "") -> None:
+        self._ask("PUT", f"/maintenance/{quote(switch, safe='')}", BULK_PATIENCE_S, json={"by": by, "note": note})
+
+    def end_maintenance(self, switch: str) -> None:
+        self._ask("DELETE", f"/maintenance/{quote(switch, safe='')}", BULK_PATIENCE_S)
 
     def alert_page(self, cursor: str = "", wait_s: float = 0) -> AlertPage:
         query = {"cursor": cursor, "wait_s": wait_s}

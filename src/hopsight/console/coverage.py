@@ -36,7 +36,8 @@ class Picture:
 
     def __init__(self, fabric: Fabric, reading: Reading, alerting: Iterable[str], now: float) -> None:
         view = reading.coverage
-        if view is None or len(view.reasons) != len(fabric) or now - reading.written_after > STALE_AFTER_S:
+        fits = view is not None and len(view.reasons) == len(fabric) and view.topology in (0, fabric.fingerprint)
+        if view is None or not fits or now - reading.written_after > STALE_AFTER_S:
             view = Coverage(np.full(len(fabric), Reason.blind, np.uint8), np.ones(len(fabric), np.float32))
         self.blind = view is not reading.coverage
         self.notices = view.notices

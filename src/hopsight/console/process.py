@@ -16,15 +16,20 @@ from hopsight.ledger import archiver
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.history import History
 from hopsight.security import tls
-from hopsight.topology.load import load_fabric
+from hopsight.topology.reload import TopologyWatch, start_over
 
 
 class _Server(uvicorn.Server):
     """Lets go of the ledger first, so that waiting polls return at once instead of holding up the exit."""
 
-    def __init__(self, settings: uvicorn.Config, leave_ledger: Callable[[], None]) -> None:
+    def __init__(
+        self, settings: uvicorn.Config, leave_ledger: Callable[[], None], outdated: Callable[[], bool]
+    ) -> None:
         super().__init__(settings)
-        self._leave_ledger = leave_ledger
+        self._leave_ledger, self._outdated = leave_ledger, outdated
+
+    async def on_tick(self, counter: int) -> bool:
+        return await super().on_tick(counter) or self._outdated()
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
         self._leave_ledger()
@@ -33,7 +38,8 @@ class _Server(uvicorn.Server):
 
 def run(config: Config, name: str) -> None:
     """Blocks until SIGTERM."""
-    fabric = load_fabric(config.topology)
+    topology = TopologyWatch(config)
+    fabric = topology.fabric
     host, port = split_address(str(config.apis[name].http.listen))
     https = config.security.https
     with ExitStack() as stack:
@@ -60,4 +66,8 @@ def run(config: Config, name: str) -> None:
             timeout_graceful_shutdown=2,
             ssl_context_factory=(lambda *_: tls.serving(https)) if https else None,
         )
-        _Server(settings, stack.close).run()
+        # It keeps to the old topology for as long as the localizers report on that.
+        server = _Server(settings, stack.close, lambda: topology.outdated and node.tracker.picture().blind)
+        server.run()
+    if not server.should_exit:
+        start_over()

@@ -16,9 +16,12 @@ class AlertPage(BaseModel):
     caught_up: bool = Field(description="the feed held nothing more")
 
 
-class Acknowledgement(Strict):
+class Signature(Strict):
     by: str = Field(min_length=1, max_length=100, description="with a token, its holder is recorded instead")
     note: str = Field("", max_length=2000)
+
+
+class Acknowledgement(Signature):
     seq: int | None = Field(None, ge=1, description="of the firing event; if given, no later alert is acknowledged")
 
 
@@ -70,7 +73,7 @@ class Hop(BaseModel):
 class ProbeReport(BaseModel):
     probe_id: str
     outcome: Literal["answered", "host_timeout", "network_timeout", "insufficient_evidence"]
-    marked: bool | None = Field(description="null if its plan is lost")
+    marked: bool | None = Field(description="null if its plan is lost, or was made under another topology")
     prober: str | None = None
     target: str | None = Field(None, description="the host; null for a tour, which visits none")
     target_address: str | None = None

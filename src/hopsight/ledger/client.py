@@ -25,7 +25,7 @@ from hopsight.ledger.etcd import (
     written_less_than,
 )
 from hopsight.ledger.room import Room, measure_room
-from hopsight.records import AlertEvent, Coverage, Intent, Seal, epoch_of
+from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, Seal, epoch_of
 from hopsight.security import tls
 
 __all__ = ["Ledger", "LedgerUnavailable"]
@@ -105,21 +105,22 @@ class Ledger:
                 return reply.succeeded or any(stored.value == value for stored in sealed)
 
     def append_alert(self, event: AlertEvent) -> bool:
-        """False unless `event.seq` follows the switch's last."""
+        """False unless `event.seq` follows the switch's last, and for a new alert on a switch in maintenance."""
         latest_key, value = keys.named(keys.LATEST_ALERT, event.switch), codec.encode_alert(event)
+        silenced = keys.named(keys.MAINTENANCE, event.switch) if event.state == "firing" else keys.NOTHING
         while True:
             last = self._last_alert_position
             reply = self.etcd.txn(
-                [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last)],
+                [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last), written(silenced, 0)],
                 [put(latest_key, value), put(keys.numbered(keys.ALERT, last + 1), value), put(keys.ALERT_COUNTER)],
-                [get(latest_key), get(keys.ALERT_COUNTER)],
+                [get(latest_key), get(keys.ALERT_COUNTER), get(silenced)],
             )
             if reply.succeeded:
                 self._last_alert_position = last + 1
                 return True
-            latest, counter = found(reply)
+            latest, counter, maintenance = found(reply)
             self._last_alert_position = times_written(counter)
-            if times_written(latest) != event.seq - 1:
+            if times_written(latest) != event.seq - 1 or maintenance:
                 return any(stored.value == value for stored in latest)
 
     def alerts_after(self, position: int, limit: int = ALERTS_PER_READ) -> list[AlertEvent]:
@@ -141,6 +142,16 @@ class Ledger:
                 self._latest.update((event.switch, event) for event in events)
                 self._latest_position = self._last_alert_position = position
             return dict(self._latest)
+
+    def start_maintenance(self, work: Maintenance) -> None:
+        self.etcd.write(put(keys.named(keys.MAINTENANCE, work.switch), work.model_dump_json().encode()))
+
+    def end_maintenance(self, switch: str) -> None:
+        self.etcd.write(delete(keys.named(keys.MAINTENANCE, switch)))
+
+    def maintenance(self) -> list[Maintenance]:
+        (stored,) = self.etcd.read(get_under(keys.MAINTENANCE))
+        return [Maintenance.model_validate_json(work.value) for work in stored]
 
     def register(self, name: str, address: str) -> None:
         self.etcd.write(put(keys.named(keys.MEMBER, name), address.encode()))

@@ -25,6 +25,8 @@ ALERT = b"hopsight/alert/"  # position -> AlertEvent, kept for ever
 LATEST_ALERT = b"hopsight/latest/"  # switch -> its last AlertEvent; put once for each `seq`
 DELIVERY = b"hopsight/delivery/"  # webhook -> Progress through the alerts
 
+MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON
+
 MEMBER = b"hopsight/member/"  # name -> mailbox address
 COVERAGE = b"hopsight/coverage/"  # localizer -> Coverage
 DISK_FULL = b"hopsight/disk-full"  # a sentence, while a store is short of disk

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from hopsight.messages import Clerk
-from hopsight.records import AlertEvent
+from hopsight.records import AlertEvent, Maintenance
 
 REFRESH_S = 1.5
 
@@ -14,6 +14,8 @@ class AlertBook:
         self._clerk, self._changed = clerk, changed
         self.latest: dict[str, AlertEvent] = {}
         self.wanted: dict[str, AlertEvent] = {}  # events not yet known to be in the ledger
+        self.in_maintenance: set[str] = set()
+        self.silenced: set[str] = set()  # at fault, but with no alert because of maintenance
         self._writing: set[str] = set()
         self._refresh_at, self._loaded = 0.0, False
 
@@ -28,7 +30,12 @@ class AlertBook:
     def tick(self, now: float) -> None:
         if now >= self._refresh_at:
             self._refresh_at = float("inf")
+            self._clerk.ask("maintenance", then=self._note_maintenance)
             self._clerk.ask("latest_alerts", then=partial(self._refreshed, now))
+
+    def _note_maintenance(self, works: list[Maintenance] | Exception) -> None:
+        if not isinstance(works, Exception):
+            self.in_maintenance = {work.switch for work in works}
 
     def _refreshed(self, asked_at: float, latest: dict[str, AlertEvent] | Exception) -> None:
         self._refresh_at = asked_at + REFRESH_S
@@ -41,12 +48,17 @@ class AlertBook:
     def _learn(self, event: AlertEvent) -> None:
         if event.switch not in self.latest or event.seq > self.latest[event.switch].seq:
             self.latest[event.switch] = event
+            self.silenced.discard(event.switch)
             self._changed(event)
 
     def _write(self) -> None:
         for switch in sorted(self.wanted.keys() - self._writing) if self._loaded else ():
             if self.is_open(switch) == (self.wanted[switch].state == "firing"):
                 del self.wanted[switch]
+                continue
+            if switch in self.in_maintenance and not self.is_open(switch):
+                del self.wanted[switch]
+                self.silenced.add(switch)
                 continue
             seq = self.latest[switch].seq + 1 if switch in self.latest else 1
             event = self.wanted[switch].model_copy(update={"seq": seq})

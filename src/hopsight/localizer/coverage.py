@@ -93,7 +93,9 @@ class Surveyor:
         starved = (self._troubled_for > 0) & (self._rate[self._tors] < self._site.rates.needed)
         return self._site.fabric.first_tor + np.flatnonzero(starved)
 
-    def report(self, alerted: list[int], unseen_loss: list[int], nodes: dict, now: float) -> Coverage:
+    def report(
+        self, alerted: list[int], unseen_loss: list[int], in_maintenance: set[str], nodes: dict, now: float
+    ) -> Coverage:
         fabric, mirrors, needed = self._site.fabric, self._mirrors, self._site.rates.needed
         last_hop = now - self._last_hop_at < LINGER_S
         reasons = np.zeros(len(fabric), np.uint8)
@@ -108,11 +110,14 @@ class Surveyor:
             (~self._probed, Reason.not_probed),
             (fabric.erspan == 0, Reason.no_mirror_session),
             (alerted, Reason.alert_open),
+            ([fabric.number[name] for name in in_maintenance if name in fabric.number], Reason.maintenance),
         ):
             reasons[where] = reason
         floors = np.minimum(1.0, self._site.promise.loss * needed / np.maximum(self._rate, 1e-9))
-        floors[~self._probed | mirrors.silent] = 1.0
-        return Coverage(reasons, floors.astype(np.float32), self._notices(unseen_loss, last_hop, now), nodes)
+        floors[~self._probed | mirrors.silent | (reasons == Reason.maintenance)] = 1.0
+        return Coverage(
+            reasons, floors.astype(np.float32), self._notices(unseen_loss, last_hop, now), nodes, fabric.fingerprint
+        )
 
     def _notices(self, unseen_loss: list[int], last_hop: np.ndarray, now: float) -> list[Notice]:
         names, first_tor = self._site.fabric.names, self._site.fabric.first_tor

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from itertools import product
 
 from hopsight.localizer.boundaries import AFTER, BEFORE, LIKELY, Clue, Hop, Path, Symptom
+from hopsight.localizer.rechecks import rechecks_of
 from hopsight.plan import Flow
 from hopsight.records import AlertEvent
 from hopsight.topology.fabric import Fabric
@@ -32,7 +33,7 @@ class Culprit:
     @classmethod
     def of_alert(cls, fabric: Fabric, alert: AlertEvent, now: float) -> "Culprit":
         share = alert.loss.estimate if alert.loss and alert.kind in ("loss", "corruption") else 1.0
-        flows = [(prober, Flow(port, payload, nic, tuple(way))) for prober, port, payload, nic, *way in alert.recheck]
+        flows = rechecks_of(fabric, alert)
         sides = {True: {BEFORE}, False: {AFTER}, None: {BEFORE, AFTER}}[alert.eats_copies]
         harms = set(product(sides, (False, True), (False, True)))
         return cls(fabric.number[alert.switch], share, now, harms, fabric.number.get(alert.peer or ""), flows)

@@ -48,6 +48,7 @@ class Localizer:
         )
         self._active_since = np.inf
         self._book.wanted.clear()
+        self._book.silenced.clear()
         for event in self._book.latest.values():
             self._alert_changed(event)
 
@@ -121,7 +122,10 @@ class Localizer:
         fabric, rechecks = self._site.fabric, defaultdict[int, list[Burst]](list)
         for switch, culprit in list(self._detective.culprits.items()):
             name = fabric.names[switch]
-            if not culprit.recheck:  # loss in the dark is looked at anew when it stops, or the mirror is back
+            if name in self._book.silenced and (name not in self._book.in_maintenance or culprit.is_clean(now)):
+                del self._detective.culprits[switch]  # so that any loss from now on is news
+                self._book.silenced.remove(name)
+            elif not culprit.recheck:  # loss in the dark is looked at anew when it stops, or the mirror is back
                 if now - culprit.losing_at > UNSEEN_MEMORY_S or self._mirrors.heard(switch, now - RECHECK_S):
                     del self._detective.culprits[switch]
             elif not culprit.is_clean(now):
@@ -130,11 +134,17 @@ class Localizer:
                 if culprit.clean_probes * culprit.share < CLEAN_DROPS or self._random.random() < IDLE_RECHECKS:
                     rechecks[prober].append(Burst(flow, probes))
             elif self._book.is_open(name):
-                cleared = {"state": "resolved", "at": time.time(), "evidence": [], "by": None, "note": None}
-                self._book.append(self._book.latest[name].model_copy(update=cleared))
+                self._resolve(name)
         for prober, bursts in rechecks.items():
             self._order(prober, Order(bursts))
         self._watch_starved_racks()
+        if self._post.live(PROBER) == sorted(fabric.prober_names):  # so none still probes by another topology
+            for name in filter(self._book.is_open, self._book.latest.keys() - fabric.number.keys()):
+                self._resolve(name, "the topology no longer has this switch")
+
+    def _resolve(self, name: str, note: str | None = None) -> None:
+        cleared = {"state": "resolved", "at": time.time(), "evidence": [], "by": None, "note": note}
+        self._book.append(self._book.latest[name].model_copy(update=cleared))
 
     def _watch_starved_racks(self) -> None:
         """Scouts say nothing about a rack whose hosts are slow, so its host ports are tested with marked probes."""
@@ -165,7 +175,7 @@ class Localizer:
             nodes |= {f"{LOCALIZER}/{name}": {} for name in self._post.live(LOCALIZER)}  # a standby is only alive
             nodes[f"{LOCALIZER}/{self._post.name}"] = dict(self.counters)
             alerted, unseen = ([c.switch for c in culprits if bool(c.recheck) == named] for named in (True, False))
-            coverage = self._with_tallies(self._surveyor.report(alerted, unseen, nodes, now))
+            coverage = self._with_tallies(self._surveyor.report(alerted, unseen, self._book.in_maintenance, nodes, now))
             self._publishing = True
             self._clerk.ask(
                 "publish_coverage", self._post.name, coverage,

@@ -6,10 +6,9 @@ from hopsight.config import Config
 from hopsight.localizer.localizer import Localizer
 from hopsight.messages import LOCALIZER
 from hopsight.runtime import Node
-from hopsight.site import Site
 
 
 def run(config: Config, name: str) -> None:
-    site, node = Site.load(config), Node(config, LOCALIZER, name)
-    localizer = Localizer(site, node.mailbox, node.clerk(), node.clerk())
+    node = Node(config, LOCALIZER, name)
+    localizer = Localizer(node.site, node.mailbox, node.clerk(), node.clerk())
     node.serve(lambda letters: localizer.tick(letters, time.monotonic()), localizer.counters)

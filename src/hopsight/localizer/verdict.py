@@ -7,6 +7,7 @@ from itertools import product
 from hopsight.localizer import blame
 from hopsight.localizer.blame import Fault, Inquiry, Theory
 from hopsight.localizer.boundaries import BEFORE, LIKELY, Clue, Symptom
+from hopsight.localizer.rechecks import recheck_rows
 from hopsight.records import AlertEvent, Evidence, Loss
 from hopsight.topology.fabric import Fabric
 
@@ -133,7 +134,7 @@ def firing(fabric: Fabric, finding: Finding, shown: list[Clue], down: bool, seq:
         evidence=evidence,
         eats_copies=finding.sides == {BEFORE} if len(finding.sides) == 1 else None,
         ruled_out=_ruled_out(fabric, finding, shown),
-        recheck=[[prober, *flow[:3], *flow.waypoints] for prober, flow in flows][:MOST_RECHECKS],
+        recheck=recheck_rows(fabric, list(flows)[:MOST_RECHECKS]),
     )
 
 

@@ -49,6 +49,10 @@ class Batches:
         self._next_id: int | None = None
         self._asking, self._resting_until = False, 0.0
 
+    @property
+    def all_reported(self) -> bool:
+        return not self._asking and not self._committed
+
     def ready(self, now: float) -> bool:
         """Whether a batch can be committed now. The ledger takes a prober's batches one at a time, in order."""
         if self._asking or now < self._resting_until:

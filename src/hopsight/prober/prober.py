@@ -63,6 +63,10 @@ class Prober:
         self._errands: dict[int, Errand] = {}
         self._ready_at = self._watch_ends_at = self._focused_at = self._reported_at = self._advised_at = 0.0
         self._watched_s, self._pacer = 0.0, Pacer()
+        self.winding_down = False  # it begins nothing new
+
+    def has_reported_all(self) -> bool:
+        return self._batches.all_reported
 
     def tick(self, letters: list[tuple[str, tuple]]) -> float:
         """Returns when it next has something to do. Replies are read before letters: see messages.Heard."""
@@ -117,7 +121,7 @@ class Prober:
     def _plan(self, now: float) -> None:
         if not self._post.live(ANALYZER):
             self._ready_at = now + SETTLE_S  # long enough to hear the other probers too, and take only our share
-        if now < self._ready_at:
+        if now < self._ready_at or self.winding_down:
             return
         if now >= self._watch_ends_at - COMMIT_AHEAD_S and self._batches.ready(now):
             plan = self._watch_plan(now)
@@ -138,7 +142,7 @@ class Prober:
             top_up = top_up * self._pursuit.probes.spend(cost, reserve=0.8)
         most = min(MAX_BATCH - 4096, 0.9 * self._site.probing.max_rate * WATCH_S)
         segments = self._planner.segments(probers.index(self._post.name), len(probers), top_up, most, self._pacer.pace)
-        return Plan(self._number, self._pursuit.random.getrandbits(56), segments)
+        return Plan(self._number, self._pursuit.random.getrandbits(56), segments, topology=self._site.fabric.fingerprint)
 
     def _begin_watch(self, plan: Plan, batch: Batch) -> None:
         now = self._wire.now()
@@ -149,7 +153,7 @@ class Prober:
         self._begin(batch, plan, round(WATCH_S / SLICE_S), starts_at)
 
     def _begin_focus(self, focus: Focus, now: float) -> None:
-        plan = Plan.of_bursts(self._number, focus.bursts)
+        plan = replace(Plan.of_bursts(self._number, focus.bursts), topology=self._site.fabric.fingerprint)
         slices = min(MAX_SLICES, -(-max(burst.probes for burst in focus.bursts) // BURST_SLICE))
         batch = self._batches.room_for(plan.count, now)
         if batch and (sent := self._begin(batch, replace(plan, round=len(batch.rounds)), slices, now)):

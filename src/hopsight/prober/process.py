@@ -2,15 +2,13 @@
 
 import time
 
-import numpy as np
-
 from hopsight import config as settings
-from hopsight.inputs import BadInput, blaming
+from hopsight.inputs import blaming
 from hopsight.messages import PROBER, Traced
 from hopsight.prober.prober import Prober
 from hopsight.runtime import Node
-from hopsight.site import Site
 from hopsight.topology.fabric import Fabric
+from hopsight.topology.outline import check_prober
 from hopsight.wire.tap import Tap, only_tcp_port
 from hopsight.wire.trains import TrainReceiver, TrainSender
 from hopsight.wire.uplinks import Uplink, UplinkSender
@@ -36,10 +34,8 @@ class InterfaceWire:
     now = staticmethod(time.monotonic)
 
     def __init__(self, config: settings.Config, name: str, fabric: Fabric) -> None:
-        interfaces, top = config.probers[name].uplinks, np.flatnonzero(fabric.level == 0).tolist()
-        if set(interfaces) != {fabric.names[switch] for switch in top}:
-            raise BadInput(f"probers.{name}.uplinks: needs one for each of {', '.join(fabric.names[: len(top)])}")
-        uplinks = [Uplink(interfaces[fabric.names[s]], int(fabric.address[s]), int(fabric.mac[s])) for s in top]
+        links = {fabric.number[switch]: interface for switch, interface in config.probers[name].uplinks.items()}
+        uplinks = [Uplink(links[s], int(fabric.address[s]), int(fabric.mac[s])) for s in sorted(links)]
         with blaming(f"probers.{name}.uplinks"):
             self.send = UplinkSender(uplinks).send
             tap = Tap(None, only_tcp_port(config.probing.port))  # one for all, so that replies are read in order
@@ -47,16 +43,16 @@ class InterfaceWire:
 
 
 def run(config: settings.Config, name: str) -> None:
-    site = Site.load(config)
-    if name not in site.fabric.prober_names:
-        raise BadInput(f"{config.topology}: probers: has no {name}")
     own, node = config.probers[name], Node(config, PROBER, name)
+    site = node.site
+    check_prober(config, name, site.fabric)
     wire = InterfaceWire(config, name, site.fabric) if own.uplinks else UdpWire(own)
     prober = Prober(site, site.fabric.prober_names.index(name), wire, node.mailbox, node.clerk())
 
     def tick(letters: list[tuple[str, tuple]]) -> float:
         if isinstance(wire, InterfaceWire) and any(isinstance(message, Traced) for _, message in letters):
             wire.flush()  # see messages.Heard
+        prober.winding_down = node.topology.outdated
         return prober.tick(letters)
 
-    node.serve(tick, prober.counters, prober.expecting)
+    node.serve(tick, prober.counters, prober.expecting, prober.has_reported_all)

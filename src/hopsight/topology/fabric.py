@@ -1,6 +1,7 @@
 """The topology as arrays. Switches, NICs and probers are numbered; names are only for people."""
 
-from dataclasses import dataclass
+import hashlib
+from dataclasses import dataclass, fields
 from functools import cached_property
 
 import numpy as np
@@ -36,6 +37,14 @@ class Fabric:
 
     def __len__(self) -> int:
         return len(self.names)
+
+    @cached_property
+    def fingerprint(self) -> int:
+        """Numbers mean the same in two fabrics only if this is equal. It is never 0, and fits a JSON number."""
+        digest = hashlib.blake2b(digest_size=6)
+        for value in (getattr(self, field.name) for field in fields(self)):
+            digest.update(value.tobytes() if isinstance(value, np.ndarray) else "\0".join(value).encode())
+        return 1 + int.from_bytes(digest.digest())
 
     @cached_property
     def number(self) -> dict[str, int]:

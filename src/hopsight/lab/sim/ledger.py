@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from hopsight.lab.sim.agenda import Agenda
-from hopsight.records import AlertEvent, Coverage, Intent, Seal
+from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, Seal
 
 
 class MemoryLedger:
@@ -46,6 +46,9 @@ class MemoryLedger:
 
     def latest_alerts(self) -> dict[str, AlertEvent]:
         return dict(self._latest)
+
+    def maintenance(self) -> list[Maintenance]:
+        return []
 
     def publish_coverage(self, name: str, coverage: Coverage) -> None:
         self._revision += 1

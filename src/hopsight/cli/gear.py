@@ -1,0 +1,127 @@
+"""Commands for fitting hopsight to a real network. None of them needs a running cluster."""
+
+import json
+import sys
+from ipaddress import IPv4Address
+from pathlib import Path
+from typing import Annotated
+
+import typer
+import yaml
+
+from hopsight.cli.queries import AsJson, SwitchName
+from hopsight.config import Probing, load_config
+from hopsight.inputs import BadInput, read_model
+
+app = typer.Typer()
+
+PANEL = "Real gear"
+ConfigFile = Annotated[Path | None, typer.Option("--config", envvar="HOPSIGHT_CONFIG", help="The configuration.")]
+TopologyPath = Annotated[Path | None, typer.Option("--topology", help="Instead of the configuration's.")]
+
+
+def _inputs(config_file: Path | None, topology: Path | None) -> tuple[Probing, Path | None]:
+    config = load_config(config_file) if config_file else None
+    return (config.probing, topology or config.topology) if config else (Probing(), topology)
+
+
+def _required(topology: Path | None) -> Path:
+    if topology is None:
+        raise BadInput("give a topology file, or --config")
+    return topology
+
+
+@app.command(rich_help_panel=PANEL)
+def check(
+    topology: Annotated[Path | None, typer.Argument(help="Instead of the configuration's.")] = None,
+    config_file: ConfigFile = None,
+    as_json: AsJson = False,
+) -> None:
+    """Validate a topology, and with --config that the two suit each other. Exits 2 at the first mistake."""
+    from hopsight.topology.load import load_fabric
+    from hopsight.topology.outline import Outline, check_prober
+
+    path = _required(_inputs(config_file, topology)[1])
+    fabric = load_fabric(path)
+    if config_file:
+        config = load_config(config_file).model_copy(update={"topology": path})
+        for name in config.probers:
+            check_prober(config, name, fabric)
+    outline = Outline.of(fabric)
+    if as_json:
+        print(outline.model_dump_json())
+        return
+    print(f"{path} is valid; its fingerprint is {outline.fingerprint}.")
+    print(f"  switches, from the probers down: {' + '.join(map(str, outline.switches_by_level))}")
+    print(f"  hosts: {outline.hosts}; NICs: {outline.nics}; probers: {len(outline.probers)}")
+    if outline.unmirrored:
+        print(f"  without a mirror session, and so unobserved: {', '.join(outline.unmirrored)}")
+    if tors := outline.tors_without_egress_mirror:
+        print(f"  ToRs without egress copies, whose loss towards hosts cannot be told from the hosts' own: {tors}")
+
+
+@app.command("import-containerlab", rich_help_panel=PANEL)
+def import_containerlab(
+    file: Path,
+    probers: Annotated[list[str] | None, typer.Option("--prober", help="A node that probes; may be repeated.")] = None,
+) -> None:
+    """Print a containerlab file's wiring as a topology."""
+    from hopsight.topology import containerlab
+
+    described = containerlab.import_containerlab(file, probers or [])
+    print(f"# The wiring is from {file.name}. Addresses, MACs and mirrors are proposals: make them match the nodes.")
+    print(yaml.safe_dump(described.model_dump(exclude_unset=True), sort_keys=False, default_flow_style=None), end="")
+
+
+@app.command("mirror-config", rich_help_panel=PANEL)
+def mirror_config(
+    name: SwitchName,
+    to: Annotated[IPv4Address, typer.Option(parser=IPv4Address, metavar="ADDRESS", help="The analyzers' address.")],
+    config_file: ConfigFile = None,
+    topology: TopologyPath = None,
+) -> None:
+    """Print a switch's SONiC mirror session and ACL, for `config load`. Untested on hardware."""
+    from hopsight.topology import sonic
+    from hopsight.topology.schema import TopologyFile
+
+    probing, path = _inputs(config_file, topology)
+    described = read_model(_required(path), TopologyFile)
+    switch = next((switch for switch in described.switches if switch.name == name), None)
+    if switch is None:
+        raise BadInput(f"{path}: switches: has no {name}")
+    if switch.mirror is None:
+        raise BadInput(f"{path}: switches.{name}.mirror: is null, so it has no session")
+    print("Untested on hardware: review this before you load it.", file=sys.stderr)
+    if not switch.interfaces:
+        print(f"{name} has no `interfaces` in the topology, so Ethernet0, Ethernet4, … are a guess.", file=sys.stderr)
+        switch.interfaces = [f"Ethernet{4 * port}" for port in range(len(switch.ports))]
+    print(
+        json.dumps(sonic.mirror_config(switch, {*described.hosts, *described.probers}, str(to), probing.dscp), indent=2)
+    )
+
+
+@app.command(rich_help_panel=PANEL)
+def decode(
+    file: Annotated[Path, typer.Argument(help="A pcap, as `tcpdump -w FILE proto gre` writes.")],
+    port: Annotated[int | None, typer.Option(help="The closed port, instead of the configuration's.")] = None,
+    config_file: ConfigFile = None,
+    topology: TopologyPath = None,
+    as_json: AsJson = False,
+) -> None:
+    """Show the mirror copies in a capture, and the hop paths of the probes among them."""
+    from hopsight.analyzer.decode import decode_copy, hop_paths
+    from hopsight.cli import display
+    from hopsight.topology.load import load_fabric
+    from hopsight.wire.pcap import read_pcap
+
+    (probing, path), switches = _inputs(config_file, topology), {}
+    if fabric := path and load_fabric(path):
+        switches = {int(fabric.address[s]): (name, int(fabric.mac[s])) for s, name in enumerate(fabric.names)}
+    decoded = [decode_copy(n, packet, port or probing.port, switches) for n, packet in enumerate(read_pcap(file), 1)]
+    copies = [copy for copy in decoded if copy]
+    paths = hop_paths(copies)
+    if as_json:
+        for found in (*copies, *paths):
+            display.show_json(found)
+    else:
+        display.show_capture(copies, paths, len(decoded) - len(copies))

@@ -1,0 +1,73 @@
+"""Taking up a new topology file while running.
+
+Every array and message is numbered by the topology, so a process changes over as a whole: it replaces itself
+with a fresh one, as after a crash. It does so only for a file that `hopsight check` has accepted.
+"""
+
+import os
+import subprocess
+import sys
+import threading
+import time
+from typing import NoReturn
+
+import structlog
+
+from hopsight.config import Config
+from hopsight.topology.load import load_fabric
+from hopsight.topology.outline import Outline
+
+POLL_S, RETRY_S = 1.0, 10.0
+
+log = structlog.get_logger()
+
+
+class TopologyWatch:
+    """Loads the topology, and then keeps an eye on its file."""
+
+    def __init__(self, config: Config) -> None:
+        self._config = config
+        self._checked = self._stamp()  # before loading, so that no change slips in between
+        self._differs = False
+        self.fabric = load_fabric(config.topology)
+        threading.Thread(target=self._watch, name="topology", daemon=True).start()
+
+    @property
+    def outdated(self) -> bool:
+        """Whether the files, as they are now, are valid and hold another topology."""
+        return self._differs and self._stamp() == self._checked
+
+    def _stamp(self) -> list[tuple[int, int, int]]:
+        """The configuration is read again too, so it has to be as sound as the topology."""
+        try:
+            files = [path.stat() for path in (self._config.topology, self._config.path)]
+        except OSError:
+            return []
+        return [(file.st_ino, file.st_size, file.st_ctime_ns) for file in files]
+
+    def _watch(self) -> None:
+        while True:
+            time.sleep(POLL_S)
+            if (stamp := self._stamp()) != self._checked:
+                self._differs = False
+                self._check(stamp)
+
+    def _check(self, stamp: list[tuple[int, int, int]]) -> None:
+        """In a process of its own: parsing a large file would hold up this one's packets for seconds."""
+        command = [sys.executable, "-m", "hopsight", "check", "--json", "--config", str(self._config.path)]
+        check = subprocess.run(["nice", *command], capture_output=True, text=True)
+        if check.returncode == 0:
+            self._checked = stamp
+            self._differs = Outline.model_validate_json(check.stdout).fingerprint != self.fabric.fingerprint
+        else:
+            log.error("keeping the old topology", reason=check.stderr.strip().rpartition("\n")[2])
+            if check.returncode == 2:
+                self._checked = stamp
+            else:  # the check itself failed, and says nothing of the file
+                time.sleep(RETRY_S)
+
+
+def start_over() -> NoReturn:
+    """The process keeps its ID, so a service manager notices nothing."""
+    log.info("changing to the new topology")
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])

@@ -1,0 +1,92 @@
+"""Changing the topology, and maintenance, on a running cluster."""
+
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+
+import pytest
+
+from hopsight.console.client import ApiUnavailable, Refused
+from hopsight.lab.cluster import Cluster
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.scenario import Scenario, Shape, SwitchFault
+from hopsight.records import AlertEvent
+
+pytestmark = pytest.mark.cluster
+
+SHAPE = Shape(pods=2, tors_per_pod=3, leaves_per_pod=2, spines_per_plane=2, borders=2, hosts_per_tor=(4, 4))
+SCENARIO = Scenario(duration=1, fabric=SHAPE)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with Cluster(SCENARIO, tmp_path_factory.mktemp("cluster")) as cluster:
+        cluster.wait_until_ready()
+        yield cluster
+
+
+def until(holds: Callable[[], object], limit_s: float) -> None:
+    deadline = time.monotonic() + limit_s
+    while True:
+        with suppress(ApiUnavailable, Refused):
+            if holds():
+                return
+        assert time.monotonic() < deadline, "it never came true"
+        time.sleep(0.1)
+
+
+def break_switch(cluster: Cluster, switch: str) -> int:
+    return cluster.lab.inject(SwitchFault.model_validate({"at": 0, "kind": "loss", "switch": switch, "rate": 0.01}))
+
+
+def next_alert(cluster: Cluster, cursor: str) -> AlertEvent:
+    timer = threading.Timer(10, (too_late := threading.Event()).set)
+    timer.start()
+    alert = next(cluster.client.follow_alerts(cursor, too_late), None)
+    timer.cancel()
+    assert alert, "no alert came in 10 s"
+    return alert
+
+
+def test_a_switch_in_maintenance_raises_no_alert_nor_do_its_neighbours_until_the_work_ends(cluster: Cluster) -> None:
+    client, cursor = cluster.client, cluster.client.alerts().cursor
+    client.start_maintenance("leaf-1-0", "ada", "new optics")
+    assert [(work.switch, work.by) for work in client.maintenance()] == [("leaf-1-0", "ada")]
+    fault = break_switch(cluster, "leaf-1-0")
+    assert client.alert_page(cursor, wait_s=8).events == []
+    assert client.switch("leaf-1-0").reason == "maintenance"
+    assert client.coverage().unobserved == ["leaf-1-0"]
+
+    client.end_maintenance("leaf-1-0")
+    assert next_alert(cluster, cursor).switch == "leaf-1-0"
+    assert client.maintenance() == []
+    cluster.lab.end(fault)
+
+
+def test_nodes_refuse_a_broken_topology_and_take_up_one_that_numbers_everything_anew(cluster: Cluster) -> None:
+    client, cursor, processes = cluster.client, cluster.client.alerts().cursor, cluster.nodes.process_groups()
+    break_switch(cluster, "tor-0-0")
+    old_probe = int(next_alert(cluster, cursor).evidence[0].probe_id)
+    until(lambda: client.probe(old_probe).prober, 10)
+    started_at = client.status().nodes["prober-0"]["started_at"]
+
+    cluster.config.topology.write_text('{"switches": [')
+    until(lambda: "keeping the old topology" in (cluster.folder / "logs" / "prober-0.log").read_text(), 30)
+    assert client.status().nodes["prober-0"]["started_at"] == started_at
+
+    described = topology_of(SCENARIO)
+    described.switches.reverse()
+    described.switches[0].tier = "renamed"
+    cluster.config.topology.write_text(described.model_dump_json())
+    until(lambda: client.switch(described.switches[0].name).tier == "renamed" and client.status().ready, 60)
+    assert client.status().nodes["prober-0"]["started_at"] != started_at
+    assert (cluster.nodes.process_groups(), cluster.nodes.crashed()) == (processes, [])
+    assert (client.probe(old_probe).target, client.probe(old_probe).hops) == (None, [])
+
+    since = client.alerts().cursor
+    break_switch(cluster, "spine-1-1")
+    assert next_alert(cluster, since).switch == "spine-1-1"
+    fired = [event.switch for event in client.read_alerts(cursor) if event.state == "firing"]
+    assert fired == ["tor-0-0", "spine-1-1"]
+    assert "tor-0-0" in client.coverage().faulty
