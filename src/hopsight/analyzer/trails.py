@@ -85,6 +85,8 @@ def _tally(traces, unanswered, numbered, smooth, points, casualties):
     traceless, outward = 0, (4 << tor_in) - 1
     for i in range(count):
         traceless += unanswered[i] and not traces[i]["seen"]
+        if not unanswered[i] and not traces[i]["seen"]:  # copies go missing all together, so no trace is no clue
+            smooth = False
     sent = found = pairs = false_skips = 0
     for i in range(count):
         trace, seen = traces[i], signed(traces[i]["seen"])

@@ -142,7 +142,7 @@ def query(
     from hopsight.console.sql import run_query
 
     def alert_feed() -> Iterator["AlertEvent"]:
-        with _connect(apis, config_file) as client:
+        with connect(apis, config_file) as client:
             cursor, caught_up = "", False
             while not caught_up:
                 page = client.alert_page(cursor)

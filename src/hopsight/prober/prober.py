@@ -142,7 +142,9 @@ class Prober:
             top_up = top_up * self._pursuit.probes.spend(cost, reserve=0.8)
         most = min(MAX_BATCH - 4096, 0.9 * self._site.probing.max_rate * WATCH_S)
         segments = self._planner.segments(probers.index(self._post.name), len(probers), top_up, most, self._pacer.pace)
-        return Plan(self._number, self._pursuit.random.getrandbits(56), segments, topology=self._site.fabric.fingerprint)
+        return Plan(
+            self._number, self._pursuit.random.getrandbits(56), segments, topology=self._site.fabric.fingerprint
+        )
 
     def _begin_watch(self, plan: Plan, batch: Batch) -> None:
         now = self._wire.now()
