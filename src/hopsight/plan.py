@@ -136,7 +136,9 @@ class Plan:
 
     def encode(self) -> bytes:
         routes = None if self.routes is None else self.routes.tobytes()
-        return msgpack.packb([self.prober, self.seed, self.segments.tobytes(), routes, self.round, self.joins, self.topology])
+        return msgpack.packb(
+            [self.prober, self.seed, self.segments.tobytes(), routes, self.round, self.joins, self.topology]
+        )
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Plan":

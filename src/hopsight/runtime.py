@@ -85,7 +85,13 @@ class Node:
         self._clerks.append(ThreadClerk(self._ledger, self._wake))
         return self._clerks[-1]
 
-    def serve(self, tick: Tick, counters: Counter[str], expecting: Callable[[], bool] = lambda: True, finished: Callable[[], bool] | None = None) -> None:
+    def serve(
+        self,
+        tick: Tick,
+        counters: Counter[str],
+        expecting: Callable[[], bool] = lambda: True,
+        finished: Callable[[], bool] | None = None,
+    ) -> None:
         """Until SIGTERM, hands `tick` the letters that came. It returns when it wants to be called again.
 
         Waking is much of a quiet node's cost, so letters wake it early only while it is `expecting` one.

@@ -116,7 +116,11 @@ class Surveyor:
         floors = np.minimum(1.0, self._site.promise.loss * needed / np.maximum(self._rate, 1e-9))
         floors[~self._probed | mirrors.silent | (reasons == Reason.maintenance)] = 1.0
         return Coverage(
-            reasons, floors.astype(np.float32), self._notices(unseen_loss, last_hop, now), nodes, fabric.fingerprint
+            reasons,
+            floors.astype(np.float32),
+            self._notices(unseen_loss, last_hop, now),
+            nodes,
+            topology=fabric.fingerprint,
         )
 
     def _notices(self, unseen_loss: list[int], last_hop: np.ndarray, now: float) -> list[Notice]:
