@@ -5,6 +5,7 @@ _MAILBOX = {
     "letters_dropped": "Messages to another node that were dropped because its queue was full.",
     "letters_forged": "Messages with a wrong signature.",
     "letters_stale": "Messages that came too late to be believed.",
+    "letters_from_another_topology": "Messages from a node with a different topology file.",
     "letters_malformed": "Signed messages that could not be read.",
 }
 
