@@ -45,15 +45,20 @@ def _copy_paths(traces, indexes, routes, levels, paths):
 _tours: dict[int, tuple[Fabric, Tours]] = {}
 
 
+def _tours_of(fabric: Fabric) -> np.ndarray:
+    if id(fabric) not in _tours:
+        _tours.clear()
+        _tours[id(fabric)] = fabric, Tours(fabric)
+    return _tours[id(fabric)][1].table
+
+
 def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
     """`hops` is empty where the seal kept no path: for answered and unmarked probes, and beyond its cap.
 
     A probe that was planned under another topology has no target either, since its numbers would name the wrong one.
     """
-    if id(fabric) not in _tours:
-        _tours.clear()
-        _tours[id(fabric)] = fabric, Tours(fabric)
-    tours, plan, index = _tours[id(fabric)][1].table, Plan.decode(seal.intent.plan), probe_id - seal.intent.batch
+    plan, index = Plan.decode(seal.intent.plan), probe_id - seal.intent.batch
+    tours = _tours_of(fabric) if plan.routes is None else plan.routes  # they are slow to build, and evidence needs none
     if not plan.fits(fabric, tours) or index >= plan.count:  # the latter if its prober died before reporting
         return {"target": None, "marked": None, "hops": []}
     probe = plan.probes(fabric, tours, index, index + 1)[0]

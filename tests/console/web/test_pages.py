@@ -51,7 +51,7 @@ def test_gaps_say_why_and_host_trouble_stands_apart(page, desk):
     page.goto(f"http://{desk.addresses[0]}/#/fabric")
     expect(page.locator(".hosts")).to_contain_text("tor-1-2")
     expect(page.get_by_text(f"1 unobserved: {Reason.mirror_silent.sentence}")).to_be_visible()
-    page.locator("canvas").click(position={"x": 52, "y": 4})
+    page.locator("canvas").click(position={"x": 52, "y": 8})
     expect(page.locator("h1")).to_have_text("border-0")
     expect(page.locator(".answer")).to_contain_text("Unobserved")
 

@@ -3,15 +3,15 @@
 import { fill, h } from "./dom.js";
 import { href, mark } from "./parts.js";
 
-const PITCHES = [34, 26, 20, 15, 12, 10, 8]; // from one cell to the next, in pixels: the largest that fits is used
-const POD_COLUMNS = 10, HEADING = 15, TIER_LABEL = 48;
+const PITCHES = [34, 26, 20, 15, 12, 10, 8, 7, 6]; // from one cell to the next, in pixels: the largest that fits is used
+const POD_COLUMNS = 10, HEADING = 12, TIER_LABEL = 48;
 const darkMode = matchMedia("(prefers-color-scheme: dark)");
 
 /** Where each cell and label goes. Switches in no pod get rows as wide as the canvas. */
 function arrange(layout, width, pitch) {
   const [cells, labels, roomy] = [new Array(layout.names.length), [], pitch >= 15];
-  const gutter = Math.max(8, pitch * 0.8) | 0;
-  let [left, top, bottom] = [0, 0, 0];
+  const gutter = Math.max(6, Math.round(pitch * 0.8));
+  let [left, top, bottom] = [0, 3, 0];
   for (const pod of layout.pods) {
     const indent = roomy || !pod.name ? TIER_LABEL : 0;
     const longest = Math.max(...pod.rows.map((row) => row.switches.length));
@@ -21,14 +21,14 @@ function arrange(layout, width, pitch) {
     let y = top;
     if (pod.name) {
       labels.push({ text: pod.name, x: left, y: y + HEADING / 2, strong: roomy, room: indent + columns * pitch });
-      y += HEADING + 4 * roomy;
+      y += HEADING + 7 * roomy;
     }
     for (const { tier, switches } of pod.rows) {
       if (indent) labels.push({ text: tier, x: left, y: y + pitch / 2, room: indent - 4 });
       switches.forEach((number, at) => {
         cells[number] = [left + indent + (at % columns) * pitch, y + Math.floor(at / columns) * pitch];
       });
-      y += Math.ceil(switches.length / columns) * pitch + (indent ? 5 : 2);
+      y += Math.ceil(switches.length / columns) * pitch + (indent ? Math.max(5, 12 - pitch) : 1);
     }
     [left, bottom] = [left + indent + columns * pitch + gutter, Math.max(bottom, y)];
   }
@@ -39,11 +39,11 @@ function arrange(layout, width, pitch) {
 function paintCell(pen, colours, coverage, [left, top], pitch) {
   const gap = Math.max(1, Math.round(pitch / 7));
   const [x, y, size] = [left, top, pitch - gap];
-  pen.clearRect(x, y, pitch, pitch);
   pen.fillStyle = pen.strokeStyle = colours[coverage];
   if (coverage === "healthy") {
-    const inset = Math.round(size * 0.28);
-    pen.fillRect(x + inset, y + inset, size - 2 * inset, size - 2 * inset);
+    const dot = Math.round(size * 0.4);
+    const inset = Math.floor((size - dot) / 2);
+    pen.fillRect(x + inset, y + inset, dot, dot);
   } else if (coverage === "faulty") {
     const [near, far] = [size * 0.25, size * 0.75];
     pen.fillRect(x, y, size, size);
@@ -88,7 +88,10 @@ export function fabricGrid() {
     const { meanings, overview } = world;
     plan.cells.forEach((cell, number) => {
       const { coverage } = meanings[overview.reasons[number]];
-      if (painted[number] !== coverage) paintCell(pen, colours, (painted[number] = coverage), cell, plan.pitch);
+      if (painted[number] === coverage) return;
+      if (painted[number]) pen.clearRect(...cell, plan.pitch, plan.pitch);
+      paintCell(pen, colours, coverage, cell, plan.pitch);
+      painted[number] = coverage;
     });
   }
 

@@ -78,16 +78,18 @@ function hostTrouble(world) {
 }
 
 export function overviewView() {
-  const [top, gaps, hosts, none, name] = [h("div.title"), h("div"), h("div"), h("div"), nameField()];
+  const [top, gaps, hosts, footer, name] = [h("div.title"), h("div"), h("div"), h("div"), nameField()];
   const [alerts, fabric] = [alertList(), fabricCard()];
-  const open = h("section.card", h("div.heading", h("h2", "Open alerts, worst first"), name), alerts.element, none);
+  const open = h("section.card", h("div.heading", h("h2", "Open alerts, worst first"), name), alerts.element, footer);
 
   function draw(world) {
     const [groups, lines] = [world.groups(), world.overview.alerts];
     fill(top, headline(world, groups));
     alerts.draw(lines);
     name.hidden = !lines.some((line) => line.state === "firing");
-    fill(none, !lines.length && quiet(world.sighted ? "None." : "None that this page knows of."));
+    fill(footer,
+      !lines.length && quiet(world.sighted ? "None." : "None that this page knows of."),
+      alerts.element.scrollHeight > alerts.element.clientHeight && quiet(`Scroll this list for all ${lines.length}.`));
     fill(gaps, blindSpots(world, groups, 12));
     fill(hosts, hostTrouble(world));
     fabric.draw(world, groups);
