@@ -20,7 +20,7 @@ class Atlas:
         self.version = hashlib.sha256(repr((fabric.names, fabric.tiers, fabric.pods)).encode()).hexdigest()[:12]
         self._hosts = {host: number for number, host in enumerate(dict.fromkeys(fabric.nic_host))}
         self._nic_host = np.array([self._hosts[host] for host in fabric.nic_host], np.int32)
-        # Each as one string, because `str.find` goes through 200,000 names in about a millisecond.
+        # Each as one string, so that a search of 200,000 names is no loop in Python.
         self._spellings = {"switch": _lines(fabric.names), "host": _lines(self._hosts)}
         self._names = {"switch": fabric.names, "host": list(self._hosts)}
         self._servers: dict[int, int] = {}
