@@ -28,6 +28,7 @@ class Copies(NamedTuple):
     """Capture to a batch's owner."""
 
     records: np.ndarray
+    backlog_s: float = 0.0  # how long the last of them had waited in the capture's socket
 
 
 class Expect(NamedTuple):

@@ -29,7 +29,7 @@ def test_a_budget_holds_with_all_of_the_focus_spent(site, budget):
 
 
 def test_a_lagging_wire_sheds_scouts_until_it_recovers():
-    pacer, paces = Pacer(), []
+    pacer, paces = Pacer(headroom=2), []
     for second, lag_s in enumerate([0, 0.3, 0, 0.3, 0.3, 0.3, *[0] * 20]):
         pacer.review(horizon=second - lag_s, now=second)
         paces.append(pacer.pace)
@@ -37,6 +37,6 @@ def test_a_lagging_wire_sheds_scouts_until_it_recovers():
 
 
 def test_late_tours_make_the_prober_wait_longer_before_suspecting():
-    pacer = Pacer()
+    pacer = Pacer(headroom=2)
     pacer.observe(hiccups=5, horizon=10.0, now=10.0)
     assert pacer.notice_s > NOTICE_S and pacer.hiccup_at == 10.0

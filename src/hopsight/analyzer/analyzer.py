@@ -1,6 +1,6 @@
 """An analyzer: captures its share of the copies, and owns its share of the batches. It has no socket or clock."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -19,7 +19,7 @@ from hopsight.records import Intent, Outcome, Seal
 from hopsight.site import Site
 from hopsight.wire.trains import Packets
 
-SHUFFLE_S, HEALTH_S, KEEP_S = 0.015, 0.5, 7.0
+SHUFFLE_S, HEALTH_S, KEEP_S, LONGEST_WAIT_S = 0.015, 0.5, 7.0, 0.8
 READS_PER_TICK, MOST_HINTS = 256, 32
 
 
@@ -40,6 +40,8 @@ class Analyzer:
         self._owned: dict[int, Owned] = {}
         self._passed, self._missed = np.zeros((2, len(site.fabric)), np.uint32)
         self._shuffle_at = self._health_at = 0.0
+        self._backlog_s = 0.0  # the longest that copies have lately waited at any capture
+        self._sent: deque[tuple[float, str, int]] = deque()  # rounds to set aside once their copies can be in
         self._unheard = 0  # rounds set aside lately whose prober has not yet said what it heard
 
     def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
@@ -50,16 +52,19 @@ class Analyzer:
         for _, message in letters:
             if isinstance(message, messages.Copies):
                 self._join.add(message.records)
+                self._backlog_s = max(self._backlog_s, min(message.backlog_s, LONGEST_WAIT_S))
         if now >= self._shuffle_at:
-            self._shuffle_at = now + SHUFFLE_S * self._read_copies()
+            self._shuffle_at = now + SHUFFLE_S * self._read_copies(now)
         for sender, message in letters:
             match message:
                 case messages.Sent(first) if first in self._owned:
-                    self._set_aside(sender, first)
+                    self._sent.append((now + self._backlog_s * (self._backlog_s > 2 * SHUFFLE_S), sender, first))
                 case messages.Heard(first, missing, smooth) if first in self._owned:
                     self._tell_trails(first, missing, smooth)
                 case messages.Report():
                     self._seal(sender, message, now)
+        while self._sent and self._sent[0][0] <= now:
+            self._set_aside(*self._sent.popleft()[1:])
         self._sealer.tick(now)
         if now >= self._health_at:
             self._health_at, self._unheard = now + HEALTH_S, 0
@@ -71,7 +76,7 @@ class Analyzer:
     def expecting(self) -> bool:
         return self._unheard > 0
 
-    def _read_copies(self) -> bool:
+    def _read_copies(self, now: float) -> bool:
         """Whether it caught up."""
         for _ in range(READS_PER_TICK):
             if not (packets := self._receive()):
@@ -79,11 +84,13 @@ class Analyzer:
             self._capture.read(packets)
             if self._capture.nearly_full:
                 break
+        backlog_s = max(0.0, now - float(packets.trains["arrived_at"][-1])) if packets else 0.0
+        self._backlog_s = max(0.9 * self._backlog_s, min(backlog_s, LONGEST_WAIT_S))
         for owner, records in self._capture.shuffle(self._post.live(ANALYZER)):
             if owner == self._post.name:
                 self._join.add(records)
             else:
-                self._post.send(ANALYZER, owner, messages.Copies(records))
+                self._post.send(ANALYZER, owner, messages.Copies(records, backlog_s))
         return not packets
 
     def _expect(self, message: messages.Expect, now: float) -> None:
@@ -99,7 +106,8 @@ class Analyzer:
         del self._owned[first]
 
     def _set_aside(self, prober: str, first: int) -> None:
-        owned = self._owned[first]
+        if not (owned := self._owned.get(first)):
+            return
         if owned.plan.has_evidence:
             self._unheard += 1
             owned.set_aside = owned.traces.view(np.uint8).copy().view(owned.traces.dtype)

@@ -12,7 +12,7 @@ from hopsight.runtime import Node
 from hopsight.wire.tap import ONLY_GRE, Tap
 from hopsight.wire.trains import TrainReceiver
 
-ECHO_S, BUFFER_BYTES = 0.05, 256 << 20
+ECHO_S, BUFFER_BYTES = 0.05, 96 << 20  # a longer queue would only make every copy too late to use
 
 
 def open_capture(config: Config, name: str) -> Tap | TrainReceiver:

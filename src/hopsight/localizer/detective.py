@@ -15,11 +15,12 @@ from hopsight.localizer.experiments import cross_checks
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.verdict import Finding, Thresholds, decide, witnesses
 from hopsight.messages import Order, Trail
-from hopsight.plan import Burst
+from hopsight.plan import Burst, Flow
 from hopsight.topology.fabric import Fabric
 
 ROUND_DROPS, SHORTEST_ROUND, LONGEST_ROUND = 3, 32, 12_000
 ROUND_WAIT_S, LINGER_WAIT_S, QUICK_ROUNDS, SLOW_ROUND_S, COLD_S = 0.7, 2.5, 16, 1.0, 6.0
+MOST_LINGERING = 48
 
 
 @dataclass
@@ -46,12 +47,14 @@ class Detective:
         self.dossier, self.culprits = Dossier(fabric, mirrors), dict[int, Culprit]()
         self._cases: dict[tuple[Symptom, int], Case] = {}
         self._due: dict[tuple[Symptom, int], None] = {}  # to be weighed, in order of arrival
+        self._lingering: dict[Flow, float] = {}
         self._random = Random(0)
 
     def read(self, trail: Trail, now: float) -> None:
         path = Path(self._fabric, trail, self._mirrors.is_dark)
         self._mirrors.watch(path, now)
         self._note_last_hop(path, now)
+        self._wait_for_late_copies(path, now)
         crossed = [self.culprits[switch] for switch in path.by_switch.keys() & self.culprits.keys()]
         for culprit in crossed:
             if culprit.is_rechecked_by(path):
@@ -79,6 +82,19 @@ class Detective:
             return 0
         silent_host = sum(path.lost_at[tor_point : tor_point + 2]) > trail.answered
         return tor_point + 1 if silent_host or self._surveyor.is_troubled(path.switch_at(tor_point)) else 0
+
+    def _wait_for_late_copies(self, path: Path, now: float) -> None:
+        """A burst that mattered, and was summed up before some switch's copies were in, is sent again to linger."""
+        trail = path.trail
+        if not trail.tag and not 0 < trail.sent - trail.answered < trail.sent / 2:
+            return
+        late = [switch for switch, counts in path.by_switch.items() if self._mirrors.is_late(switch, *counts)]
+        if late:
+            self._lingering = {flow: at for flow, at in self._lingering.items() if now - at < LINGER_WAIT_S + 1}
+            if trail.flow not in self._lingering and len(self._lingering) < MOST_LINGERING:
+                self._lingering[trail.flow] = now
+                probes = min(2 * trail.sent, LONGEST_ROUND)
+                self._order(trail.prober, Order([Burst(trail.flow, probes, True, trail.tag or late[0] + 1)], True))
 
     def _note_last_hop(self, path: Path, now: float) -> None:
         trail = path.trail

@@ -40,6 +40,11 @@ class Mirrors:
     def lossy(self) -> np.ndarray:
         return self._missed > LOSSY_SHARE * self._passed + 2 * np.sqrt(self._passed) * 0.5 + 2
 
+    def is_late(self, switch: int, passed: int, missed: int) -> bool:
+        """Whether a burst missed many of its copies that, by the running counts, do arrive in the end."""
+        murky = switch >= 0 and passed >= TELLING_PASSES and missed > 0.45 * passed
+        return murky and not self.is_dark(switch) and self._missed[switch] < 0.3 * self._passed[switch]
+
     def is_dark(self, switch: int) -> bool:
         return bool(self.silent[switch] or not self._declared[switch])
 

@@ -4,11 +4,12 @@ import numpy as np
 
 NOTICE_S, LONGEST_NOTICE_S = 0.04, 0.25
 LAGGING_S, BEHIND_S = 0.15, 0.25
-SLOWEST_PACE = 0.1
+CHOKED_S, SLOWEST_PACE = 0.4, 0.1
 
 
 class Pacer:
-    def __init__(self) -> None:
+    def __init__(self, headroom: float) -> None:
+        self._promised_pace = min(1.0, 1.15 / headroom)  # only a wire that chokes takes the pace below this
         self.pace = 1.0  # the share of the planned scouts and tours to send
         self.notice_s = NOTICE_S  # a probe is overdue once one sent this much later has been answered
         self.hiccup_at = -np.inf  # the last sign that probes were held up or dropped before the first switch
@@ -28,9 +29,11 @@ class Pacer:
     def review(self, horizon: float, now: float) -> None:
         """Twice a second. One slow moment is not congestion, nor is a wire that answers nothing at all."""
         slow = self.notice_s > 3 * NOTICE_S or LAGGING_S < now - horizon < 3.0 or self._behind
+        choked = self.notice_s >= LONGEST_NOTICE_S or now - horizon > CHOKED_S or self._behind
         self.congested, self._was_slow, self._behind = slow and self._was_slow, slow, False
         if self.congested:
-            self.pace = max(SLOWEST_PACE, 0.8 * self.pace)
+            spare = self.pace > self._promised_pace or not choked
+            self.pace = max(min(self.pace, self._promised_pace) if spare else SLOWEST_PACE, 0.8 * self.pace)
         elif not slow:
-            self.pace = min(1.0, self.pace + (0.03 if self.pace > 0.6 else 0.1))
+            self.pace = min(1.0, self.pace + (0.02 if self.pace >= self._promised_pace else 0.1))
         self.notice_s = max(NOTICE_S, 0.7 * self.notice_s)

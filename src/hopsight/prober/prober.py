@@ -62,7 +62,7 @@ class Prober:
         self._busy: dict[int, Round] = {}  # those still to be sent, looked over or concluded
         self._errands: dict[int, Errand] = {}
         self._ready_at = self._watch_ends_at = self._focused_at = self._reported_at = self._advised_at = 0.0
-        self._watched_s, self._pacer = 0.0, Pacer()
+        self._watched_s, self._pacer = 0.0, Pacer(site.probing.headroom)
         self.winding_down = False  # it begins nothing new
 
     def has_reported_all(self) -> bool:

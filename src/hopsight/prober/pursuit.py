@@ -271,7 +271,7 @@ class Pursuit:
         self._taken = self._shed = self._tested = 0
         level, warm = self._fabric.level, self._heat > 0.1
         usual = (np.bincount(level, self._heat) / np.maximum(np.bincount(level, warm), 1))[level]
-        self._hot = set(np.flatnonzero(self._heat > usual + 3 * np.sqrt(usual) + 1).tolist())
+        self._hot = set(np.flatnonzero(self._heat > 2 * usual + 3 * np.sqrt(usual) + 2).tolist())
 
 
 def _mirror_cost(flow: Flow) -> float:

@@ -37,6 +37,7 @@ class Network:
         self.probers = fabric.prober_names
         self.analyzers = [f"analyzer-{number}" for number in range(scenario.cluster.analyzers)]
         self.next_due_at = math.inf  # `due` has nothing before this, unless packets are carried or garbage begins
+        self.copy_gap_s, self._copies_at = 0.0, -math.inf  # copies leave no more often than this
         self._workers = build_tables(scenario, fabric, dscp, origin, workers)
         self.events = Events(scenario, fabric, self._workers)
         self.recorder = Recorder(fabric, self._workers)
@@ -74,9 +75,9 @@ class Network:
     def _released(self, now: float) -> Iterator[tuple[str, Packets]]:
         self._release_replies(self._tables, now)
         yield from _empty(self._tables.to_probers, self.probers)
-        self.next_due_at = -math.inf
+        self.next_due_at = self._copies_at
         while self.next_due_at <= now:
-            self.next_due_at = self._release_copies(self._tables, now)
+            self.next_due_at, self._copies_at = self._release_copies(self._tables, now), now + self.copy_gap_s
             yield from _empty(self._tables.to_analyzers, self.analyzers)
 
     def steer(self, analyzers: Collection[str]) -> None:

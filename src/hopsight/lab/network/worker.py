@@ -13,6 +13,7 @@ from hopsight.lab.network.model import Network
 from hopsight.wire.trains import TrainReceiver, TrainSender
 
 PR_SET_PDEATHSIG = 1
+COPY_GAP_S = 0.008  # adds to every copy's delay, and makes trains several times as long
 LONGEST_SLEEP_S = 0.25  # garbage has to start even while no probe comes
 
 
@@ -36,6 +37,7 @@ def fork_worker(network: Network, config: Config, number: int, prober: str, gate
 def _forward(network: Network, config: Config, prober: str, gateway: TrainReceiver) -> None:
     senders = {name: TrainSender(str(each.replies)) for name, each in config.probers.items()}
     senders |= {name: TrainSender(str(each.capture)) for name, each in config.analyzers.items()}
+    network.copy_gap_s = COPY_GAP_S
     waiting = select.epoll()
     waiting.register(gateway, select.EPOLLIN | select.EPOLLEXCLUSIVE)  # several workers may share one gateway
     while True:
