@@ -6,6 +6,7 @@ Loose thresholds also do without the test that tells a switch from its neighbour
 alarms. It exits 0 if the real thresholds raised none.
 """
 
+import sys
 from collections import Counter, defaultdict
 from functools import cache
 from pathlib import Path
@@ -61,6 +62,8 @@ def main(hours: float = 24, tenfold_hours: float = 1, loose_hours: float = 1) ->
     totals: defaultdict[Trial, Counter[str]] = defaultdict(Counter)
     for trial, counts in in_parallel(run, [(*stretch, seed) for seed, stretch in enumerate(stretches)]):
         totals[trial] += counts
+        so_far = f"{totals[trial]['alarms']} alarms in {totals[trial]['seconds'] / 3600:.1f} h"
+        print(f"loss {trial.weather.loss:g}, threshold {trial.thresholds.fault:g}: {so_far}", file=sys.stderr)
     print("    loss  threshold  hours  probes/s      drops  alarms  predicted  predicted a month")
     for trial in [trial for trial in lengths if trial in totals]:
         counts, (weather, thresholds) = totals[trial], trial
