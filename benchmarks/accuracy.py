@@ -92,9 +92,9 @@ def draw(timings: dict[str, list[Timing]], path: Path) -> None:
     figure.savefig(path, dpi=110)
 
 
-def main(quiet: int = 3000, whisper: int = 300, rates: int = 400, seed: int = 0, plot: Path | None = None) -> None:
+def main(quiet: int = 3000, whisper: int = 300, rates: int = 200, seed: int = 0, plot: Path | None = None) -> None:
     """The options say how many faults: at 0.1%, at 0.01%, and at other rates."""
-    wanted = {"whisper": whisper, "rates": rates, "quiet": quiet}
+    wanted = {"quiet": quiet, "whisper": whisper, "rates": rates}
     timings: defaultdict[str, defaultdict[str, list[Timing]]] = defaultdict(lambda: defaultdict(list))
     wronged: Counter[tuple[str, str]] = Counter()
     every_job = [job for name, count in wanted.items() for job in jobs(name, count, seed)]

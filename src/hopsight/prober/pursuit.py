@@ -14,6 +14,7 @@ import numpy as np
 from hopsight.messages import Order
 from hopsight.plan import LOWEST_PORT, TRACER_TAG, Burst, Flow
 from hopsight.prober.allowance import Allowance
+from hopsight.prober.detours import detour
 from hopsight.rates import Rates
 from hopsight.records import MAX_BATCH
 from hopsight.topology.fabric import EGRESS_NONE, Fabric
@@ -71,6 +72,7 @@ class Pursuit:
         self._marked = Allowance(rates.marked_focus / probers, 1.0)
         self._admissions, self._patience = Allowance(LEADS_PER_S, 0.1), Allowance(PATIENT_PER_S, 1.0)
         self._explained_racks, self._explained_tours = Allowance(4, 1.0), Allowance(0.5, 4.0)  # leads
+        self._detours = Allowance(4, 1.0)
         self.losing: set[int] = set()
         self.counters: Counter[str] = Counter()
         self._orders: deque[tuple[float, Order]] = deque(maxlen=MOST_BURSTS)
@@ -119,7 +121,9 @@ class Pursuit:
 
     def next_rounds(self, now: float) -> list[Focus]:
         """Long and lingering bursts get rounds of their own, so that they do not hold up the quick ones."""
-        for allowance in (self.probes, self._marked, self._patience, self._explained_racks, self._explained_tours):
+        self._insisted_at = {turn: at for turn, at in self._insisted_at.items() if now - at < INSIST_GAP_S}
+        for_explained = (self._explained_racks, self._explained_tours, self._detours)
+        for allowance in (self.probes, self._marked, self._patience, *for_explained):
             allowance.refill(now, self._pace)
         self._flooded, self.urgent = self._flooded or len(self._waiting) > 4 * FLOOD, False
         focus, quick, long, lingering = Focus(), Focus(), Focus(), Focus(linger=True)
@@ -168,7 +172,7 @@ class Pursuit:
         return not self.losing.isdisjoint(path)
 
     def _insist(self, lead: Lead, now: float) -> bool:
-        """A known fault on the path may hide another. Try the same NIC by other paths; where there are none,
+        """A known fault on the path may hide another. Try the same NIC or tour by other paths; where there are none,
         follow the lead all the same as far as a small allowance goes. Returns whether to go on with this one."""
         self.counters["leads_explained"] += 1
         if lead.flow.nic >= 0 and lead.place in self.losing:
@@ -178,15 +182,17 @@ class Pursuit:
                 self._rerouted_at[lead.place], flow = now, lead.flow._replace(port=self._port())
                 self._waiting.append(Lead(flow, lead.place, lead.born_at, reroutes=lead.reroutes + 1))
             return False
-        if lead.loss == 1:
-            return False
         # Racks take turns, and so do known faults, or a loud one's leads would take the whole allowance.
         turn = lead.place if lead.flow.nic >= 0 else frozenset(self.losing.intersection(lead.flow.waypoints))
-        self._insisted_at = {other: at for other, at in self._insisted_at.items() if now - at < INSIST_GAP_S}
-        allowance = self._explained_racks if lead.flow.nic >= 0 else self._explained_tours
-        if turn not in self._insisted_at and allowance.spend(1):
+        if lead.loss == 1 or turn in self._insisted_at:
+            return False
+        if lead.flow.nic < 0 and (way := detour(self._fabric, lead.flow.waypoints, self.losing, self.random)):
+            if self._detours.spend(1):
+                self._insisted_at[turn], flow = now, lead.flow._replace(waypoints=way)
+                self._waiting.append(Lead(flow, lead.place, now, list(way), reroutes=1))
+        elif (self._explained_racks if lead.flow.nic >= 0 else self._explained_tours).spend(1):
             lead.insisted, self._insisted_at[turn] = True, now
-        lead.loss = self._promised_loss  # an unmarked burst would only show the known fault again
+            lead.loss = self._promised_loss  # an unmarked burst would only show the known fault again
         return lead.insisted
 
     def _be_patient(self, lead: Lead, focus: Focus) -> None:
