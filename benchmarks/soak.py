@@ -19,7 +19,7 @@ import numpy as np
 import psutil
 
 from hopsight.lab.cluster import Cluster
-from hopsight.lab.scenario import Loss, load_scenario
+from hopsight.lab.scenario import SwitchFault, load_scenario
 from hopsight.ledger.client import Ledger
 from hopsight.topology.load import load_fabric
 
@@ -54,7 +54,7 @@ def soak(cluster: Cluster, seconds: float) -> tuple[list[Counter[str]], list[str
         if second < seconds - FAULT_S:
             broken.append(switches.pop())
             fault = {"at": 0, "for": FAULT_S, "kind": "loss", "switch": broken[-1], "rate": 0.001, "direction": "down"}
-            cluster.lab.inject(Loss.model_validate(fault))
+            cluster.lab.inject(SwitchFault.model_validate(fault))
         if second % READING_S == 0:
             readings.append(memory_mb(cluster) + Counter(ledger=ledger.room().used_bytes >> 20))
             print(f"{second:5} s", dict(sorted(readings[-1].items())), "archive down" * aside.exists(), flush=True)
