@@ -154,8 +154,14 @@ class Advice(NamedTuple):
     top_up: np.ndarray  # for each switch, solo tours a second
 
 
+class Handover(NamedTuple):
+    """Localizer to the others, so that one that takes over need not start each open alert's clean spell again."""
+
+    clean_s: list[tuple[int, float]]  # switches with open alerts, and how long since each was last seen to lose
+
+
 RECORDS = (Flow, Burst, Break, Trail, RoundReport)
-MESSAGES = (Copies, Expect, Sent, Traced, Heard, Report, Hints, Trails, MirrorHealth, Watch, Order, Advice)
+MESSAGES = (Copies, Expect, Sent, Traced, Heard, Report, Hints, Trails, MirrorHealth, Watch, Order, Advice, Handover)
 
 
 class Post(Protocol):

@@ -27,6 +27,7 @@ class Culprit:
     recheck: list[tuple[int, Flow]] = field(default_factory=list)  # none for a switch that may not be named
     belief: float = MOST_BELIEF
     clean_probes: int = 0
+    inherited: bool = False  # known only from the ledger, so `losing_at` is just when it was read
     rechecked: int = 0  # probes, for the console's curve
     rechecks_lost: int = 0
 
@@ -59,7 +60,13 @@ class Culprit:
         self.belief = min(MOST_BELIEF, self.belief + count * math.log1p(self.share / (clue.innocent + background)))
         self.rechecks_lost += clue.found.probes
         if self.belief >= STILL_LOSING:
-            self.losing_at, self.clean_probes = now, 0
+            self.losing_at, self.clean_probes, self.inherited = now, 0, False
+
+    def adopt(self, losing_at: float, now: float) -> None:
+        """Takes another localizer's word for when the loss was last seen. It still has to see clean probes itself."""
+        if self.inherited:
+            self.inherited, self.losing_at = False, losing_at
+            self.belief *= self.is_losing(now)
 
     def saw_recheck(self, path: Path) -> None:
         """Only probes that were seen beyond the switch count, so silence alone never resolves an alert."""

@@ -21,7 +21,7 @@ from hopsight.records import AlertEvent, Coverage, Tally
 from hopsight.site import Site
 from hopsight.wire.probe import ID_BYTES
 
-SURVEY_S, RECHECK_S, WARM_UP_S, ASLEEP_S = 0.5, 1.0, 1.2, 5.0
+SURVEY_S, RECHECK_S, WARM_UP_S, ASLEEP_S, HANDOVER_LIFE_S = 0.5, 1.0, 1.2, 5.0, 5.0
 LONGEST_RECHECK, STARVED_RACK_DROPS, MOST_STARVED_RACKS = 4000, 3, 40
 IDLE_RECHECKS = 0.15  # once a switch has been seen clean; if its fault returns, the scouts say so too
 
@@ -35,6 +35,7 @@ class Localizer:
         self.counters: Counter[str] = Counter()
         self._book = AlertBook(notary, self._alert_changed)
         self._nodes: dict[str, dict[str, float]] = {}
+        self._handed_over: dict[int, tuple[float, float]] = {}  # for each switch: when told, and when it last lost
         self._random, self._publishing = Random(0), False
         self._now = self._surveyed_at = self._rechecked_at = 0.0
         self._start_afresh()
@@ -58,6 +59,9 @@ class Localizer:
         active = self._post.name in messages.active_localizers(self._post)
         if self._active_since < np.inf and (asleep or not active):
             self._start_afresh()
+        for _, message in letters:
+            if isinstance(message, messages.Handover):
+                self._handed_over |= {switch: (now, now - clean_s) for switch, clean_s in message.clean_s}
         if not active:
             return now + SURVEY_S
         if self._active_since == np.inf:
@@ -70,6 +74,7 @@ class Localizer:
             self._survey(now)
         if now - self._rechecked_at >= RECHECK_S:
             self._rechecked_at = now
+            self._hand_over(now)
             self._recheck(now)
         return now + 0.1
 
@@ -115,8 +120,18 @@ class Localizer:
             if self._book.wanted.get(event.switch, event).state == "resolved":
                 culprits.pop(switch, None)
         elif switch not in culprits or not culprits[switch].recheck:
-            culprits[switch] = Culprit.of_alert(self._site.fabric, event, self._now)
+            culprits[switch] = replace(Culprit.of_alert(self._site.fabric, event, self._now), inherited=True)
             self._detective.dossier.close(switch, culprits[switch].share)
+
+    def _hand_over(self, now: float) -> None:
+        culprits = self._detective.culprits
+        self._handed_over = {s: told for s, told in self._handed_over.items() if now - told[0] < HANDOVER_LIFE_S}
+        for switch in self._handed_over.keys() & culprits.keys():
+            culprits[switch].adopt(self._handed_over[switch][1], now)
+        if clean_s := [(c.switch, now - c.losing_at) for c in culprits.values() if c.recheck and not c.inherited]:
+            for localizer in self._post.live(LOCALIZER)[:3]:
+                if localizer != self._post.name:
+                    self._post.send(LOCALIZER, localizer, messages.Handover(clean_s))
 
     def _recheck(self, now: float) -> None:
         fabric, rechecks = self._site.fabric, defaultdict[int, list[Burst]](list)
