@@ -64,6 +64,5 @@ although evidence brings its own routes; it no longer does. A download took 0.8 
 
 ## Not done
 
-- With `probing.mark_all`, evidence from a watch batch is left out of the pcapng.
 - Host trouble is known by the rack, so the host page cannot say that one server is down.
 - Only Chromium is tested.

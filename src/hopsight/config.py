@@ -71,7 +71,6 @@ class Probing(Strict):
     headroom: float = Field(2.0, ge=1, description="probe this many times faster than the promise needs")
     census: float = Field(3, gt=0, description="marked probes a second for each NIC")
     longest_sweep: int = Field(8, ge=1, description="switches that one east-west probe may cross, hops permitting")
-    mark_all: bool = Field(False, description="mark and mirror scouts and tours too, at many times the cost")
     budget: float | None = Field(None, gt=0, description="cap on probes a second for each NIC, fleet average")
     max_rate: int = Field(8_000_000, gt=0, description="hard cap on one prober's probes a second")
 

@@ -39,7 +39,7 @@ class Costs:
 
 def costs_of(site: Site) -> Costs:
     fabric, rates, tours = site.fabric, site.rates, site.tours.table
-    planner = WatchPlanner(fabric, site.tours, rates, site.probing.mark_all)
+    planner = WatchPlanner(fabric, site.tours, rates)
     plan = Plan(0, 0, planner.segments(0, 1, np.zeros(len(fabric)), math.inf, 1.0))
     rows = plan.segments
     rate, is_tour = rows["count"] / WATCH_S, rows["kind"] == ROUTES

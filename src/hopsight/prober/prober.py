@@ -52,7 +52,7 @@ class Prober:
         fabric, tours = site.fabric, site.tours
         self._flights = Flights(fabric, tours.table, site.probing, site.tokens, number)
         self._lookout = Lookout(fabric, tours.table, self._flights)
-        self._planner = WatchPlanner(fabric, tours, site.rates, site.probing.mark_all)
+        self._planner = WatchPlanner(fabric, tours, site.rates)
         self._pursuit = Pursuit(fabric, site.rates, site.promise.loss, site.tokens.seed(number))
         self.counters: Counter[str] = self._pursuit.counters
         self._batches = Batches(number, post, clerk, self._pursuit.most_at_once, self.counters)

@@ -21,8 +21,7 @@ def share_of(items: range, position: int, probers: int) -> range:
 
 
 class WatchPlanner:
-    def __init__(self, fabric: Fabric, tours: Tours, rates: Rates, mark_all: bool) -> None:
-        self._mark_all = mark_all
+    def __init__(self, fabric: Fabric, tours: Tours, rates: Rates) -> None:
         self._fabric, self._tours, self._rates = fabric, tours, rates
         self._due: defaultdict[tuple, float] = defaultdict(float)  # each stream's probes so far, with the fraction
         self._rows: list[tuple] = []
@@ -49,17 +48,9 @@ class WatchPlanner:
 
         wanted = sum(rate for *_, rate in streams)
         pace = min(pace, (most_probes / WATCH_S - census) / max(wanted, 1.0))
-        for name, kind, items, rate in streams:
-            self._add(
-                name,
-                kind,
-                items,
-                pace * rate * (1 - LARGE_SHARE),
-                self._mark_all,
-                CENSUS_PAYLOAD if self._mark_all else ID_BYTES,
-            )
-        for name, kind, items, rate in streams:
-            self._add(name, kind, items, pace * rate * LARGE_SHARE, self._mark_all, MAX_PAYLOAD)
+        for share, payload in ((1 - LARGE_SHARE, ID_BYTES), (LARGE_SHARE, MAX_PAYLOAD)):
+            for name, kind, items, rate in streams:
+                self._add(name, kind, items, pace * rate * share, False, payload)
         return np.array(self._rows, SEGMENT)
 
     def _add(self, name: str, kind: int, items: range, rate: float, marked: bool, payload: int) -> None:
