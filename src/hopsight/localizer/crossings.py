@@ -2,12 +2,13 @@
 
 import numpy as np
 
-from hopsight.jit import hot
+from hopsight.jit import hot, kernel, step
 
 ROWS = 1 << 19  # only the part in use takes memory
 # A row's columns. PROBES and FLOWS are pairs: before and after the switch's ingress copy.
 SWITCH, PROBES, FLOWS, OUTWARD, LARGE, TRAITS = 0, 1, 3, 5, 6, 7
 COLUMNS = TRAITS + 8
+BUCKETS = 64
 
 
 class Crossings:
@@ -47,14 +48,35 @@ def _append(new, now, written, rows, at, earlier, newest, probes):
         written += 1
 
 
-@hot
+@kernel
 def _add_up(theories, times, column, outward_only, oldest, rows, at, earlier, newest, sums):
-    for number in range(len(theories)):
-        switch, side, trait, value, large_only = theories[number]
-        following, total = newest[switch], 0
+    """A border has a hundred theories and much of the ring, so a run of one switch's theories shares one walk."""
+    heads, behind = np.empty((COLUMNS - TRAITS, BUCKETS), np.int64), np.empty(len(theories), np.int64)
+    totals, stop = np.zeros(len(theories), np.int64), 0
+    while stop < len(theories):
+        start, switch = stop, theories[stop, 0]
+        heads[:] = -1
+        while stop < len(theories) and theories[stop, 0] == switch:
+            trait, bucket = theories[stop, 2], theories[stop, 3] % BUCKETS
+            behind[stop], heads[trait, bucket] = heads[trait, bucket], stop
+            stop += 1
+        following = newest[switch]
         for moment in range(len(times) - 1, -1, -1):
             while following >= oldest and at[following % ROWS] >= times[moment]:
-                row, following = rows[following % ROWS], earlier[following % ROWS]
-                if row[TRAITS + trait] == value and row[OUTWARD] >= outward_only and row[LARGE] >= large_only:
-                    total += row[column + side]
-            sums[number, moment] = total
+                slot, following = following % ROWS, earlier[following % ROWS]
+                if rows[slot, OUTWARD] >= outward_only:
+                    _count(rows, slot, column, theories, heads, behind, totals)
+            for number in range(start, stop):
+                sums[number, moment] = totals[number]
+
+
+@step
+def _count(rows, slot, column, theories, heads, behind, totals):
+    """`heads` and `behind` chain the theories whose trait and value fall in one bucket."""
+    for trait in range(COLUMNS - TRAITS):
+        value = rows[slot, TRAITS + trait]
+        number = heads[trait, value % BUCKETS]
+        while number >= 0:
+            if theories[number, 3] == value and rows[slot, LARGE] >= theories[number, 4]:
+                totals[number] += rows[slot, column + theories[number, 1]]
+            number = behind[number]
