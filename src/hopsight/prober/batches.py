@@ -102,8 +102,9 @@ class Batches:
         ):
             self.commit(Plan.of_bursts(self._prober, []), self.focus_capacity, now, self._for_focus.append)
 
-    def room_for(self, probes: int, now: float) -> Batch | None:
-        return next((batch for batch in self._for_focus if batch.has_room(probes, now)), None)
+    def room_for(self, probes: int, now: float, newest: bool = False) -> Batch | None:
+        """The oldest is filled first, but the newest leaves the most time to send."""
+        return next((batch for batch in self._for_focus[:: -1 if newest else 1] if batch.has_room(probes, now)), None)
 
     def report_finished(self, now: float, sum_up: Callable[[Round], RoundReport]) -> None:
         for batch in list(self._committed):

@@ -1,5 +1,6 @@
 """A prober: paces out its rounds of probes, and tells the analyzers what came back. It owns no socket or clock."""
 
+import math
 from collections import Counter
 from dataclasses import dataclass, replace
 from functools import partial
@@ -24,6 +25,7 @@ from hopsight.wire.trains import Packets
 
 SLICE_S = 0.02
 BURST_SLICE = 1400  # probes of one flow in a slice
+FOCUS_SHARE, LONG_ROUND_S = 0.6, 0.15  # of `max_rate`, for one round; what is long at that rate
 FOCUS_GAP_S = 0.04  # new leads gather for this long; evidence does not wait
 COMMIT_AHEAD_S, SETTLE_S = 0.3, 0.7
 GIVE_UP_S = 0.5  # a probe is overdue after this long, even if nothing sent later has been answered
@@ -57,6 +59,7 @@ class Prober:
         self.counters: Counter[str] = self._pursuit.counters
         self._batches = Batches(number, post, clerk, self._pursuit.most_at_once, self.counters)
         self._cap = Allowance(site.probing.max_rate, 0.1)
+        self._focus_rate = FOCUS_SHARE * site.probing.max_rate
         self._top_up = np.zeros(len(fabric), np.float32)
         self._rounds: dict[int, Round] = {}  # until they are reported
         self._busy: dict[int, Round] = {}  # those still to be sent, looked over or concluded
@@ -129,10 +132,17 @@ class Prober:
         elif self._batches.ready(now):
             self._batches.keep_focus_room(now)
         gathered = now >= self._focused_at + FOCUS_GAP_S - SLICE_S / 4
-        if (self._pursuit.urgent or (gathered and not self._pursuit.idle)) and self._batches.room_for(1, now):
+        wanted = self._pursuit.urgent or (gathered and not self._pursuit.idle)
+        if wanted and self._batches.room_for(1, now) and not self._backed_up():
             self._focused_at = now
             for focus in self._pursuit.next_rounds(now):
                 self._begin_focus(focus, now)
+
+    def _backed_up(self) -> bool:
+        """Rounds that share a slow wire would all miss their deadlines, and one cut short is no evidence at all."""
+        sending = (sent for sent in self._busy.values() if sent.plan.is_focus and sent.ended_at == np.inf)
+        unsent = sum(sent.plan.count * (1 - sent.slices_sent / sent.slices) for sent in sending)
+        return unsent > self._focus_rate * LONG_ROUND_S
 
     def _watch_plan(self, now: float) -> Plan:
         probers, top_up = self._post.live(PROBER), self._top_up * (not self._pacer.congested)
@@ -156,8 +166,9 @@ class Prober:
 
     def _begin_focus(self, focus: Focus, now: float) -> None:
         plan = replace(Plan.of_bursts(self._number, focus.bursts), topology=self._site.fabric.fingerprint)
-        slices = min(MAX_SLICES, -(-max(burst.probes for burst in focus.bursts) // BURST_SLICE))
-        batch = self._batches.room_for(plan.count, now)
+        seconds, longest = plan.count / self._focus_rate, max(burst.probes for burst in focus.bursts)
+        slices = min(MAX_SLICES, math.ceil(max(longest / BURST_SLICE, seconds / SLICE_S)))
+        batch = self._batches.room_for(plan.count, now, newest=seconds > LONG_ROUND_S)
         if batch and (sent := self._begin(batch, replace(plan, round=len(batch.rounds)), slices, now)):
             self._errands[sent.first] = Errand(focus)
         else:
