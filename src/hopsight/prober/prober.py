@@ -199,6 +199,8 @@ class Prober:
             if self._wire.now() > sent.deadline:
                 self.counters["rounds_cut_short"] += 1
                 sent.ended_at, sent.own_drops = now, -1
+                if not sent.plan.is_focus:
+                    self._pacer.finished_round(behind_s=now - due)
                 self._retire(sent)
                 return np.inf
             self.counters["sends_failed"] += not self._wire.send(packets)

@@ -15,7 +15,18 @@ from hopsight.supervisor import ProcessGroup
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import Switch, TopologyFile
 
-PROGRAMS = ("tc", "nft", "sysctl", "ovsdb-tool", "ovsdb-server", "ovs-vswitchd", "ovs-vsctl", "ovs-ofctl", "ovs-appctl")
+PROGRAMS = (
+    "tc",
+    "nft",
+    "sysctl",
+    "chrt",
+    "ovsdb-tool",
+    "ovsdb-server",
+    "ovs-vswitchd",
+    "ovs-vsctl",
+    "ovs-ofctl",
+    "ovs-appctl",
+)
 MANAGEMENT, ANALYZER_ADDRESS, ANALYZER_MAC = "management", "10.255.0.1", "02:ff:00:00:00:01"
 HOST_MAC = "02:ee:00:00:00:01"  # of every host and of the prober: no two share a link
 FILTERS = NAMES / ".filters"
@@ -117,7 +128,8 @@ class LinuxClos:
             f"exec ovsdb-server --remote=punix:{home}/db.sock",
             f"until test -e {home}/db.sock; do sleep 0.05; done; exec ovs-vswitchd --pidfile --disable-system",
         ):
-            command = [*inside(switch.name), "sh", "-c", f"{here}; {daemon}"]
+            # As a batch job, or each copy would wake it at once, on the core where the prober is sending.
+            command = [*inside(switch.name), "chrt", "--batch", "0", "sh", "-c", f"{here}; {daemon}"]
             self._running.callback(ProcessGroup(command, home / "ovs.log").kill)
         erspan = f"options:erspan_ver={switch.mirror.erspan - 1} options:key={session}"
         erspan += (
