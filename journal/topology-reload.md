@@ -9,7 +9,7 @@ rest, and a number read under the wrong topology names the wrong switch. Machine
 | rebuild inside the process | the old core's ledger callbacks and sockets outlive it, and parsing holds the GIL while packets wait |
 | **check in a child, then `exec`** | the same path as recovery from a crash, which the drills already exercise |
 
-Only the last was built. Its cost is a gap, which coverage shows. With 14 switches and 10 processes on four shared
+Only the last was built. Its cost is a gap, which coverage shows. With 16 switches and 10 processes on four shared
 cores, 8.2 s passed from the first prober's `exec` to the last localizer's start. It has not been measured at 12,000.
 
 **The order needs no coordinator.** All at once would orphan the batches in flight, and by our arithmetic seal some
