@@ -27,6 +27,7 @@ class Rates:
     across: list[float]  # east-west through each switch, by level
     focus: float  # the fleet's allowance for following up, marked or not
     marked_focus: float  # how much of that may be marked
+    focus_saved_s: float  # how long an unspent allowance keeps
     capped: bool  # whether `focus` is all that an operator's budget leaves
 
     def rack_rate(self, nics: np.ndarray) -> np.ndarray:
@@ -52,14 +53,15 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, tours: Tours)
     marked_focus = min(marked_focus, focus)
     if probing.budget is None or probing.budget * nics >= steady + focus:
         across = [needed * math.sqrt(probing.headroom)] * len(sweeps_per_crossing)  # a sweep costs several scouts
-        return Rates(needed, census, scouts, MIRROR_TESTS_PER_SWITCH, across, focus, marked_focus, False)
+        return Rates(needed, census, scouts, MIRROR_TESTS_PER_SWITCH, across, focus, marked_focus, 0.5, False)
 
     # Under a cap: the census first, then a share for focus, without which nothing is ever alerted. The rest
     # brings whole levels up to the promise from the top, where one switch's fault hurts the most servers.
     census = min(census, 0.985 * probing.budget)
     spare = (probing.budget - census) * nics
     mirror_tests = min(MIRROR_TESTS_PER_SWITCH, 0.05 * spare / fabric.first_tor)
-    left = spare - min(focus, 0.35 * spare) - mirror_tests * fabric.first_tor
+    focus = min(focus, 0.35 * spare)
+    left = spare - focus - mirror_tests * fabric.first_tor
     across = []
     for cost in sweeps_per_crossing:
         across.append(1.1 * needed if 1.1 * needed * cost <= left else 0.0)
@@ -67,4 +69,5 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, tours: Tours)
     wanted = scouts * racks + sum((goal - rate) * cost for rate, cost in zip(across, sweeps_per_crossing, strict=True))
     share = min(1.0, left / max(wanted, 1.0))
     across = [rate + share * (goal - rate) for rate in across]
-    return Rates(needed, census, share * scouts, mirror_tests, across, min(focus, 0.35 * spare), marked_focus, True)
+    saved_s = min(10.0, probing.budget * nics / focus)  # so the cap is passed by one second's worth at most
+    return Rates(needed, census, share * scouts, mirror_tests, across, focus, marked_focus, saved_s, True)

@@ -9,7 +9,7 @@ import pytest
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.join import Join
 from hopsight.analyzer.trails import trails_of
-from hopsight.analyzer.verdict import judge, tally_mirrors
+from hopsight.analyzer.verdict import judge, tally_mirrors, working_mirrors
 from hopsight.lab.network.model import Network
 from hopsight.plan import Burst, Flow, Plan
 from hopsight.prober.flight import Flights, Round
@@ -50,7 +50,17 @@ def outcome_of(site, packets: list[bytes], sound: bool = True) -> Outcome:
     (passed, missed), outcomes = np.zeros((2, len(fabric)), np.uint32), np.zeros(1, np.uint8)
     tally_mirrors(traces, silent, PLAN.routes, fabric.egress, fabric.levels, passed, missed)
     victims = np.array([VICTIM], np.uint32)
-    judge(traces, silent, victims, sound, sound, fabric.egress, fabric.levels, passed, missed, outcomes)
+    judge(
+        traces,
+        silent,
+        victims,
+        sound,
+        sound,
+        fabric.egress,
+        fabric.levels,
+        working_mirrors(passed, missed, 0.01),
+        outcomes,
+    )
     return Outcome(outcomes[0])
 
 

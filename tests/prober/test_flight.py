@@ -77,3 +77,11 @@ def test_a_probe_is_rebuilt_byte_for_byte_from_its_batchs_sealed_plan(site):
             sent += unpack(packets)
     sealed = Plan.decode(Plan.joined(rounds).encode())
     assert [packet_as_sent(site.fabric, site.probing, site.tokens, sealed, BATCH + at) for at in range(15)] == sent
+
+
+def test_a_tour_that_comes_home_changed_is_answered_but_suspect(site):
+    flights, batch, probes = fly(site, Plan.of_bursts(0, [Burst(Flow(30000, 8, -1, (0,)), 2)]))
+    whole, changed = (probe[20:] for probe in probes)
+    flights.hear(pack([whole, changed[:-4] + changed[-2:] + changed[-4:-2]], 100.001))
+    assert batch.answered(0, 2).tolist() == [True, False]
+    assert not len(unanswered(batch.rows)[0])

@@ -12,7 +12,7 @@ from hopsight.analyzer.join import Join
 from hopsight.analyzer.paths import MOST_PATHS, PATH, keep_paths
 from hopsight.analyzer.sealer import Sealer
 from hopsight.analyzer.trails import tracer_paths, trails_of
-from hopsight.analyzer.verdict import judge, tally_mirrors
+from hopsight.analyzer.verdict import judge, tally_mirrors, working_mirrors
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Post
 from hopsight.plan import Plan, flow_of
 from hopsight.records import Intent, Outcome, Seal
@@ -40,6 +40,7 @@ class Analyzer:
         self._owned: dict[int, Owned] = {}
         self._passed, self._missed = np.zeros((2, len(site.fabric)), np.uint32)
         self._shuffle_at = self._health_at = 0.0
+        self._usual_miss_share = 1.0  # of copies, fleet-wide; 1 until it has been measured
         self._backlog_s = 0.0  # the longest that copies have lately waited at any capture
         self._sent: deque[tuple[float, str, int]] = deque()  # rounds to set aside once their copies can be in
         self._unheard = 0  # rounds set aside lately whose prober has not yet said what it heard
@@ -152,18 +153,11 @@ class Analyzer:
             return b""
         unanswered, (passed, missed) = _mask(lost, len(traces)), np.zeros((2, len(fabric)), np.uint32)
         tally_mirrors(traces, unanswered, routes, fabric.egress, fabric.levels, passed, missed)
-        judge(
-            traces,
-            unanswered,
-            lost,
-            report.sound,
-            report.smooth,
-            fabric.egress,
-            fabric.levels,
-            passed,
-            missed,
-            outcomes,
-        )
+        if not plan.is_focus and (due := int(passed.sum())):  # quick to fall and slow to rise, so trouble is not usual
+            change = missed.sum() / due - self._usual_miss_share
+            self._usual_miss_share += change * (1.0 if self._usual_miss_share == 1 else 0.3 if change < 0 else 0.001)
+        working = working_mirrors(passed, missed, self._usual_miss_share * (self._usual_miss_share < 1))
+        judge(traces, unanswered, lost, report.sound, report.smooth, fabric.egress, fabric.levels, working, outcomes)
         by_network = outcomes[: len(lost)] == Outcome.network_timeout
         changed = np.flatnonzero(traces["checked"] & ~traces["intact"]).astype(np.uint32)
         harmed = np.union1d(lost[by_network], changed)

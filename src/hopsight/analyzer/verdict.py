@@ -21,7 +21,13 @@ OUTCOME_OF = np.array(
     ],
     np.uint8,
 )
-SURE_PASSES, SURE_MISS_SHARE = 3, 0.05
+SURE_PASSES, SURE_MISS_SHARE, MOST_USUAL_MISS_SHARE = 3, 0.035, 0.15
+
+
+def working_mirrors(passed: np.ndarray, missed: np.ndarray, usual_miss_share: float) -> np.ndarray:
+    """The switches at which a missing copy means something: in this round they lost no more than is usual."""
+    share = SURE_MISS_SHARE + 1.5 * min(usual_miss_share, MOST_USUAL_MISS_SHARE)
+    return (passed >= SURE_PASSES) & (missed <= 1 + share * passed) & (missed < passed // 2)
 
 
 @hot
@@ -42,7 +48,7 @@ def tally_mirrors(traces, unanswered, routes, egress, levels, passed, missed):
 
 
 @step
-def _ending(traces, unanswered, i, sound, smooth, egress, levels, passed, missed):
+def _ending(traces, unanswered, i, sound, smooth, egress, levels, working):
     trace = traces[i]
     last, tor = last_point(trace["seen"]), trace["tor"]
     host_side = 2 * signed(trace["outward_hops"]) - 1
@@ -55,8 +61,7 @@ def _ending(traces, unanswered, i, sound, smooth, egress, levels, passed, missed
         return CHANGED
     if tor < 0 or last > host_side:
         return ON_WAY_HOME if sound and last < 2 * hop_count(trace, levels) - 1 else AT_PROBER
-    sure = passed[tor] >= SURE_PASSES and missed[tor] <= 1 + SURE_MISS_SHARE * passed[tor]
-    sure &= missed[tor] < passed[tor] // 2
+    sure = working[tor]
     if last == host_side:
         return AT_HOST if sure else BEFORE_UNSURE_MIRROR
     if last == host_side - 1 and egress[tor] == EGRESS_NONE:
@@ -65,8 +70,8 @@ def _ending(traces, unanswered, i, sound, smooth, egress, levels, passed, missed
 
 
 @hot
-def judge(traces, unanswered, indexes, sound, smooth, egress, levels, passed, missed, outcomes):
+def judge(traces, unanswered, indexes, sound, smooth, egress, levels, working, outcomes):
     """The outcome of each marked probe in `indexes`, none of which was answered."""
     for at in range(len(indexes)):
-        ending = _ending(traces, unanswered, signed(indexes[at]), sound, smooth, egress, levels, passed, missed)
+        ending = _ending(traces, unanswered, signed(indexes[at]), sound, smooth, egress, levels, working)
         outcomes[at] = OUTCOME_OF[ending]

@@ -9,11 +9,22 @@ from hopsight.config import Probing
 from hopsight.jit import hot, signed
 from hopsight.plan import PROBE, Plan, expand
 from hopsight.records import INDEX_BITS, batch_of
-from hopsight.ring import Ring, find_row
+from hopsight.ring import OFFSET, Ring, find_row
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import LENGTH, WAYPOINTS
 from hopsight.wire.octets import fold, word_sum
-from hopsight.wire.probe import IP_BYTES, MTU, RST, SYN, TCP, TCP_BYTES, read_segment, write_layer, write_syn
+from hopsight.wire.probe import (
+    IP_BYTES,
+    MTU,
+    SYN,
+    TCP,
+    TCP_BYTES,
+    digest,
+    digest_as_sent,
+    read_segment,
+    write_layer,
+    write_syn,
+)
 from hopsight.wire.tokens import SLOTS, Tokens, decipher, encipher, slot_of
 from hopsight.wire.trains import TRAIN, Packets
 
@@ -22,10 +33,12 @@ MAX_SLICES = 64
 BUFFER_BYTES, REPLIES_AT_ONCE = 512 << 10, 8192  # both stay in a core's cache
 
 # A probe goes from UNSENT to OUT, and to OVERDUE if it is still out when its slice is looked over.
-UNSENT, OUT, OVERDUE, ANSWERED, LATE = range(5)
+# CHANGED is a tour that came home with a good checksum but another payload: answered, yet a lead.
+UNSENT, OUT, OVERDUE, ANSWERED, LATE, CHANGED = range(6)
 # `target` is the NIC, or for a tour -1 - its route.
 FLIGHT = np.dtype([("target", "i4"), ("port", "u2"), ("slice", "u1"), ("state", "u1")])
-REPLY = np.dtype([("arrived_at", "f8"), ("address", "u4"), ("port", "u2"), ("kind", "u2")])
+# `check` is a reset's source address, or the digest of a tour's payload. A reset's `payload` is 0 bytes.
+REPLY = np.dtype([("arrived_at", "f8"), ("check", "u4"), ("port", "u2"), ("payload", "u2")])
 
 
 @dataclass
@@ -45,7 +58,8 @@ class Round:
     ended_at: float = np.inf
 
     def answered(self, start: int, stop: int) -> np.ndarray:
-        return self.rows["state"][start:stop] >= ANSWERED
+        states = self.rows["state"][start:stop]
+        return (states >= ANSWERED) & (states != CHANGED)
 
 
 class Flights:
@@ -54,6 +68,7 @@ class Flights:
         self._address = int(fabric.prober_address[prober])
         self.ring = Ring(FLIGHT, 5 * probing.max_rate)
         self.sent_at = np.zeros((SLOTS, MAX_SLICES))
+        self._firsts = np.zeros(SLOTS, np.int64)
         self.horizon = 0.0  # when the newest answered probe was sent: the network has had time for all before it
         self.slow_tours = 0  # tours that came home overdue; no host delayed them, so the wire itself is slow
         self.slow_at = np.full(len(fabric.nic_address), -np.inf)  # each NIC's last reply to an overdue probe
@@ -66,6 +81,7 @@ class Flights:
         rows = self.ring.claim(first, 0, slot_of(first, plan.round), plan.count, self._tokens.mask(first))
         if rows is not None:
             rows.view(np.uint64).fill(0)
+            self._firsts[slot_of(first, plan.round)] = first
         return rows
 
     def write(self, sent: Round) -> Iterator[tuple[Packets, int]]:
@@ -106,7 +122,7 @@ class Flights:
             )
             decipher(self._tokens.keys, self._tickets[:count])
             found, slow_tours, self.horizon = _match_replies(
-                self._tickets[:count], self._replies, self.ring.slots, self.ring.rows, self.sent_at,
+                self._tickets[:count], self._replies, self.ring.slots, self.ring.rows, self._firsts, self.sent_at,
                 self._fabric.nic_address, self.horizon, self.slow_at, self.slow_replies,
             )  # fmt: skip
             matched, self.slow_tours = matched + found, self.slow_tours + slow_tours
@@ -182,17 +198,18 @@ def _read_replies(data, trains, train, packet, address, closed_port, tokens, rep
                     continue
                 if fold(word_sum(data, at + 12, 8 + length) + TCP + length) != 0xFFFF:
                     continue
+                target = digest(data, start, payload)
             if kind and prober == address:
                 reply = replies[filled]
-                reply["arrived_at"], reply["address"] = trains[train]["arrived_at"], target
-                reply["port"], reply["kind"], tokens[filled] = port, kind, token
+                reply["arrived_at"], reply["check"] = trains[train]["arrived_at"], target
+                reply["port"], reply["payload"], tokens[filled] = port, payload, token
                 filled += 1
         train, packet = train + 1, 0
     return filled, train, packet
 
 
 @hot
-def _match_replies(tickets, replies, slots, rows, sent_at, nics, horizon, slow_at, slow_replies):
+def _match_replies(tickets, replies, slots, rows, firsts, sent_at, nics, horizon, slow_at, slow_replies):
     matched = slow_tours = 0
     for i in range(len(tickets)):
         ticket, reply = signed(tickets[i]), replies[i]
@@ -201,16 +218,20 @@ def _match_replies(tickets, replies, slots, rows, sent_at, nics, horizon, slow_a
             continue
         row = rows[at]
         nic = row["target"]
-        if not OUT <= row["state"] <= OVERDUE or row["port"] != reply["port"] or (nic >= 0) != (reply["kind"] == RST):
+        if not OUT <= row["state"] <= OVERDUE or row["port"] != reply["port"] or (nic >= 0) != (reply["payload"] == 0):
             continue
-        if nic >= 0 and nics[nic] != reply["address"]:
+        if nic >= 0 and nics[nic] != reply["check"]:
             continue
         if nic >= 0 and row["state"] == OVERDUE:
             slow_at[nic] = reply["arrived_at"]
             slow_replies[nic] += 1
         slow_tours += nic < 0 and row["state"] == OVERDUE
-        sent = sent_at[ticket >> INDEX_BITS, row["slice"]]
+        slot = ticket >> INDEX_BITS
+        sent = sent_at[slot, row["slice"]]
         row["state"] = LATE if reply["arrived_at"] - sent > HOST_TIMEOUT_S else ANSWERED
+        if nic < 0 and row["state"] == ANSWERED:
+            as_sent = digest_as_sent(firsts[slot] + at - slots[0, slot, OFFSET], signed(reply["payload"]))
+            row["state"] = ANSWERED if as_sent == reply["check"] else CHANGED
         horizon, matched = max(horizon, sent), matched + 1
     return matched, slow_tours, horizon
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.jit import hot, signed
 from hopsight.plan import Flow
-from hopsight.prober.flight import ANSWERED, OUT, OVERDUE, Flights, Round
+from hopsight.prober.flight import ANSWERED, CHANGED, OUT, OVERDUE, Flights, Round
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import LENGTH, SOLO_VARIANTS, WAYPOINTS, waypoints_of
 
@@ -75,7 +75,7 @@ def _look_over(segments, part, parts, base, rows, slow_at, trusted_before, nics,
                 row["state"] = OVERDUE
             if target < 0:
                 tours_home[-1 - target] += prompt
-                suspect = -1 if prompt else at
+                suspect = -1 if prompt and row["state"] != CHANGED else at
             else:
                 nic = nics[target]
                 gap = nic["gap"]

@@ -198,6 +198,7 @@ class Prober:
         for packets, probes in self._flights.write(sent):
             if self._wire.now() > sent.deadline:
                 self.counters["rounds_cut_short"] += 1
+                self._flights.sent_at[slot_of(sent.first, sent.plan.round), sent.slices_sent] = self._wire.now()
                 sent.ended_at, sent.own_drops = now, -1
                 if not sent.plan.is_focus:
                     self._pacer.finished_round(behind_s=now - due)

@@ -68,7 +68,7 @@ class Pursuit:
     def __init__(self, fabric: Fabric, rates: Rates, promised_loss: float, seed: int) -> None:
         self._fabric, self._promised_loss, self.random = fabric, promised_loss, Random(seed)
         probers = len(fabric.prober_address)
-        self.probes = Allowance(rates.focus / probers, 10.0 if rates.capped else 0.5)
+        self.probes = Allowance(rates.focus / probers, rates.focus_saved_s)
         self._marked = Allowance(rates.marked_focus / probers, 1.0)
         self._admissions, self._patience = Allowance(LEADS_PER_S, 0.1), Allowance(PATIENT_PER_S, 1.0)
         self._explained_racks, self._explained_tours = Allowance(4, 1.0), Allowance(0.5, 4.0)  # leads
