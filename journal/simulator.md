@@ -1,0 +1,83 @@
+# The simulator, and what it found
+
+## The problem
+
+A drill tries about eight faults in a minute and a half, and never the same way twice. "99.9% in time" needs
+thousands, and a miss has to be looked at again. So the production cores run in one process, on an agenda of
+virtual time, against the lab's own data plane.
+
+- **Real packets, not counts.** A model of counts would be far quicker, but would skip the lookout, the pursuit
+  and the join, and two of the faults below were in the pursuit. A 0.1% fault costs about one core-second. Under
+  cProfile no function took more than a sixth of a run, so nothing was tuned.
+- **The drill's checks, not new ones.** A run leaves the same `Record`.
+- **Small fabrics, crowded.** 16 to 56 switches with about four faults at once is a far larger share than
+  Larkfield's 50 in 12,000. That was chosen for speed, and turned out to be what found the bugs: nearly all were
+  between neighbouring faults.
+- **Left out:** time spent computing, process failures, and the outcome checks.
+
+## Figures
+
+`python benchmarks/accuracy.py`, seeds from 0, 62 core-minutes. The published rule reads the same seals. Its
+healthy switches are counted once in each scenario.
+
+| loss | method | in time | p50 | p99 | healthy switches named |
+| --- | --- | --- | --- | --- | --- |
+| 0.1%, 10 s | **ours** | 2,976 of 3,000 (99.20%) | 0.54 s | 4.52 s | 0 |
+| | ours, at the ports of stalled hosts | 29 of 52 | 4.38 s | never | |
+| | ours, everywhere else | 2,947 of 2,948 (99.97%) | 0.54 s | 2.58 s | |
+| | published rule | 543 (18.1%) | never | never | 1,597 |
+| | the same, given our marked bursts too | 1,869 (62.3%) | 3.46 s | never | 3,338 |
+| 0.01%, 90 s | **ours** | 296 of 300 (98.67%) | 3.85 s | never | 0 |
+| | ours, at the ports of stalled hosts | 2 of 5 | never | never | |
+| | ours, everywhere else | 294 of 295 (99.66%) | 3.80 s | 62.1 s | |
+| | published rule | 96 (32.0%) | never | never | 475 |
+| | the same, given our marked bursts too | 216 (72.0%) | 11.2 s | never | 809 |
+| 0.02% to 100% | **ours** | 207 of 211 | 0.40 s | never | 0 |
+| | published rule | 95 | 25.8 s | never | 268 |
+| | the same, given our marked bursts too | 129 | 3.90 s | never | 385 |
+
+**The goals of 99.9% and 99% are not met**, and the command exits 1. All but one miss at each of those two rates is the first
+case under "Still wrong". The rule names so many switches that some of its hits must be luck. Its times come
+from when a batch is sealed, which is a little unkind to it where it is given our bursts. These seeds are also
+the ones that the fixes below were found on, for about the first 35 of 0.1% and the first 14 of 0.01%.
+
+`hopsight campaign innocent --runs 1000`: 1,000 scenarios of only host and management-path trouble, **no alert**, and
+no other problem.
+
+`hopsight campaign mixed --runs 12`, before the last five changes below: 116 of 118 in time and no false alert, but
+only 5 scenarios free of every problem. Since then only seed 0 was run again: 10 of 10.
+
+## What failed, and why
+
+The first 12 scenarios at 0.1% gave 11 false alerts and 11 misses in 205 faults.
+
+| symptom | cause | change |
+| --- | --- | --- |
+| healthy neighbours of a known fault named, at "100% loss" | a burst that the known fault hit lost its crossings but kept its other clues | whether a place counts no longer depends on what the burst showed: a known fault shadows the places that it can be confused with, for clues and crossings alike |
+| a fault beside an ended one never found | an open alert explained away everything near it for 40 s | a fault explains nothing once its rechecks are clean, and only in the direction that it was found in |
+| those two fixed: no false alert, 8 misses in 209. A switch with one link left in view was never named | a link's ends were named only if the best theory was a link's | name the likelier end, with its peer, whatever the best theory: 1 miss in 209 |
+| 86% loss on a link pinned on its sound end alone, by a margin of 56 | the two ends' crossings differed by the 9% of copies that were late; under heavy loss that outweighs everything | crossings are counted for each side of the ingress copy, so both ends get the same number |
+| a dead switch's neighbours outscored it | dead flows counted as clues at places that they never counted as crossing | each inquiry counts them wherever they may have died |
+| east-west loss beside a known fault never found | every sweep through it also crossed the known fault, and a loud fault's leads took the whole allowance | known faults take turns, and the sweep is sent again unmarked, round the fault. Marking the same sweep did as well at 2 a second, but at 0.5 a second missed 2 faults in the first 15 or so scenarios |
+| 0.01% on six switches: whole scenarios missed, 37 of 48 in time | the faults' own drops were learned as the background, which then hid them | a likely fault's clues are set aside at once, the prior counts double, and a fault may be 5 times the background, not 8: 84 of 84 |
+| evidence listed a neighbour's drops | any clue that fitted was shown | clues that another faulty switch could have caused are shown only if too few others remain |
+| most switches `partial` for 25 s after a dead border was back | the flood's count of shed leads outweighed the calm after it | an average of shares |
+| false `last_hop_loss` under heavy loss upstream | that loss breaks a stalled host's one silence into singles | singles count only if they are most of what the burst lost |
+
+Crossings moved from Python lists to a compiled ring on the way: under cProfile, 100 s of Larkfield's background
+took 19.9 s before and 7.9 s after.
+
+A wrong guess: "the wire bears out only 29 of its 40 probes" for a dead switch looked like the localizer's fault.
+Those probes had no row of ground truth at all, so the recorder is now emptied eight times a second, not once.
+
+## Still wrong
+
+1. **Loss only at a ToR's host ports, while those hosts are stalled** (23 of the 24 misses at 0.1%). Tours do not
+   reach those ports, and with no replies a missing copy cannot be told from a missing probe.
+   In 15 the ToR ate the copies too; with ERSPAN 2 or 3, its sequence numbers on
+   the probes before and after could decide those. The campaigns keep drawing these cases.
+2. **A ToR that eats everything on its way to its hosts, with the copies** (all four misses at other rates). It
+   looks like a dead rack under a mirror that has just stopped.
+3. **A short list of evidence may have more than one wrong probe**, though the switch is right: 3 alerts at 0.1%
+   and 7 at 0.01%. Those looked into were drops by a faulty neighbour.
+4. Not explained: `quiet` seed 65 (17 s) and `whisper` seed 16 (one clue in 47 s; never alerted).
