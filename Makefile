@@ -4,7 +4,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH)
 # The requirements files pin every package, so pip has nothing to resolve.
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-deps
 
-.PHONY: setup runtime demo lint test bench chaos fuzz linux-lab
+.PHONY: setup runtime demo lint test bench chaos audit fuzz linux-lab
 
 setup: runtime .venv/dev-installed
 	$(BIN)/hopsight compile
@@ -28,6 +28,9 @@ bench: runtime
 
 chaos: runtime
 	@$(BIN)/hopsight chaos
+
+audit: runtime
+	@$(BIN)/python -m audit $(if $(SEED),--seed $(SEED))
 
 linux-lab: runtime
 	@sh scripts/linux-lab-packages.sh

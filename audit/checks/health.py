@@ -1,0 +1,110 @@
+"""The second half of promise 4, and what hopsight says of itself in its status, metrics and refusals."""
+
+import json
+
+import numpy as np
+from prometheus_client.parser import text_string_to_metric_families
+
+from audit.checks import Findings
+from audit.record import LIMIT_S, Record
+from audit.scenario import MAINTAINED, UNMIRRORED
+
+FRESH_S = 3  # "nothing is healthy on an analysis more than 3 s old"
+NOTICE_S = 5  # no document says how soon a failed node shows
+
+
+def the_unwatched_is_never_healthy(record: Record) -> Findings:
+    at = {row["step"]: row["seen_at"] for row in record.answers["maintenance"]}
+    spans = [(switch, "has no mirror", 0, np.inf) for switch in UNMIRRORED]
+    spans.append((MAINTAINED, "is in maintenance", at["began"] + FRESH_S, at["ending"]))
+    for event in record.events_of("mirror_off") + record.faults:
+        spans.append((event["switch"], f"has {event['kind']}", event["started_at"] + LIMIT_S, event["ended_at"]))
+    readings = record.answers["coverage"]
+    for switch, why, start, end in spans:
+        during = [row for row in readings if start < row["asked_at"] and row["seen_at"] < end]
+        if wrong := [row for row in during if switch not in _not_healthy(row["body"])]:
+            first = record.when(wrong[0]["seen_at"])
+            yield f"{switch} {why}, but is healthy in {len(wrong)} of {len(during)} readings, from {first}"
+    return f"{len(spans)} switches in {len(readings)} readings"
+
+
+def coverage_adds_up(record: Record) -> Findings:
+    shares = []
+    for row in record.answers["coverage"]:
+        report = row["body"]
+        if report["healthy"] + len(_not_healthy(report)) != report["switches"]:
+            yield f"{row['node']}'s counts do not add up at {record.when(row['seen_at'])}"
+        if report["blind"] and report["healthy"]:
+            yield f"{row['node']} is blind, yet calls switches healthy at {record.when(row['seen_at'])}"
+        if row["seen_at"] < record.run["ended_at"]:
+            shares.append(report["healthy"] / report["switches"])
+    if np.median(shares) < 0.8:
+        yield "it keeps the promise by calling too little healthy"
+    return f"median {np.median(shares):.0%} healthy; under half in {np.mean(np.array(shares) < 0.5):.0%} of readings"
+
+
+def an_open_alert_shows_as_faulty(record: Record) -> Findings:
+    resolved_at = {event["switch"]: event["seen_at"] for event in record.log if event["state"] == "resolved"}
+    for row in record.answers["coverage"]:
+        known = {alert["switch"] for alert in record.firings if alert["seen_at"] + FRESH_S < row["asked_at"]}
+        still_open = {switch for switch in known if row["seen_at"] + FRESH_S < resolved_at.get(switch, np.inf)}
+        missing = still_open - set(row["body"]["faulty"])
+        if missing and not row["body"]["blind"] and row["seen_at"] < record.run["ended_at"]:
+            yield f"{row['node']} leaves out {sorted(missing)} at {record.when(row['seen_at'])}"
+    return f"{len(record.answers['coverage'])} readings"
+
+
+def status_shows_a_failed_node(record: Record) -> Findings:
+    failures = [e for e in record.events_of("kill", "pause", "cut") if e["process"].startswith(("prober", "analyzer"))]
+    for failure in failures:
+        for row in record.answers["status"]:
+            overdue = failure["started_at"] + NOTICE_S < row["asked_at"] and row["seen_at"] < failure["ended_at"]
+            if overdue and row["body"]["ready"]:
+                yield f"{row['node']} is ready at {record.when(row['seen_at'])}"
+    runs = [row for row in record.answers["commands"] if row["words"] == ["status"] and row["out"]]
+    for row in runs:
+        if json.loads(row["out"])["ready"] != (row["code"] == 0):
+            yield f"`hopsight status` exits {row['code']} against its own words at {record.when(row['seen_at'])}"
+    return f"{len(failures)} failures of probers and analyzers; {len(runs)} runs of `hopsight status`"
+
+
+def counters_fall_only_at_a_restart(record: Record) -> Findings:
+    last: dict[tuple, float] = {}
+    for row in record.answers["metrics"]:
+        samples = [sample for family in text_string_to_metric_families(row["body"]) for sample in family.samples]
+        starts = {
+            (sample.labels["role"], sample.labels["node"]): sample.value
+            for sample in samples
+            if sample.name == "hopsight_node_start_time_seconds"
+        }
+        for sample in samples:
+            if sample.name.endswith("_total") and "node" in sample.labels:
+                process = sample.name.split("_")[1], sample.labels["node"]
+                key = row["node"], sample.name, process, starts.get(process)
+                if sample.value < last.get(key, 0):
+                    yield f"{sample.name} of {process[1]} fell on {row['node']} at {record.when(row['seen_at'])}"
+                last[key] = sample.value
+    return f"{len(record.answers['metrics'])} scrapes"
+
+
+def the_api_answers_as_described(record: Record) -> Findings:
+    for row in record.answers["refusals"]:
+        if row["code"] != row["wanted"]:
+            yield f"{row['request']} got {row['code']}, not {row['wanted']}"
+    for row in record.answers["surprises"]:
+        yield f"{row['client']} gave up at {record.when(row['seen_at'])}: {row['error']}"
+    return f"{len(record.answers['refusals'])} wrong requests; no other answer but 200, 204 and 503"
+
+
+def _not_healthy(report: dict) -> set[str]:
+    return {*report["faulty"], *report["unobserved"], *report["partial"]}
+
+
+CHECKS = [
+    the_unwatched_is_never_healthy,
+    coverage_adds_up,
+    an_open_alert_shows_as_faulty,
+    status_shows_a_failed_node,
+    counters_fall_only_at_a_restart,
+    the_api_answers_as_described,
+]

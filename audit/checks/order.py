@@ -1,0 +1,65 @@
+"""Promise 5, and what the API says of the alert feed, the list of open alerts and acknowledgements."""
+
+from collections import defaultdict
+
+from audit.checks import Findings
+from audit.record import Record
+
+MAY_FOLLOW = {"resolved": {"firing"}, "firing": {"acknowledged", "resolved"}, "acknowledged": {"resolved"}}
+
+
+def alerts_are_ordered_per_switch(record: Record) -> Findings:
+    last: dict[str, dict] = {}
+    for event in record.log:
+        before = last.get(event["switch"], {"seq": 0, "state": "resolved"})
+        if event["seq"] != before["seq"] + 1 or event["state"] not in MAY_FOLLOW[before["state"]]:
+            yield f"{event['switch']}: {event['state']} {event['seq']} follows {before['state']} {before['seq']}"
+        last[event["switch"]] = event
+    return f"{len(record.log)} events of {len(last)} switches"
+
+
+def every_reader_gets_the_same_events_once(record: Record) -> Findings:
+    readers = ("pinned-0", "pinned-1", "hopping", "again")
+    feeds = {reader: [row["event"] for row in record.answers[f"alerts/{reader}"]] for reader in readers}
+    longest = max(feeds.values(), key=len)
+    due = sum(event["seen_at"] < record.run["ended_at"] for event in record.log)
+    for reader, feed in feeds.items():
+        if feed != longest[: len(feed)] or len(feed) < due:
+            yield f"{reader} got {len(feed)} events, which are not the first {due} or more of the others'"
+    if len(longest) != len(record.log):
+        yield f"a feed has {len(longest)} events, of which {len(record.log)} differ"
+    return f"{len(readers)} readers, one of them from the start after everything was killed"
+
+
+def an_acknowledgement_is_made_once_and_kept(record: Record) -> Findings:
+    kept = {(row["event"]["switch"], row["event"]["seq"]): row["event"] for row in record.answers["alerts/again"]}
+    answers = defaultdict(list)
+    for row in record.answers["acks"]:
+        answers[row["switch"], row["seq"]].append(row["event"])
+        if row["code"] != 200 or row["event"]["state"] != "acknowledged":
+            yield f"{row['switch']}: {row['code']} at {record.when(row['seen_at'])}"
+        elif kept.get((row["switch"], row["seq"] + 1)) != row["event"]:
+            yield f"{row['switch']}: the event confirmed at {record.when(row['seen_at'])} is lost or changed"
+    won = sum(events[0].get("by", "").startswith("audit at") for events in answers.values())
+    return f"{len(record.answers['acks'])} racing requests for {len(answers)} alerts; the audit's came first in {won}"
+
+
+def the_feed_continues_the_open_alerts(record: Record) -> Findings:
+    open_before, events = {}, set[tuple[str, int]]()
+    for event in record.log:
+        key = event["switch"], event["seq"]
+        open_before[key] = events
+        events = {old for old in events if old[0] != key[0]} if event["state"] == "resolved" else events | {key}
+    for row in record.answers["listings"]:
+        listed, wanted = set(map(tuple, row["listed"])), open_before.get(tuple(row["following"]))
+        if wanted is not None and listed != wanted:
+            yield f"list and cursor disagree on {sorted(listed ^ wanted)} at {record.when(row['seen_at'])}"
+    return f"{len(record.answers['listings'])} lists with their cursors"
+
+
+CHECKS = [
+    alerts_are_ordered_per_switch,
+    every_reader_gets_the_same_events_once,
+    an_acknowledgement_is_made_once_and_kept,
+    the_feed_continues_the_open_alerts,
+]

@@ -1,0 +1,117 @@
+"""Promise 1, and what the API says of the outcome feed and of probe lookups."""
+
+import json
+
+import numpy as np
+
+from audit.checks import Findings
+from audit.clients import PARTITIONS
+from audit.record import LIMIT_S, Record, find
+from audit.scenario import SAMPLE
+
+PINNED = ["pinned-0", "pinned-1"]
+PARTS = [f"part-{part}" for part in range(PARTITIONS)]
+TRUE_OF = {
+    "answered": ["answered", "corrupted_answered"],
+    "host_timeout": ["late", "host_dropped"],
+    "network_timeout": ["switch_dropped", "corrupted_dropped", "corrupted_answered"],
+}
+
+
+def every_probe_has_one_outcome(record: Record) -> Findings:
+    ranges = record.outcomes("ranges")
+    if overlaps := np.sum((ranges["probe_id"] + ranges["count"].astype(int))[:-1] > ranges["probe_id"][1:]):
+        yield f"{overlaps} ranges overlap"
+    if missing := np.sum(_outcomes_of(record, record.wire["probe_id"]) == ""):
+        yield f"{missing} probes on the wire are in no range"
+    sampled = record.wire["probe_id"][record.wire["probe_id"] % SAMPLE == 0]
+    for readers in [*([reader] for reader in PINNED), PARTS]:
+        ids = np.sort(np.concatenate([record.outcomes(reader)["probe_id"] for reader in readers]))
+        if repeats := np.sum(ids[1:] == ids[:-1]):
+            yield f"{readers} got {repeats} repeats"
+        if missing := np.sum(~find(ids, sampled)[1]):
+            yield f"{readers} missed {missing} probes"
+        if strays := np.sum(ids % SAMPLE != 0):
+            yield f"{readers} got {strays} probes from outside the sample"
+    return f"{ranges['count'].sum():,} outcomes without overlap, {len(record.wire['probe_id']):,} found from the wire"
+
+
+def outcomes_come_in_time(record: Record) -> Findings:
+    sampled = record.wire["probe_id"] % SAMPLE == 0
+    ids, sent_at = record.wire["probe_id"][sampled], record.wire["sent_at"][sampled]
+    seen_at = np.full(len(ids), np.inf)
+    for feed in map(record.outcomes, PINNED):
+        rows, found = find(feed["probe_id"], ids)
+        seen_at = np.minimum(seen_at, np.where(found, feed["seen_at"][rows], np.inf))
+    waits_s = seen_at - record.clock_starts(sent_at)
+    if late := np.sum(waits_s > LIMIT_S):
+        yield f"{late} were late; the worst was sent at {record.when(sent_at[waits_s.argmax()])}"
+    return f"{len(ids):,} probes, p50 {np.median(waits_s):.1f} s, worst {waits_s.max():.1f} s"
+
+
+def outcomes_are_true(record: Record) -> Findings:
+    wire, told = record.wire, _outcomes_of(record, record.wire["probe_id"])
+    for outcome, fates in TRUE_OF.items():
+        rows = np.flatnonzero((told == outcome) & ~np.isin(wire["fate"], fates))
+        for fate in set(wire["fate"][rows]):
+            wrong = rows[wire["fate"][rows] == fate]
+            example = f"{wire['probe_id'][wrong[0]]} at {record.when(wire['sent_at'][wrong[0]])}"
+            yield f"{len(wrong)} of {np.sum(told == outcome):,} {outcome} were {fate}, such as {example}"
+    feed = record.outcomes(PINNED[0])
+    inside = (feed["seen_at"] > record.run["started_at"] + 2 * LIMIT_S) & (feed["seen_at"] < record.run["ended_at"])
+    decided = feed["probe_id"][inside & (feed["outcome"] != "insufficient_evidence")]
+    if invented := np.sum(~find(wire["probe_id"], decided)[1]):
+        yield f"{invented} probes were decided but never sent"
+    undecided = np.mean(told[wire["probe_id"] % SAMPLE == 0] == "insufficient_evidence")
+    return f"{len(told):,} fates compared; {undecided:.1%} of the sample is insufficient_evidence"
+
+
+def outcomes_survive_and_every_reader_agrees(record: Record) -> Findings:
+    for reader in [*PINNED, *PARTS, "again"]:
+        feed = record.outcomes(reader)
+        told = _outcomes_of(record, feed["probe_id"])
+        if changed := np.sum((told != "") & (told != feed["outcome"])):
+            yield f"{reader} differs from the ranges in {changed} outcomes"
+    live, again = record.outcomes(PINNED[0]), record.outcomes("again")["probe_id"]
+    before = live["probe_id"][live["seen_at"] < record.run["ended_at"]]
+    if lost := np.sum(~find(again, before)[1]):
+        yield f"{lost} outcomes were gone after everything was killed"
+    if repeats := np.sum(again[1:] == again[:-1]):
+        yield f"the second reading has {repeats} repeats"
+    return f"7 readers; {len(before):,} outcomes read again after everything was killed"
+
+
+def lookups_agree_with_the_feed(record: Record) -> Findings:
+    traces = [row for row in record.answers["commands"] if row["words"][0] == "trace" and row["code"] == 0]
+    reports = [json.loads(row["out"]) for row in traces]
+    for row in record.answers["lookups"]:
+        if row["code"] == 200:
+            reports.append(row["body"])
+        else:
+            yield f"{row['code']} for {row['probe_id']}, which the feed had given, at {record.when(row['seen_at'])}"
+    ids = np.array([int(report["probe_id"]) for report in reports])
+    for report, told, row, sent in zip(
+        reports, _outcomes_of(record, ids), *find(record.wire["probe_id"], ids), strict=True
+    ):
+        if told not in ("", report["outcome"]):
+            yield f"{report['probe_id']} is {told} in the feed, and {report['outcome']} when looked up"
+        if sent and report["marked"] not in (None, record.wire["marked"][row]):
+            yield f"{report['probe_id']} has the wrong mark"
+    return f"{len(reports)} lookups, {len(traces)} of them by `hopsight trace`"
+
+
+def _outcomes_of(record: Record, ids: np.ndarray) -> np.ndarray:
+    """From the unsampled feed; empty where it has none."""
+    ranges = record.outcomes("ranges")
+    rows = np.searchsorted(ranges["probe_id"], ids, side="right") - 1
+    inside = (rows >= 0) & (ids < ranges["probe_id"][rows] + ranges["count"][rows].astype(int))
+    return np.where(inside, ranges["outcome"][rows], "")
+
+
+CHECKS = [
+    every_probe_has_one_outcome,
+    outcomes_come_in_time,
+    outcomes_are_true,
+    outcomes_survive_and_every_reader_agrees,
+    lookups_agree_with_the_feed,
+]

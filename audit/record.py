@@ -1,0 +1,81 @@
+"""What the audit's clients were told, beside what the lab says really happened."""
+
+import json
+from collections import defaultdict
+from functools import cached_property
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import yaml
+
+LIMIT_S = 10
+SWITCH_FAULTS = ("loss", "blackhole", "corruption", "switch_down")
+
+Columns = dict[str, np.ndarray]
+
+
+def read_columns(path: Path) -> Columns:
+    """Sorted by probe ID."""
+    table = pq.read_table(path).sort_by("probe_id")
+    plain = {field.name: field.type for field in table.schema} | {"probe_id": pa.int64()}
+    plain |= {name: kind.value_type for name, kind in plain.items() if pa.types.is_dictionary(kind)}
+    return {name: table[name].cast(kind).to_numpy() for name, kind in plain.items()}
+
+
+def find(sorted_ids: np.ndarray, ids: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Each ID's row, and whether it is really there."""
+    rows = np.searchsorted(sorted_ids, ids).clip(max=len(sorted_ids) - 1)
+    return rows, sorted_ids[rows] == ids
+
+
+class Record:
+    def __init__(self, folder: Path) -> None:
+        drill, self._clients = folder / "drill", folder / "clients"
+        self.answers = defaultdict(list, json.loads((self._clients / "answers.json").read_text()))
+        self.run = json.loads((drill / "run.json").read_text())
+        self.wire = read_columns(drill / "wire.parquet")
+        planned = yaml.safe_load((drill / "scenario.yaml").read_text())["events"]
+        done = map(json.loads, (drill / "events.jsonl").read_text().splitlines())
+        self.events = [planned[event["index"]] | event for event in done]
+        self.faults = self.events_of(*SWITCH_FAULTS)
+        self.outage = next(event for event in self.events if event.get("process") == "all")
+        self._feeds: dict[str, Columns] = {}
+
+    def events_of(self, *kinds: str) -> list[dict]:
+        return [event for event in self.events if event["kind"] in kinds]
+
+    def outcomes(self, reader: str) -> Columns:
+        if reader not in self._feeds:
+            self._feeds[reader] = read_columns(self._clients / f"{reader}.parquet")
+        return self._feeds[reader]
+
+    def alerts(self, reader: str) -> list[dict]:
+        return [row["event"] | {"seen_at": row["seen_at"]} for row in self.answers[f"alerts/{reader}"]]
+
+    @cached_property
+    def log(self) -> list[dict]:
+        """Every alert event in the feed's order, with the time at which any client first had it."""
+        first: dict[tuple[str, int], dict] = {}
+        rows = self.alerts("pinned-0") + self.alerts("pinned-1") + self.alerts("hopping")
+        for event in sorted(rows, key=lambda event: event["seen_at"]):
+            first.setdefault((event["switch"], event["seq"]), event)
+        return list(first.values())
+
+    @cached_property
+    def firings(self) -> list[dict]:
+        return [event for event in self.log if event["state"] == "firing"]
+
+    def clock_starts(self, at, limit_s: float = LIMIT_S):
+        """A deadline starts afresh once everything has been down; one failed node excuses nothing."""
+        interrupted = (at + limit_s > self.outage["started_at"]) & (at < self.outage["ended_at"])
+        return np.where(interrupted, self.outage["ended_at"], at)
+
+    def when(self, at: float) -> str:
+        failed = [
+            f"{event['kind']} {event['process']}"
+            for event in self.events_of("kill", "pause", "cut")
+            if event["started_at"] <= at <= event["ended_at"] + 2
+        ]
+        return f"second {at - self.run['started_at']:.1f}" + "".join(f" ({failure})" for failure in failed)

@@ -1,0 +1,123 @@
+"""Draws the drill: a tenth of Larkfield with every kind of fault, distraction and process failure."""
+
+from random import Random
+
+PODS, TORS, LEAVES, SPINES, BORDERS = 20, 50, 8, 4, 8
+FAULT_PODS = 16  # the pods above these are kept for the surge and the mirrors' trouble
+DURATION_S, KILL_ALL_AT_S, KILL_ALL_FOR_S = 150, 124, 3
+LAST_ONSET_S = 104  # so that a fault's 10 s are over before everything is killed
+SAMPLE = 211
+MAINTAINED, MAINTENANCE_ENDS_S = "tor-17-7", 30
+UNMIRRORED = ["leaf-19-5", "tor-19-11"]
+STORE_FAILURES = [
+    {"kind": "kill", "process": "store-leader", "disk": "empty"},
+    {"kind": "kill", "process": "store-leader", "disk": "old"},
+    {"kind": "kill", "process": "store-leader", "disk": "kept"},
+    {"kind": "pause", "process": "store-leader"},
+    {"kind": "cut", "process": "store-leader"},
+]
+
+
+def draw(seed: int) -> dict:
+    chance = Random(seed)
+    events = _faults(chance) + _distractions(chance) + _failures(chance)
+    return {
+        "name": "audit",
+        "seed": seed,
+        "duration": DURATION_S,
+        "fabric": {
+            "pods": PODS,
+            "tors_per_pod": TORS,
+            "leaves_per_pod": LEAVES,
+            "spines_per_plane": SPINES,
+            "borders": BORDERS,
+            "hosts_per_tor": 20,
+            "spine_chips": 4,
+            "unmirrored": UNMIRRORED,
+        },
+        "noise": {
+            "loss": 0.000002,
+            "mirror_loss": 0.01,
+            "mirror_delay_ms": [5, 800],
+            "mirror_duplicate": 0.001,
+            "clock_skew_ms": 200,
+            "busy_hosts": 0.01,
+        },
+        "record": {"sample": SAMPLE},
+        "events": sorted(events, key=lambda event: event["at"]),
+    }
+
+
+def _faults(chance: Random) -> list[dict]:
+    def names(tier: str, groups: int, size: int) -> list[str]:
+        every = [f"{tier}-{group}-{member}" for group in range(groups) for member in range(size)]
+        return chance.sample(every, len(every))
+
+    def quiet(switch: str) -> dict:
+        return {
+            "kind": "loss",
+            "switch": switch,
+            "rate": 0.001,
+            "direction": chance.choice(["down", "up"]),
+            "stage": chance.choice(["ingress", "egress"]),
+            "eats_mirror": chance.random() < 0.3,
+        }
+
+    tors, leaves = names("tor", FAULT_PODS, TORS), names("leaf", FAULT_PODS, LEAVES)
+    spines, link = names("spine", LEAVES, SPINES), leaves.pop()
+    faults = [quiet(tors.pop()) for _ in range(26)] + [quiet(leaves.pop()) for _ in range(6)]
+    faults += [
+        quiet(spines.pop()),
+        quiet(f"border-{chance.randrange(BORDERS)}"),
+        quiet(leaves.pop()) | {"direction": "across"},
+        quiet(spines.pop()) | {"rate": 0.02, "chip": chance.randrange(4)},
+        quiet(link) | {"rate": 0.03, "direction": "any", "peer": f"spine-{link.split('-')[2]}-0"},
+        quiet(tors.pop()) | {"rate": 0.2, "direction": "down", "min_bytes": 1100},
+        quiet(tors.pop()) | {"rate": 0.02, "every": 7, "active": 3, "for": 24},
+        {"kind": "blackhole", "switch": leaves.pop(), "rate": 0.01},
+        {"kind": "blackhole", "switch": tors.pop(), "rate": 0.05, "direction": "up", "eats_mirror": True},
+        {"kind": "corruption", "switch": tors.pop(), "rate": 0.03},
+        {"kind": "corruption", "switch": leaves.pop(), "rate": 0.03, "keeps_checksum": True},
+        {"kind": "switch_down", "switch": tors.pop()},
+        {"kind": "switch_down", "switch": leaves.pop()},
+    ]
+    return [{"at": round(chance.uniform(3, LAST_ONSET_S), 1), "for": 14} | fault for fault in faults] + [
+        quiet(tors.pop()) | {"at": KILL_ALL_AT_S - 14, "for": 35},
+        quiet(tors.pop()) | {"at": KILL_ALL_AT_S + 1, "for": 23},
+        quiet(MAINTAINED) | {"at": 12, "for": 35, "rate": 0.005, "expect": "either"},
+        *(quiet(switch) | {"at": 40, "for": 20, "rate": 0.01, "expect": "either"} for switch in UNMIRRORED),
+        quiet("leaf-18-2") | {"at": 70, "for": 15, "rate": 0.01, "expect": "either"},
+    ]
+
+
+def _distractions(chance: Random) -> list[dict]:
+    anytime = [
+        {"kind": "host_stall", "rack": "tor-16-*", "share": 0.7, "delay_ms": [30, 2500], "drop": 0.05},
+        {"kind": "host_stall", "rack": "tor-17-20", "delay_ms": [0, 2], "drop": 0.003},  # looks like quiet loss
+        {"kind": "host_stall", "rack": "tor-17-21", "delay_ms": [40, 70]},
+        {"kind": "host_stall", "rack": "tor-17-22", "delay_ms": [900, 1100], "drop": 0.5},
+        {"kind": "host_stall", "host": "host-17-23-4", "delay_ms": [5000, 12000]},
+        {"kind": "host_down", "rack": "tor-17-24"},
+        {"kind": "host_down", "rack": "tor-17-25", "share": 0.3},
+        {"kind": "mirror_loss", "switch": "tor-16-*", "rate": 0.4},
+        {"kind": "mirror_loss", "switch": "tor-17-24", "rate": 0.9},
+        {"kind": "mirror_delay", "switch": "tor-18-1*", "delay_ms": [2000, 7000]},
+        {"kind": "mirror_off", "switch": "tor-17-22"},
+        {"kind": "garbage", "per_second": 30000},
+    ]
+    events = [{"at": round(chance.uniform(3, 90), 1), "for": 30} | event for event in anytime]
+    return [*events, {"at": 62, "for": 35, "kind": "mirror_off", "switch": "leaf-18-2"}]
+
+
+def _failures(chance: Random) -> list[dict]:
+    """One node at a time, with a store's failure at every third turn, so that it has time to rejoin."""
+    others = [
+        {"kind": kind, "process": f"{role}-{chance.randrange(count)}"}
+        for role, count in (("prober", 2), ("analyzer", 3), ("api", 2))
+        for kind in ("kill", "pause", "cut")
+    ]
+    stores = chance.sample(STORE_FAILURES, len(STORE_FAILURES))
+    chance.shuffle(others)
+    turns = [(others if turn % 3 else stores).pop() for turn in range(len(stores) + len(others))]
+    events = [{"at": 6 + 8 * turn, "for": 6} | failure for turn, failure in enumerate(turns)]
+    return [*events, {"at": KILL_ALL_AT_S, "for": KILL_ALL_FOR_S, "kind": "kill", "process": "all"}]
