@@ -2,7 +2,8 @@
 
 Every letter carries the sender's clock reading and echoes the last one it had from the receiver. A receiver
 so tells a letter's age by its own clock alone, drops what sat in a buffer through a pause or a partition, and
-calls a peer live only while letters pass both ways.
+calls a peer live only while letters pass both ways. A prober or a localizer is of no use without the ledger, so a
+node that can reach the ledger does not count one that says it cannot.
 
 A letter's header is signed, which keeps strangers and other clusters out. Only `security.encrypt_mail` also keeps
 out someone who can read or change the traffic.
@@ -27,6 +28,7 @@ from hopsight.security.curve import Curve
 HEARTBEAT_S, LIVE_S, STALE_S = 0.25, 1.2, 3.0
 QUEUE_LETTERS, MAX_LETTER_BYTES, SEAL_BYTES = 1000, 64 << 20, 16
 MAX_NESTING = 8
+STRANDED_S, IN_TOUCH_S, STEADY_S = 2.5, 1.5, 3.0
 MALFORMED = (ValueError, TypeError, LookupError)  # what `decode` raises
 
 _TUPLES = (tuple, *RECORDS, *MESSAGES)
@@ -67,12 +69,27 @@ def configured_mailboxes(config: Config) -> dict[str, Service]:
 
 
 @dataclass
+class LedgerContact:
+    """When the ledger fails for all, nobody is `steady` by the time that anybody is `stranded`, so no work moves."""
+
+    answered_at: float = -np.inf
+    failed_at: float = -np.inf
+
+    def stranded(self, now: float) -> bool:
+        return self.failed_at > self.answered_at and now - self.answered_at > STRANDED_S
+
+    def steady(self, now: float) -> bool:
+        return now - self.answered_at < IN_TOUCH_S and now - self.failed_at > STEADY_S
+
+
+@dataclass
 class Peer:
     address: str
     socket: zmq.Socket
     stamp: float = 0.0  # its clock, as last heard
     echo: float = -np.inf  # our clock, as it last heard it
     written_at: float = 0.0
+    stranded: bool = False
 
 
 class Mailbox:
@@ -80,6 +97,7 @@ class Mailbox:
         """Letters name switches by number, so they pass only between nodes with the same `topology` fingerprint."""
         self.name, self.label, self._topology = name, f"{role}/{name}", topology
         self.counters: Counter[str] = Counter()
+        self.ledger = LedgerContact()
         self._key = hashlib.blake2b(config.secret(), person=b"mailbox", digest_size=32).digest()
         self._context = zmq.Context()
         self._context.setsockopt(zmq.LINGER, 0)
@@ -131,7 +149,8 @@ class Mailbox:
 
     def _write(self, peer: Peer, body: bytes) -> None:
         peer.written_at = time.monotonic()
-        header = msgpack.packb([self.label, peer.written_at, peer.stamp, self._topology])
+        stranded = self.ledger.stranded(peer.written_at) and not self.label.startswith(ANALYZER)  # it has a standby
+        header = msgpack.packb([self.label, peer.written_at, peer.stamp, self._topology, stranded])
         try:
             peer.socket.send(b"".join((self._sign(header), bytes([len(header)]), header, body)), zmq.NOBLOCK)
         except zmq.Again:
@@ -156,7 +175,7 @@ class Mailbox:
         if not hmac.compare_digest(letter[:SEAL_BYTES], self._sign(header)):
             self.counters["letters_forged"] += 1
             return None
-        label, stamp, echo, topology = msgpack.unpackb(header)
+        label, stamp, echo, topology, stranded = msgpack.unpackb(header)
         if topology != self._topology:
             self.counters["letters_from_another_topology"] += 1
             return None
@@ -166,12 +185,17 @@ class Mailbox:
         if not 0 <= time.monotonic() - echo <= STALE_S:
             self.counters["letters_stale"] += len(letter) > body
             return None
-        peer.echo = max(peer.echo, echo)
+        peer.echo, peer.stranded = max(peer.echo, echo), stranded
+        if label.startswith(LOCALIZER) and self._passed_over(peer, time.monotonic()):
+            return None  # it may still take itself to be in charge
         try:
             return (label.partition("/")[2], decode(letter[body:])) if len(letter) > body else None
         except MALFORMED:
             self.counters["letters_malformed"] += 1
             return None
+
+    def _passed_over(self, peer: Peer, now: float) -> bool:
+        return peer.stranded and self.ledger.steady(now)
 
     def _beat(self, now: float) -> None:
         self._beat_at, self._live = now + HEARTBEAT_S / 4, {}
@@ -181,7 +205,7 @@ class Mailbox:
             peer = self._peers.get(label)
             if peer and now - peer.written_at >= HEARTBEAT_S:
                 self._write(peer, b"")
-            if not peer or now - peer.echo <= LIVE_S:
+            if not peer or (now - peer.echo <= LIVE_S and not self._passed_over(peer, now)):
                 role, _, name = label.partition("/")
                 self._live.setdefault(role, []).append(name)
 

@@ -16,7 +16,7 @@ import zmq
 
 from hopsight.config import Config
 from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.mailbox import Mailbox
+from hopsight.mailbox import LedgerContact, Mailbox
 from hopsight.messages import PROBER
 from hopsight.site import Site
 from hopsight.topology.reload import TopologyWatch, start_over
@@ -34,8 +34,8 @@ Tick = Callable[[list[tuple[str, tuple]]], float]
 class ThreadClerk:
     """Makes ledger calls in order, on a thread of its own, so that a slow store never holds up packets."""
 
-    def __init__(self, ledger: Ledger, wake: int) -> None:
-        self._ledger, self._wake = ledger, wake
+    def __init__(self, ledger: Ledger, wake: int, contact: LedgerContact) -> None:
+        self._ledger, self._wake, self._contact = ledger, wake, contact
         self._calls: queue.SimpleQueue = queue.SimpleQueue()
         self._answers: deque[tuple[Callable[[Any], None], object]] = deque()
         threading.Thread(target=self._work, daemon=True).start()
@@ -49,8 +49,9 @@ class ThreadClerk:
             method, args, then = self._calls.get()
             try:
                 answer = getattr(self._ledger, method)(*args)
+                self._contact.answered_at = time.monotonic()
             except Exception as error:
-                answer = error
+                answer, self._contact.failed_at = error, time.monotonic()
             self._answers.append((then, answer))
             os.eventfd_write(self._wake, 1)
 
@@ -82,7 +83,7 @@ class Node:
         libc.mallopt(M_TRIM_THRESHOLD, 256 << 20)
 
     def clerk(self) -> ThreadClerk:
-        self._clerks.append(ThreadClerk(self._ledger, self._wake))
+        self._clerks.append(ThreadClerk(self._ledger, self._wake, self.mailbox.ledger))
         return self._clerks[-1]
 
     def serve(
