@@ -1,0 +1,103 @@
+# Drills on separate machines
+
+Virtual machines (AMD EPYC) joined by tunnels that use the machines' own cores. Their speed differs by up to 2x, and
+every row below is one run. Probes and copies were UDP trains. `hopsight verdict` and a second, independent checker
+gave the same verdict on every record. [docs/drills.md](../docs/drills.md) has the commands.
+
+## The runner
+
+A link carries some tens of MB/s, and one machine's copies are several hundred. So each *edge* has a prober, an
+analyzer and a share of the lab between them. A share has every switch and event, but only its own prober's packets.
+This differs from production in one way: copies reach an analyzer by prober, not by switch, so losing an edge never
+moves a switch's mirror. The drills on one machine cover that. The shuffle is as in production: all but 1/N of the
+records leave the machine.
+
+There is no coordinator. Each machine keeps to a timetable, so a partition cannot hold up the drill itself, a store
+that lost power needs only the same command again, and no port takes commands. The price is a fixed start: with 480,000
+NICs, 44 s was not enough to get ready, and that run was lost. The clients ran on the API machine, so its clock was not
+skewed. Only stores lost power or were destroyed, since an edge holds its share of the ground truth.
+
+## Failures
+
+Eight machines: four edges, three stores, one with both APIs. 800 racks, 270 s, a new 0.1% fault every 2.4 s, four
+surges, one probe in 499 recorded (`fleet scenario 4 --pods-each 4 --duration 270 --faults-each 25 --fault-lasts 30`).
+
+| what was done, and at which second | run 1 | run 2 |
+| --- | --- | --- |
+| a fourth edge joins, unknown to the others | 10 | 10 |
+| two edges' clocks jump by +5 s and -5 s, for good | 27 | 39 |
+| power loss on one store, back in 5 s | 42 | 54 |
+| power loss on all three, back in 3.6 s | 72 | 84 |
+| a store's clock jumps by 5 s | 97 | 109 |
+| one-way partition of a store, 12 s | 107, unheard | 119, deaf |
+| one-way partition of an edge, 12 s | 134, unheard; 161, deaf | 146, unheard |
+| the leading edge cannot send to the stores, 14 s | | 173 |
+| a store's machine is destroyed, and a new one starts | 187 to 242 | 200 to 257 |
+| the fourth edge is removed | 245 | 245 |
+
+| the record | run 1 | run 2 |
+| --- | --- | --- |
+| every promise | held | held |
+| probes sent; of those, recorded | 719 M; 1,440,739 | 633 M; 1,267,601 |
+| outcomes missing, repeated, lost or changed | 0 | 0 |
+| outcomes that the wire contradicts, all within the allowance for lost copies and late replies | 33 | 34 |
+| slowest outcome, with a quorum; around the loss of all stores | 7.1 s; 14.1 s | 7.2 s; 13.5 s |
+| faults alerted; false alerts | 100 of 100; 0 | 100 of 100; 0 |
+| time to alert: p50; worst | 0.72 s; 10.18 s | 0.81 s; 10.26 s |
+| alert events; acknowledgements; lost or out of order | 292; 100; 0 | 292; 100; 0 |
+
+In both runs, the only two alerts slower than 6.5 s were for faults that began with all stores down or just back, where
+the deadline starts afresh. A lost edge leaves its last two seconds of probes as `insufficient_evidence`.
+
+**Run 2 passed, and still showed a hole.** While the leading edge reached its peers but not the stores, they counted it
+live. Nobody took over its racks, and nobody published coverage: probing fell from 2.3 to 1.7 M/s, and 856 of 884 switches
+read as not healthy until the link came back. No drill on one machine shows this, since a `cut` takes everything away.
+
+| option | |
+| --- | --- |
+| a node that loses the ledger falls silent | not tried: when all stores fail, every node would, and reports in flight would be lost |
+| it says so in each letter, and peers pass it over only while their own calls succeed | kept: `LedgerContact` in `mailbox.py` |
+
+With that, the same cut for 30 s left probing at 2.4 to 3.0 M/s. For one reading 202 switches, about that edge's share,
+were not healthy, and from 5 s on only 2. No alert during the cut took over 6.5 s. All stores lost power later in
+that run, and every promise held.
+
+## From 2 to 16 analyzers
+
+Each edge has 4 cores and brings 500 racks of 60 servers, 10 faults and a surge (`fleet scenario N --hosts-per-tor 60`).
+At second 45 of 75, the first edge, whose localizer is in charge, is killed for good. Copies are counted before that.
+
+| edges | copies/s for each analyzer | cores, analyzer and localizer | MB/s out of an edge | alerted | p50, worst | promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 1.51 M | 0.39 | 9 | 20 of 20 | 0.75, 2.90 s | held |
+| 4 | 1.60 M | 0.46 | 25 | 40 of 40 | 0.73, 1.80 s | held |
+| 8 | 1.66 M | 0.52 | 30 | 80 of 80 | 0.72, 3.29 s | held |
+| 16 | 1.72 M | 0.62 | 36 | 160 of 160 | 2.01, 6.55 s | held |
+| 16, profiled | 1.64 M | 0.61 | 35 | 160 of 160 | 1.97, 7.40 s | held |
+| 16, after the change below | 1.55 M | 0.55 | 31 | 160 of 160 | 1.24, 4.60 s | held |
+| 16, with `LedgerContact` too | 1.59 M | 0.51 | 32 | 160 of 160 | 1.22, 4.13 s | held |
+| 2, with 120 servers a rack | 2.51 M | 0.68 | 15 | 20 of 20 | 0.77, 4.12 s | held |
+| 16, with 120 servers a rack | 2.56 M (whole run) | 0.72 | 51 | 160 of 160 | 1.80, 6.69 s | **9% of quiet switches partial**; 5% is allowed |
+
+Cores and MB/s are means over the surviving edges and the whole run; with 2 edges, the survivor has no peer for 30 s.
+No run had a false alert or a missing or late outcome. The code changed between rows, mostly in how many marked bursts
+it sends, so differences of 10% mean little.
+
+At the same load for each edge, an analyzer at 16 held 103 to 114% of what one held at 2. That is not each size's
+ceiling. Two edges also held 2.5 M copies a second each. Sixteen took in as many, with every outcome and alert in time,
+but did not keep coverage, so 80% of the ceiling at 2 is not shown. A copy cost the surviving edges 1.3 to 1.9 times
+as much analyzer and localizer CPU at 16 as at 2, where half of the records stay at home.
+
+**Where the network was the limit.** It was never full: at 16 edges an edge sent up to 59 MB/s and received up to 64.
+But it takes cores. In the last row, an edge was 3.2 of 4 cores busy: 1.4 the lab, 1.1 the system, and 0.7 the rest,
+which includes the tunnel. With 2 edges the rest was 0.3. The lab fell up to 1.4 s behind, and probers shed scouts
+and leads and said so, which is the 9%. The ledger's leader sent at most 1.5 MB/s.
+
+**The localizer was the first limit in the system.** I expected the shuffle. But at 16 edges, the localizer in charge
+used a whole core, and stalled for long enough to lose sight of its peers: 51 of 75 status readings lacked analyzers,
+and twice the whole fabric read as unobserved. 63% of its time was in `Crossings.exposure`, which walked a border's
+share of the ring once for each of about 100 theories. One walk for all of a switch's theories took 4.2 ms in place of
+17.0 ms on made-up rows. The worst time to alert fell as in the table, and 11 readings lacked analyzers. With up to 43
+faults at once on these machines it is still a full core, half of it in that walk, and one later run still showed
+6,144 switches as not healthy for a moment. It is one process for the fleet, so
+give it a fast core; running totals for the busiest switches would be the next step.
