@@ -4,6 +4,9 @@ export PATH := $(CURDIR)/$(BIN):$(PATH)
 # The requirements files pin every package, so pip has nothing to resolve.
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-deps
 
+# Many tests run a whole cluster against the clock, so each worker gets ten cores.
+TEST_WORKERS ?= $(shell expr $$(nproc) / 10)
+
 .PHONY: setup runtime demo lint test bench chaos audit fuzz linux-lab
 
 setup: runtime .venv/dev-installed
@@ -21,7 +24,7 @@ lint: .venv/dev-installed
 	$(BIN)/lint-imports
 
 test: setup lint
-	$(BIN)/pytest
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile
 
 bench: runtime
 	@$(BIN)/hopsight drill drills/bench.yaml --out out/bench

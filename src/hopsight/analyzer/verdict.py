@@ -43,7 +43,7 @@ def tally_mirrors(traces, unanswered, routes, egress, levels, passed, missed):
                 for point in range(
                     2 * hop, 2 * hop + 1 + mirrors_egress(egress[switch], hop, trace["outward_hops"], hops)
                 ):
-                    passed[switch] += point < reached
+                    passed[switch] += point < reached or (point == reached and switch == trace["tor"])
                     missed[switch] += point < reached and not seen >> point & 1
 
 

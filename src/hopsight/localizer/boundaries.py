@@ -167,6 +167,11 @@ class Clue:
     def switches(self, least_weight: float = LIKELY) -> set[int]:
         return {self.path.hops[place.hop].switch for place in self.places if place.weight >= least_weight}
 
+    def silent_switches(self) -> set[int]:
+        """For a dead flow, those beyond its last copy that no burst since has shown to be mirroring."""
+        beyond = (place for place in self.places if place.side == AFTER and place.hop > self.found.point // 2)
+        return {self.path.hops[place.hop].switch for place in beyond}
+
     def boundary(self) -> tuple[int, int]:
         """The switches at the last mirror point that showed the probes well, and at the one after."""
         path, point = self.path, self.found.point

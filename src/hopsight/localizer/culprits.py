@@ -65,7 +65,7 @@ class Culprit:
     def adopt(self, losing_at: float, now: float) -> None:
         """Takes another localizer's word for when the loss was last seen. It still has to see clean probes itself."""
         if self.inherited:
-            self.inherited, self.losing_at = False, losing_at
+            self.losing_at = min(self.losing_at, losing_at)
             self.belief *= self.is_losing(now)
 
     def saw_recheck(self, path: Path) -> None:

@@ -13,7 +13,7 @@ from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
 from hopsight.localizer.dossier import Dossier
 from hopsight.localizer.experiments import cross_checks
 from hopsight.localizer.mirrors import Mirrors
-from hopsight.localizer.verdict import Finding, Thresholds, decide, witnesses
+from hopsight.localizer.verdict import LEAST_PROBES, Finding, Thresholds, decide, witnesses
 from hopsight.messages import Order, Trail
 from hopsight.plan import Burst, Flow
 from hopsight.topology.fabric import Fabric
@@ -144,6 +144,11 @@ class Detective:
             if not down and not mirrors.is_dark(switch):
                 return False
             shown = shown if down and self._fabric.erspan[switch] else []
+        elif finding.symptom is Symptom.DEAD_FLOW and shown:
+            # A flow that dies on the way to a silent switch proves nothing against a live one: that one may be dead.
+            shown = [clue for clue in shown if not clue.silent_switches() - {switch}]
+            if len(shown) < LEAST_PROBES:
+                return False
         if finding.peer is not None and not mirrors.heard(finding.peer, since):
             return False
         if not shown and any(c.path.by_switch[switch][1] < 0.9 * c.path.by_switch[switch][0] for c in finding.clues):
@@ -152,6 +157,7 @@ class Detective:
         culprit = self.culprits.setdefault(switch, Culprit(switch, share, now, set(), finding.peer))
         culprit.harms |= finding.harms
         culprit.share, culprit.belief, culprit.losing_at, culprit.clean_probes = share, MOST_BELIEF, now, 0
+        culprit.inherited = False
         self.dossier.close(switch, share)
         for symptom in Symptom:
             self._cases.pop((symptom, switch), None)

@@ -128,7 +128,7 @@ class Localizer:
         self._handed_over = {s: told for s, told in self._handed_over.items() if now - told[0] < HANDOVER_LIFE_S}
         for switch in self._handed_over.keys() & culprits.keys():
             culprits[switch].adopt(self._handed_over[switch][1], now)
-        if clean_s := [(c.switch, now - c.losing_at) for c in culprits.values() if c.recheck and not c.inherited]:
+        if clean_s := [(c.switch, now - c.losing_at) for c in culprits.values() if c.recheck]:
             for localizer in self._post.live(LOCALIZER)[:3]:
                 if localizer != self._post.name:
                     self._post.send(LOCALIZER, localizer, messages.Handover(clean_s))

@@ -85,7 +85,7 @@ class Pursuit:
         self._rerouted_at = np.full(len(fabric), -np.inf)
         self._taken = self._shed = self._tested = 0  # since the last `age`: leads, leads and probes
         self._watch_rate = float(rates.rack_rate(np.diff(fabric.rack_start)).sum()) / probers
-        self.followed = 1.0  # what the scouts are worth, from 0 to 1, given the leads that it could not afford
+        self.followed = 1.0  # what each answered scout is worth, given how leads are being followed up
         self._pace, self._flooded = 1.0, False
         self.urgent = False  # a step towards an alert is waiting
 
@@ -272,7 +272,7 @@ class Pursuit:
         # A lead that is shed wastes the scouts that found it, but a long burst on a clear path does their work too.
         # An average of shares, since a flood's counts would outweigh the calm after it for half a minute.
         worth = (self._taken + 4) / (self._taken + self._shed + 4) + self._tested / (self._watch_rate * seconds)
-        self.followed += (min(1.0, worth) - self.followed) * min(1.0, seconds / 1.5)
+        self.followed += (min(2.0 if self._flooded else 1.0, worth) - self.followed) * min(1.0, seconds / 1.5)
         self._flooded = self._taken + self._shed > seconds * (FLOOD + FLOOD_SHARE * self._watch_rate)
         self._taken = self._shed = self._tested = 0
         level, warm = self._fabric.level, self._heat > 0.1
