@@ -48,15 +48,15 @@ def run(job: tuple[Trial, float, int]) -> tuple[Trial, Counter[str]]:
     return trial, Background(larkfield(), *trial, seed).run(seconds) + Counter(seconds=round(seconds))
 
 
-def main(hours: float = 24, tenfold_hours: float = 1, loose_hours: float = 1) -> None:
+def main(hours: float = 24, tenfold_hours: float = 1, loose_hours: float = 1, stretch_s: int = STRETCH_S) -> None:
     """Hours of the fleet: at the real thresholds, at those with ten times the loss, and at each loose one."""
     lengths = {Trial(TENFOLD, REAL): tenfold_hours}
     lengths |= {Trial(USUAL, Thresholds(fault, switch=-1.0)): loose_hours for fault in LOOSE}
     lengths[Trial(USUAL, REAL)] = hours
     stretches = [
-        (trial, min(STRETCH_S, 3600 * length - start))
+        (trial, min(stretch_s, 3600 * length - start))
         for trial, length in lengths.items()
-        for start in range(0, round(3600 * length), STRETCH_S)
+        for start in range(0, round(3600 * length), stretch_s)
     ]
     larkfield()
     totals: defaultdict[Trial, Counter[str]] = defaultdict(Counter)

@@ -136,7 +136,7 @@ class Watch(NamedTuple):
     sweeps: np.ndarray  # for each switch: answered sweeps that crossed it down, up and across
     solos: np.ndarray  # the same for solo tours
     pace: float  # the share of its planned scouts and tours that it is sending
-    followed: float  # the share of missing replies that it could afford to follow up
+    followed: float  # what each answered scout is worth, given how its leads are being followed up
     counters: dict[str, float]
 
 
