@@ -76,11 +76,12 @@ At second 45 of 75, the first edge, whose localizer is in charge, is killed for 
 | 16, profiled | 1.64 M | 0.61 | 35 | 160 of 160 | 1.97, 7.40 s | held |
 | 16, after the change below | 1.55 M | 0.55 | 31 | 160 of 160 | 1.24, 4.60 s | held |
 | 16, with `LedgerContact` too | 1.59 M | 0.51 | 32 | 160 of 160 | 1.22, 4.13 s | held |
+| 16, the same, but the edge is cut off in silence from second 36 | 1.65 M (whole run) | 0.54 | 33 | 160 of 160 | 1.44, 4.37 s | **one false alert** |
 | 2, with 120 servers a rack | 2.51 M | 0.68 | 15 | 20 of 20 | 0.77, 4.12 s | held |
 | 16, with 120 servers a rack | 2.56 M (whole run) | 0.72 | 51 | 160 of 160 | 1.80, 6.69 s | **9% of quiet switches partial**; 5% is allowed |
 
 Cores and MB/s are means over the surviving edges and the whole run; with 2 edges, the survivor has no peer for 30 s.
-No run had a false alert or a missing or late outcome. The code changed between rows, mostly in how many marked bursts
+No run had a missing or late outcome. The code changed between rows, mostly in how many marked bursts
 it sends, so differences of 10% mean little.
 
 At the same load for each edge, an analyzer at 16 held 103 to 114% of what one held at 2. That is not each size's
@@ -101,3 +102,9 @@ share of the ring once for each of about 100 theories. One walk for all of a swi
 faults at once on these machines it is still a full core, half of it in that walk, and one later run still showed
 6,144 switches as not healthy for a moment. It is one process for the fleet, so
 give it a fast core; running totals for the busiest switches would be the next step.
+
+**One false alert, in six runs with 16 edges, not yet fixed.** It came at second 30.1, before the edge was cut off.
+`leaf-104-0` dropped 0.1% at egress from 7.6 to 22.6 s. The alert named `tor-104-13`, below it, as eating its copies.
+Its evidence was real drops from bursts sent at 21.6 s, last seen at that leaf, and it held the leaf to fit 10^12 times
+worse. My guess, untested: a localizer that is behind weighs such a clue after the fault has ended, and the leaf's
+clean crossings since then count against the leaf, while the ToR, which no later burst crossed, has none.
