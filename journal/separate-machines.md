@@ -108,3 +108,5 @@ give it a fast core; running totals for the busiest switches would be the next s
 Its evidence was real drops from bursts sent at 21.6 s, last seen at that leaf, and it held the leaf to fit 10^12 times
 worse. My guess, untested: a localizer that is behind weighs such a clue after the fault has ended, and the leaf's
 clean crossings since then count against the leaf, while the ToR, which no later burst crossed, has none.
+The leaf's own alert had been open since 8.7 s, so the clue should also have been put down to that known fault, and was
+not. Coverage flickered between 15 and 25 s, as it does when the localizer stalls.
