@@ -73,6 +73,22 @@ def test_a_cut_holds_bytes_back_and_loses_none(network, node):
     assert numbers == list(range(len(numbers)))
 
 
+def test_a_process_that_starts_during_a_cut_is_cut_too(tmp_path):
+    """As when a store's guard starts etcd again."""
+    groups: dict[int, str] = {}
+    with closing(Ports()) as ports, closing(Relay(lambda: groups)) as relay, Callee() as callee:
+        threading.Thread(target=callee.serve_forever, daemon=True).start()
+        relay.forward("callee", advertised := ports.take(), callee.server_address[1])
+        relay.cut("caller")
+        child = [sys.executable, "-c", COUNTING_CALLER, str(advertised)]
+        parent = ProcessGroup(["/bin/sh", "-c", 'sleep 0.1; "$@"; exit', "sh", *child], tmp_path / "caller.log")
+        groups[parent.id] = "caller"
+        heard = callee.hears(b"0", within_s=1)
+        parent.kill()
+        callee.shutdown()
+    assert not heard
+
+
 def test_clusters_never_share_a_port():
     with closing(Ports()) as one, closing(Ports()) as other:
         taken = [ports.take() for ports in (one, other) for _ in range(4000)]

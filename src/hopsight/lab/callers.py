@@ -6,8 +6,9 @@ Reading /proc/net/tcp would tell too, but that walks every socket on the machine
 import os
 import socket
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from pathlib import Path
 
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
 ANY_STATE, NO_COOKIE = 0xFFFFFFFF, b"\xff" * 8
@@ -25,6 +26,16 @@ def far_socket(accepted: socket.socket) -> int:
         reply = kernel.recv(4096)
     found = HEADER.unpack_from(reply)[1] == SOCK_DIAG_BY_FAMILY
     return struct.unpack_from("=I", reply, INODE_AT)[0] if found else 0
+
+
+def family_of(pid: int) -> Iterator[int]:
+    """A process and its descendants. Looking through every process, for each call, held up the healthy nodes."""
+    yield pid
+    with suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with suppress(OSError):
+                for child in Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split():
+                    yield from family_of(int(child))
 
 
 def sockets_of(pids: Iterable[int]) -> set[int]:

@@ -1,20 +1,16 @@
 """The TCP network between the nodes of a local cluster, in a form that can be cut without privileges."""
 
-import math
 import socket
 import threading
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from weakref import WeakSet
 
-from hopsight.lab.callers import far_socket, sockets_of
-from hopsight.supervisor import group_members
+from hopsight.lab.callers import family_of, far_socket, sockets_of
 
 LOOPBACK = "127.0.0.1"
 CHUNK_BYTES = 1 << 18
-PIDS_FRESH_S = 0.5  # a new process takes longer than this to make its first call
 
 
 @dataclass(eq=False)
@@ -37,8 +33,7 @@ class Relay:
         self._listeners: list[socket.socket] = []
         self._calls: WeakSet[_Call] = WeakSet()
         self._cut: set[str] = set()
-        self._changed, self._looking = threading.Condition(), threading.Lock()
-        self._pids: dict[str, tuple[float, list[int]]] = {}
+        self._changed = threading.Condition()
 
     def forward(self, node: str, advertised_port: int, port: int) -> None:
         listener = socket.create_server((LOOPBACK, advertised_port), backlog=512)
@@ -46,8 +41,6 @@ class Relay:
         threading.Thread(target=self._accept, args=(listener, node, port), daemon=True).start()
 
     def cut(self, node: str) -> None:
-        with self._looking:
-            self._pids.pop(node, None)
         self._cut.add(node)
         self._mark_calls_from(node)
 
@@ -104,17 +97,9 @@ class Relay:
             return self._changed.wait_for(lambda: self._cut.isdisjoint(call.ends))
 
     def _mark_calls_from(self, node: str) -> None:
-        owned = sockets_of(self._pids_of(node))
+        leaders = [group for group, name in self._process_groups().items() if name == node]
+        owned = sockets_of(pid for leader in leaders for pid in family_of(leader))
         with self._changed:
             for call in self._calls:
                 if call.caller_socket in owned:
                     call.ends.add(node)
-
-    def _pids_of(self, node: str) -> list[int]:
-        """Looking through every process is slow, and done for each call it held up calls between healthy nodes."""
-        with self._looking:
-            if time.monotonic() - self._pids.get(node, (-math.inf,))[0] > PIDS_FRESH_S:
-                groups = {group for group, name in self._process_groups().items() if name == node}
-                pids = [process.pid for members in group_members(groups).values() for process in members]
-                self._pids[node] = time.monotonic(), pids
-            return self._pids[node][1]
