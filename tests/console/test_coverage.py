@@ -1,5 +1,7 @@
 """When a reading of the ledger may be believed, as timelines."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from hopsight.console.coverage import Picture, Reading
@@ -49,3 +51,12 @@ def test_a_dead_localizers_view_gives_way_to_a_live_ones():
 
 def test_a_view_of_another_topology_is_not_believed():
     assert healthy_at(0.6, {0: {}, 0.5: {"a": (8, view(switches=6))}}) == 0
+
+
+def test_a_view_that_a_cut_held_up_is_not_taken_for_a_new_one():
+    def after(probes, reason, started_at=1):
+        return replace(view(reason), nodes={"prober-0": {"started_at": started_at, "probes_sent": probes}})
+
+    reads = {0: {}, 0.5: {"b": (8, after(900, Reason.mirror_silent))}}
+    assert healthy_at(1.1, reads | {1: {"a": (9, after(300, Reason.watched))}}) == 0
+    assert healthy_at(1.1, reads | {1: {"a": (9, after(300, Reason.watched, started_at=2))}}) == 5

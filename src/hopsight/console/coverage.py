@@ -28,7 +28,20 @@ class Reading:
     def followed_by(self, views: Mapping[str, tuple[int, Coverage]], asked_at: float) -> "Reading":
         """A new revision is known only to be younger than the last read, which after a pause may be long ago."""
         revision, coverage = max(views.values(), key=lambda view: view[0], default=(0, None))
+        if coverage and self.coverage and _is_older(coverage, self.coverage):
+            return Reading(self.coverage, revision, asked_at, self.written_after)
         return Reading(coverage, revision, asked_at, self.asked_at if revision > self.revision else self.written_after)
+
+
+def _is_older(view: Coverage, than: Coverage) -> bool:
+    """A write that a cut or a pause held up lands after its successors. The probers' counters show its age."""
+    behind = [
+        counters["probes_sent"] < known["probes_sent"]
+        for node, counters in view.nodes.items()
+        if "probes_sent" in counters and "probes_sent" in (known := than.nodes.get(node, {}))
+        if counters.get("started_at") == known.get("started_at")
+    ]
+    return bool(behind) and all(behind)
 
 
 class Picture:
