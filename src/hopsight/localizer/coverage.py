@@ -4,13 +4,14 @@ import numpy as np
 
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.messages import Watch
+from hopsight.plan import Flow
 from hopsight.records import Coverage, Notice, Reason
 from hopsight.site import Site
 
 FRESH_S, LINGER_S = 1.6, 10.0
 SENT, PROMPT, SLOW = range(3)
 TROUBLED_SHARE, STARVED_SHARE = 0.75, 0.7
-LAST_HOP_LOSSES, MOST_NOTICES = 5.0, 200
+LAST_HOP_LOSSES, DEAD_FLOW_LOSSES, MOST_NOTICES = 5.0, 2, 200
 
 
 class Surveyor:
@@ -25,7 +26,7 @@ class Surveyor:
         self._racks, self._rack_at = np.zeros((racks, 3)), np.full(racks, -np.inf)
         self._troubled_for = np.zeros(racks)
         self._slow_at = np.full(racks, -np.inf)
-        self._last_hop = np.zeros(len(fabric))
+        self._last_hop, self._last_dead_flow = np.zeros(len(fabric)), dict[int, Flow]()
         self._last_hop_at, self.unlocated_at = np.full((2, len(fabric)), -np.inf)
         self._rate, self._probed = np.zeros(len(fabric)), np.zeros(len(fabric), bool)
         self.carrying = np.ones(len(fabric), bool)  # some probe that had to cross it was answered
@@ -47,6 +48,12 @@ class Surveyor:
         self._last_hop[tor] += probes
         if self._last_hop[tor] >= LAST_HOP_LOSSES:
             self._last_hop_at[tor] = now
+
+    def died_on_last_hop(self, tor: int, flow: Flow, now: float) -> None:
+        """One dead flow is a stalled host. Several, in a rack that answers, may be a black hole at the ToR."""
+        if flow != self._last_dead_flow.get(tor) and not self.is_troubled(tor):
+            self._last_dead_flow[tor] = flow
+            self.lost_on_last_hop(tor, DEAD_FLOW_LOSSES, now)
 
     def _spread(self, by_rack: np.ndarray) -> np.ndarray:
         """Probes to each rack, dealt evenly over the ways down to it, as multipath hashing does with many flows."""
@@ -134,7 +141,7 @@ class Surveyor:
             for s in unseen_loss
         ]
         for tor in np.flatnonzero(last_hop)[:MOST_NOTICES].tolist():
-            text = f"single probes vanish between {names[tor]} and its hosts; either could be the cause"
+            text = f"probes or flows vanish between {names[tor]} and its hosts; either could be the cause"
             notices.append(Notice(kind="last_hop_loss", switch=names[tor], text=text))
         for rack in np.flatnonzero(self._troubled_for >= 2.0)[:MOST_NOTICES].tolist():
             name, slow = names[first_tor + rack], now - self._slow_at[rack] < 3

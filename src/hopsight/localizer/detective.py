@@ -98,9 +98,13 @@ class Detective:
 
     def _note_last_hop(self, path: Path, now: float) -> None:
         trail = path.trail
-        if trail.flow.nic < 0 or trail.answered <= trail.sent / 2:
+        if trail.flow.nic < 0:
             return
         host_side = max(point for point in path.points if point < 2 * trail.outward_hops)
+        if path.dead_at == host_side:
+            self._surveyor.died_on_last_hop(path.switch_at(host_side), trail.flow, now)
+        if trail.answered <= trail.sent / 2:
+            return
         singles = sum(f.runs for f in trail.breaks if f.point == host_side and 2 * f.runs > f.probes)
         # Heavier loss elsewhere on the path breaks a stalled host's one silence into many.
         if 2 * singles >= trail.sent - trail.answered:

@@ -54,6 +54,15 @@ def test_a_very_bad_link_is_not_pinned_on_its_sound_end_alone() -> None:
     assert not simulate(scenario_of(link, duration=6, erspan=1)).problems
 
 
+@pytest.mark.parametrize("rate", [0.002, 0.05])
+def test_a_black_hole_that_looks_like_the_hosts_leaves_its_tor_not_healthy(rate: float) -> None:
+    hole = {"at": 1, "kind": "blackhole", "switch": "tor-1-2", "rate": rate, "direction": "up", "eats_mirror": True}
+    record = Simulation(scenario_of(hole | {"expect": "either"}, duration=20)).run()
+    during = [row for row in record.coverage if 11 < row.seen_at - record.run.started_at < 20]
+    assert during and all(list(row.partial) == ["tor-1-2"] for row in during)
+    assert not record.firing
+
+
 REFIRED = pytest.mark.xfail(reason="the coverage check misses that an alert resolved and fired again within 6 s")
 
 
