@@ -98,7 +98,11 @@ class Dossier:
 
     def close(self, switch: int, share: float) -> None:
         """The switch is found to be at fault: its clues are explained."""
-        for clue in self._clues.pop(switch, []):
+        clues = {id(clue): clue for clue in self._clues.pop(switch, [])}
+        # Its own file keeps only the newest. Older ones, left with its neighbours, would accuse it again and again.
+        for neighbour in (*self._fabric.above[switch], *self._fabric.below[switch]):
+            clues |= {id(clue): clue for clue in self._clues.get(neighbour, ()) if switch in clue.switches()}
+        for clue in clues.values():
             if switch not in clue.switches():
                 clue.innocent += share * sum(p.weight for p in clue.places if clue.path.hops[p.hop].switch == switch)
                 continue
