@@ -154,7 +154,7 @@ class Clients:
                 self._note("commands", words=words, asked_at=asked_at, **said)
 
     def _ask_wrongly(self, api: Api) -> None:
-        for wanted, method, path, body, query in [
+        requests: list[tuple[int, str, str, dict | None, dict]] = [
             (400, "GET", "/feeds/outcomes", None, {"sample": 0}),
             (400, "GET", "/feeds/outcomes", None, {"partition": 3, "partitions": 3}),
             (410, "GET", "/feeds/outcomes", None, {"cursor": "9" * 15}),
@@ -163,6 +163,7 @@ class Clients:
             (404, "GET", "/switches/nothing", None, {}),
             (404, "POST", "/alerts/nothing/ack", {"by": "audit"}, {}),
             (409, "POST", "/alerts/tor-19-49/ack", {"by": "audit"}, {}),
-        ]:
+        ]
+        for wanted, method, path, body, query in requests:
             code = api.insist(method, path, body, **query).status_code
             self._note("refusals", request=f"{method} {path} {query}", wanted=wanted, code=code)

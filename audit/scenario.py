@@ -2,7 +2,7 @@
 
 from random import Random
 
-PODS, TORS, LEAVES, SPINES, BORDERS = 20, 50, 8, 4, 8
+PODS, TORS, LEAVES, SPINES, BORDERS, HOSTS = 20, 50, 8, 4, 8, 20
 FAULT_PODS = 16  # the pods above these are kept for the surge and the mirrors' trouble
 DURATION_S, KILL_ALL_AT_S, KILL_ALL_FOR_S = 150, 124, 3
 LAST_ONSET_S = 104  # so that a fault's 10 s are over before everything is killed
@@ -20,7 +20,8 @@ STORE_FAILURES = [
 
 def draw(seed: int) -> dict:
     chance = Random(seed)
-    events = _faults(chance) + _distractions(chance) + _failures(chance)
+    faults = [fault | {"expect": "either"} if looks_like_hosts(fault) else fault for fault in _faults(chance)]
+    events = faults + _distractions(chance) + _failures(chance)
     return {
         "name": "audit",
         "seed": seed,
@@ -31,7 +32,7 @@ def draw(seed: int) -> dict:
             "leaves_per_pod": LEAVES,
             "spines_per_plane": SPINES,
             "borders": BORDERS,
-            "hosts_per_tor": 20,
+            "hosts_per_tor": HOSTS,
             "spine_chips": 4,
             "unmirrored": UNMIRRORED,
         },
@@ -46,6 +47,12 @@ def draw(seed: int) -> dict:
         "record": {"sample": SAMPLE},
         "events": sorted(events, key=lambda event: event["at"]),
     }
+
+
+def looks_like_hosts(fault: dict) -> bool:
+    """A ToR eats a reply and its copy as they come in. Then a notice is promised, in place of an alert."""
+    where = fault["switch"].partition("-")[0], fault.get("direction"), fault.get("stage", "ingress")
+    return where == ("tor", "up", "ingress") and fault.get("eats_mirror", False)
 
 
 def _faults(chance: Random) -> list[dict]:
@@ -91,7 +98,7 @@ def _faults(chance: Random) -> list[dict]:
 
 
 def _distractions(chance: Random) -> list[dict]:
-    anytime = [
+    anytime: list[dict] = [
         {"kind": "host_stall", "rack": "tor-16-*", "share": 0.7, "delay_ms": [30, 2500], "drop": 0.05},
         {"kind": "host_stall", "rack": "tor-17-20", "delay_ms": [0, 2], "drop": 0.003},  # looks like quiet loss
         {"kind": "host_stall", "rack": "tor-17-21", "delay_ms": [40, 70]},

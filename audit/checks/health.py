@@ -1,13 +1,14 @@
 """The second half of promise 4, and what hopsight says of itself in its status, metrics and refusals."""
 
 import json
+from fnmatch import fnmatch
 
 import numpy as np
 from prometheus_client.parser import text_string_to_metric_families
 
 from audit.checks import Findings
 from audit.record import LIMIT_S, Record
-from audit.scenario import MAINTAINED, UNMIRRORED
+from audit.scenario import MAINTAINED, UNMIRRORED, looks_like_hosts
 
 FRESH_S = 3  # "nothing is healthy on an analysis more than 3 s old"
 NOTICE_S = 5  # no document says how soon a failed node shows
@@ -17,7 +18,10 @@ def the_unwatched_is_never_healthy(record: Record) -> Findings:
     at = {row["step"]: row["seen_at"] for row in record.answers["maintenance"]}
     spans = [(switch, "has no mirror", 0, np.inf) for switch in UNMIRRORED]
     spans.append((MAINTAINED, "is in maintenance", at["began"] + FRESH_S, at["ending"]))
-    for event in record.events_of("mirror_off") + record.faults:
+    links = {alert["peer"] for alert in record.firings}  # an alert for a link may be kept under its other end
+    for event in record.events_of("mirror_off") + [
+        f for f in record.faults if "peer" not in f or f["switch"] not in links
+    ]:
         spans.append((event["switch"], f"has {event['kind']}", event["started_at"] + LIMIT_S, event["ended_at"]))
     readings = record.answers["coverage"]
     for switch, why, start, end in spans:
@@ -26,6 +30,21 @@ def the_unwatched_is_never_healthy(record: Record) -> Findings:
             first = record.when(wrong[0]["seen_at"])
             yield f"{switch} {why}, but is healthy in {len(wrong)} of {len(during)} readings, from {first}"
     return f"{len(spans)} switches in {len(readings)} readings"
+
+
+def loss_that_looks_like_the_hosts_gets_a_notice(record: Record) -> Findings:
+    faults = list(filter(looks_like_hosts, record.faults))
+    for fault in faults:
+        deadline = record.clock_starts(fault["started_at"]) + LIMIT_S
+        readings = [
+            row["body"] for row in record.answers["coverage"] if fault["started_at"] < row["seen_at"] < deadline
+        ]
+        if not any(notice["switch"] == fault["switch"] for reading in readings for notice in reading["notices"]):
+            yield f"none for {fault['kind']} on {fault['switch']}, from {record.when(fault['started_at'])}"
+    notices = {(n["kind"], n["switch"]) for row in record.answers["coverage"] for n in row["body"]["notices"]}
+    troubled = [event.get("switch") or event.get("rack", "") for event in record.events]
+    idle = [s for kind, s in notices if kind == "last_hop_loss" and not any(fnmatch(s, glob) for glob in troubled)]
+    return f"{len(faults)} such faults; {len(idle)} undisturbed racks got that notice too"
 
 
 def coverage_adds_up(record: Record) -> Findings:
@@ -102,6 +121,7 @@ def _not_healthy(report: dict) -> set[str]:
 
 CHECKS = [
     the_unwatched_is_never_healthy,
+    loss_that_looks_like_the_hosts_gets_a_notice,
     coverage_adds_up,
     an_open_alert_shows_as_faulty,
     status_shows_a_failed_node,

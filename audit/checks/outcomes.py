@@ -1,21 +1,19 @@
 """Promise 1, and what the API says of the outcome feed and of probe lookups."""
 
 import json
+from fnmatch import fnmatch
 
 import numpy as np
 
 from audit.checks import Findings
 from audit.clients import PARTITIONS
 from audit.record import LIMIT_S, Record, find
-from audit.scenario import SAMPLE
+from audit.scenario import HOSTS, PODS, SAMPLE, TORS
 
 PINNED = ["pinned-0", "pinned-1"]
 PARTS = [f"part-{part}" for part in range(PARTITIONS)]
-TRUE_OF = {
-    "answered": ["answered", "corrupted_answered"],
-    "host_timeout": ["late", "host_dropped"],
-    "network_timeout": ["switch_dropped", "corrupted_dropped", "corrupted_answered"],
-}
+ON_THE_LINE = 1e-4  # the lab and the prober may disagree on a reply that takes just 1 s
+WRONG_SIDE = 0.02  # host or network rests on one or two copies, and the drill loses 1% of them
 
 
 def every_probe_has_one_outcome(record: Record) -> Findings:
@@ -51,19 +49,26 @@ def outcomes_come_in_time(record: Record) -> Findings:
 
 def outcomes_are_true(record: Record) -> Findings:
     wire, told = record.wire, _outcomes_of(record, record.wire["probe_id"])
-    for outcome, fates in TRUE_OF.items():
-        rows = np.flatnonzero((told == outcome) & ~np.isin(wire["fate"], fates))
-        for fate in set(wire["fate"][rows]):
-            wrong = rows[wire["fate"][rows] == fate]
-            example = f"{wire['probe_id'][wrong[0]]} at {record.when(wire['sent_at'][wrong[0]])}"
-            yield f"{len(wrong)} of {np.sum(told == outcome):,} {outcome} were {fate}, such as {example}"
+    clear, figures = wire["marked"] & ~_either_could_be_true(record), []
+    by_switch = np.isin(wire["fate"], ["switch_dropped", "corrupted_dropped"])
+    by_host = np.isin(wire["fate"], ["late", "host_dropped"])
+    for what, rows, untrue, most in (
+        ("dropped called answered", by_switch | (wire["fate"] == "host_dropped"), ["answered"], 0.0),
+        ("answered called timeouts", wire["fate"] == "answered", ["host_timeout", "network_timeout"], ON_THE_LINE),
+        ("switches' drops put on hosts", by_switch & clear, ["host_timeout"], WRONG_SIDE),
+        ("hosts' silences put on the network", by_host & clear, ["network_timeout"], WRONG_SIDE),
+    ):
+        wrong = np.isin(told[rows], untrue)
+        figures.append(f"{wrong.sum()} of {len(wrong):,} {what}")
+        if wrong.mean() > most:
+            yield f"{figures[-1]}, such as {wire['probe_id'][rows][wrong][0]}"
     feed = record.outcomes(PINNED[0])
     inside = (feed["seen_at"] > record.run["started_at"] + 2 * LIMIT_S) & (feed["seen_at"] < record.run["ended_at"])
     decided = feed["probe_id"][inside & (feed["outcome"] != "insufficient_evidence")]
     if invented := np.sum(~find(wire["probe_id"], decided)[1]):
         yield f"{invented} probes were decided but never sent"
     undecided = np.mean(told[wire["probe_id"] % SAMPLE == 0] == "insufficient_evidence")
-    return f"{len(told):,} fates compared; {undecided:.1%} of the sample is insufficient_evidence"
+    return f"{', '.join(figures)}; {undecided:.1%} of the sample is undecided"
 
 
 def outcomes_survive_and_every_reader_agrees(record: Record) -> Findings:
@@ -98,6 +103,19 @@ def lookups_agree_with_the_feed(record: Record) -> Findings:
         if sent and report["marked"] not in (None, record.wire["marked"][row]):
             yield f"{report['probe_id']} has the wrong mark"
     return f"{len(reports)} lookups, {len(traces)} of them by `hopsight trace`"
+
+
+def _either_could_be_true(record: Record) -> np.ndarray:
+    """A ToR ate the reply with its copy, or a switch dropped one that a surge had already made late."""
+    wire = record.wire
+    eating = [fault["index"] for fault in record.faults if fault.get("eats_mirror") and "tor" in fault["switch"]]
+    either = np.isin(wire["event"], eating)
+    racks = [f"tor-{pod}-{tor}" for pod in range(PODS) for tor in range(TORS)]
+    for surge in record.events_of("host_stall"):
+        stalled = [number for number, rack in enumerate(racks) if fnmatch(rack, surge.get("rack", ""))]
+        during = (surge["started_at"] <= wire["sent_at"]) & (wire["sent_at"] <= surge["ended_at"])
+        either |= during & np.isin(wire["nic"] // HOSTS, stalled)
+    return either & (wire["leg"] == "reply")
 
 
 def _outcomes_of(record: Record, ids: np.ndarray) -> np.ndarray:
