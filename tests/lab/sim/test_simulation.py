@@ -54,6 +54,20 @@ def test_a_very_bad_link_is_not_pinned_on_its_sound_end_alone() -> None:
     assert not simulate(scenario_of(link, duration=6, erspan=1)).problems
 
 
+def test_a_dead_tor_with_more_clues_than_its_file_holds_is_named_once_and_resolves() -> None:
+    down = {"at": 2, "for": 6, "kind": "switch_down", "switch": "tor-1-3"}
+    fabric = FABRIC | {"tors_per_pod": 6, "leaves_per_pod": 4, "hosts_per_tor": 20, "spine_chips": 4}
+    fields = {
+        "seed": 1,
+        "duration": 50,
+        "fabric": fabric,
+        "noise": NOISE | {"mirror_duplicate": 0.001, "clock_skew_ms": 200},
+        "events": [down],
+    }
+    record = Simulation(Scenario.model_validate(fields)).run()
+    assert [(alert.switch, alert.state) for alert in record.alerts] == [("tor-1-3", "firing"), ("tor-1-3", "resolved")]
+
+
 @pytest.mark.parametrize("rate", [0.002, 0.05])
 def test_a_black_hole_that_looks_like_the_hosts_leaves_its_tor_not_healthy(rate: float) -> None:
     hole = {"at": 1, "kind": "blackhole", "switch": "tor-1-2", "rate": rate, "direction": "up", "eats_mirror": True}
