@@ -64,3 +64,20 @@ that all was well whenever no new file was due, although the last one had failed
 - Finding an old probe reads the table of contents from its start: some 20,000 records for 7 days. Not measured at that size.
 - An archiver killed in mid-write leaves a hidden draft behind, and retention leaves each day's empty folder.
 - An etcd cluster that someone else runs must be compacted and defragmented by them.
+
+## The whole system for 20 minutes
+
+`python benchmarks/soak.py drills/tenth.yaml`: 3 million probes a second, a new 0.1% fault every 5 s, and the archive
+unreachable from second 360 to 540. All 237 faults were alerted and nothing else was; none of 3.3 million sampled
+outcomes was repeated, or gone on a second reading.
+
+| MB at second | 30 | 300 | 480 | 660 | 930 | 1,170 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the ledger | under 1 | 1 | 3 | 1 | 1 | 1 |
+| three stores | 297 | 358 | 388 | 393 | 416 | 410 |
+| two probers | 518 | 527 | 527 | 529 | 538 | 537 |
+| two APIs | 389 | 458 | 479 | 467 | 481 | 497 |
+| three analyzers with their localizers | 1,303 | 1,341 | 1,363 | 1,384 | 1,405 | 1,417 |
+
+The last row was still rising by some 4 MB a minute, a 1% rise over the last fifth of the run. The localizers' ring of
+crossings takes memory only as it first fills, which would explain it; a longer run has not confirmed that.

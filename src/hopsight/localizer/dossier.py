@@ -1,4 +1,4 @@
-"""The last minute of evidence, filed by switch: the clues, and the probes that crossed unharmed."""
+"""Recent evidence, filed by switch: the clues, and the probes that crossed unharmed."""
 
 from collections import defaultdict
 from dataclasses import replace
@@ -14,7 +14,7 @@ from hopsight.messages import Break
 from hopsight.records import Tally
 from hopsight.topology.fabric import Fabric
 
-MEMORY_S, MOST_CLUES = 60.0, 96
+MEMORY_S, MOST_CLUES = 25.0, 96
 # What a healthy switch is taken to lose until its peers have shown otherwise, and how many crossings that counts for.
 PRIOR_LOSS, PRIOR_CROSSINGS, BACKGROUND_MARGIN, BACKGROUND_S = 2e-6, 2e6, 1.5, 300.0
 INNOCENT_CORRUPTION, INNOCENT_DEAD_FLOW, INNOCENT_DEAD_END, DEAD_END_WAIT_S = 1e-6, 1e-4, 0.02, 3.0

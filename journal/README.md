@@ -1,0 +1,30 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, what failed, and the wrong guesses.
+
+| the main job | |
+| --- | --- |
+| [probe-rate.md](probe-rate.md) | how many probes, and sending a lost probe's flow again |
+| [scouts.md](scouts.md) | unmarked scouts against marking everything; sweeps; what is worth marking |
+| [join.md](join.md) | tokens that index, and copies before replies |
+| [blame.md](blame.md) | naming the switch, and every false alert that a real cluster raised |
+| [false-alarms.md](false-alarms.md) | the thresholds, derived and checked |
+| [simulator.md](simulator.md) | thousands of faults in virtual time, beside the published rule |
+| [overload.md](overload.md) | Larkfield on one machine; what gives way first |
+| [first-version.md](first-version.md) | the yardstick commit and its figures |
+
+| keeping it | |
+| --- | --- |
+| [ledger.md](ledger.md) | exactly once on etcd, and what a call costs |
+| [focus-batches.md](focus-batches.md) | committing IDs before they are needed |
+| [store-guard.md](store-guard.md) | a store that comes back with an old or empty disk |
+| [archive.md](archive.md) | Parquet, trimming and back-pressure |
+| [separate-machines.md](separate-machines.md) | power loss, partitions and 2 to 16 analyzers |
+| [security.md](security.md) | tokens, encryption and the fuzzer |
+
+| around it | |
+| --- | --- |
+| [lab.md](lab.md), [drills.md](drills.md) | the stand-in network, and how drills are run and checked |
+| [real-packets.md](real-packets.md), [topology-reload.md](topology-reload.md) | GRE, real interfaces and a Linux Clos; changing the topology |
+| [api.md](api.md), [console.md](console.md), [notifications.md](notifications.md) | what the engineer sees, and how it reaches them |
+| [setup.md](setup.md) | two commands without root |
