@@ -141,6 +141,8 @@ class Detective:
     def _settle(self, finding: Finding, rivals: set[int], now: float) -> bool:
         """Names the switch if it was in view, and otherwise only remembers that the loss is there."""
         switch, since, mirrors = finding.switch, finding.clues[0].at, self._mirrors
+        if finding.rests_on_clean_probes and not finding.is_still_happening(now):
+            return False
         shown, down = witnesses(finding, rivals), False
         if finding.symptom is Symptom.DEAD_FLOW and not mirrors.heard(switch, since):
             # Dead, or only unmirrored? A dead switch also stops carrying the probes that bounce off it.

@@ -23,6 +23,7 @@ class Thresholds:
 
 LEAST_PROBES, MOST_PROBES, MOST_RECHECKS = 3, 40, 6
 SURE, LINK_SIGHTINGS = 0.9, 3
+FRESH_S = 1.0
 
 
 @dataclass
@@ -56,6 +57,15 @@ class Finding:
             for side, from_below, to_below in product(self.sides, (False, True), (False, True))
             if trait >= blame.CHIP_IN or value == (0, from_below, to_below, from_below and to_below)[trait]
         }
+
+    @property
+    def rests_on_clean_probes(self) -> bool:
+        """Whether every clue would fit some one neighbour too, which only its clean crossings have cleared."""
+        return len(set.intersection(*(clue.switches() for clue in self.clues))) > 1
+
+    def is_still_happening(self, now: float) -> bool:
+        """Once a fault has stopped, clean crossings clear the guilty switch as well as any other."""
+        return now - self.clues[-1].at <= FRESH_S and self.clues[0].at < self.clues[-1].at
 
     @property
     def share(self) -> float:
