@@ -178,13 +178,17 @@ class Dossier:
         if not before or now - clue.at < DEAD_END_WAIT_S:
             return None
         last = path.hops[before[-1].hop]
+        innocent = INNOCENT_DEAD_FLOW
         for candidate in (self._fabric.below if last.to_below else self._fabric.above)[last.switch]:
-            rivals = [old for old in self._clues.get(candidate, ()) if old.symptom is Symptom.DEAD_FLOW]
+            dead = [old.switches() for old in self._clues.get(candidate, ()) if old.symptom is Symptom.DEAD_FLOW]
+            rivals = [switches for switches in dead if UNKNOWN not in switches]
             if candidate in known or self._mirrors.is_dark(candidate):
                 return None
-            if any(UNKNOWN not in old.switches() and last.switch not in old.switches() for old in rivals):
+            if any(last.switch not in switches for switches in rivals):
                 return None
-        return replace(clue, places=before, innocent=INNOCENT_DEAD_END)
+            if rivals or not self._mirrors.clear(candidate, clue.at):  # it may have got that far unseen after all
+                innocent = INNOCENT_DEAD_END
+        return replace(clue, places=before, innocent=innocent)
 
 
 def _same_flow(one: Clue, other: Clue) -> bool:
