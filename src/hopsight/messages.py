@@ -90,7 +90,7 @@ class Break(NamedTuple):
     probes: int
     runs: int  # consecutive probes can share one mishap, so they are one piece of evidence
     probe_ids: list[int]  # a few of them
-    skipped: bool = False  # the switch's own numbering shows that it made no further copy of these
+    skipped: bool = False  # their ToR's own numbering shows that it did not pass these on to the host
 
 
 class Trail(NamedTuple):

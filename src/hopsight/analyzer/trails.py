@@ -5,7 +5,7 @@ from itertools import pairwise
 import numpy as np
 
 from hopsight.analyzer.join import hop_count, last_point, switch_at
-from hopsight.jit import hot, signed
+from hopsight.jit import hot, signed, step
 from hopsight.messages import Break, Trail
 from hopsight.plan import TRACER_TAG, Flow, Plan
 from hopsight.topology.fabric import Fabric
@@ -78,6 +78,14 @@ def _find_path(traces, routes, levels, path):
     return hops
 
 
+@step
+def _no_room_between(before, after, tor_in):
+    """Whether the ToR's numbers leave no room for two copies of the probe between these, as a host's would have."""
+    if signed(before["seen"]) >> tor_in & 3 != 3 or not signed(after["seen"]) >> tor_in & 1:
+        return False
+    return 2 <= (signed(after["sequence"]) - signed(before["sequence"])) & 0xFFFF <= 3
+
+
 @hot
 def _tally(traces, unanswered, numbered, smooth, points, casualties):
     """Returns the probes that entered the fabric, the casualties among them, `numbered` and `false_skips`."""
@@ -113,6 +121,10 @@ def _tally(traces, unanswered, numbered, smooth, points, casualties):
             skipped = (signed(traces[i + 1]["sequence"]) - signed(trace["sequence"])) & 0xFFFF == 1
             if seen >> (tor_in + 1):
                 pairs, false_skips = pairs + 1, false_skips + skipped
+        skipped &= last == tor_in
+        if numbered and 0 < i < count - 1 and _no_room_between(traces[i - 1], traces[i + 1], tor_in):
+            false_skips += last > tor_in
+            skipped |= tor_in - 2 <= last < tor_in
         good, changed = last_point(trace["intact"]), signed(trace["checked"] & ~trace["intact"])
         casualty = casualties[found]
         if changed >> (good + 1):
@@ -123,7 +135,7 @@ def _tally(traces, unanswered, numbered, smooth, points, casualties):
                 False,
             )
         elif unanswered[i]:
-            casualty["point"], casualty["until"], casualty["skipped"] = last, 0, skipped and last == tor_in
+            casualty["point"], casualty["until"], casualty["skipped"] = last, 0, skipped
         else:
             continue
         casualty["index"], found = i, found + 1

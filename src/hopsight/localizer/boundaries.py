@@ -74,6 +74,11 @@ class Path:
         for found in trail.breaks:
             self.lost_at[found.point] += found.probes * (not found.until)
 
+    @property
+    def tor(self) -> int:
+        """For a flow to a host."""
+        return self.hops[self._outward - 1].switch
+
     def switch_at(self, point: int) -> int:
         return self.hops[point // 2].switch
 

@@ -10,7 +10,7 @@ from hopsight.localizer.blame import Fault, Inquiry
 from hopsight.localizer.boundaries import UNKNOWN, Clue, Path, Symptom
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
-from hopsight.localizer.dossier import Dossier
+from hopsight.localizer.dossier import SURPRISE, Dossier
 from hopsight.localizer.experiments import cross_checks
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.verdict import LEAST_PROBES, Finding, Thresholds, decide, witnesses
@@ -50,8 +50,19 @@ class Detective:
         self._lingering: dict[Flow, float] = {}
         self._random = Random(0)
 
-    def read(self, trail: Trail, now: float) -> None:
-        path = Path(self._fabric, trail, self._mirrors.is_dark)
+    def read(self, trails: list[Trail], now: float) -> None:
+        """The bursts of one round. They were sent side by side, so its tours show how the mirrors did meanwhile."""
+        paths = [Path(self._fabric, trail, self._mirrors.is_dark) for trail in trails]
+        controls: dict[int, float] = {}
+        for tour in (path for path in paths if path.trail.flow.nic < 0):
+            for at, hop in enumerate(tour.hops):
+                if hop.switch >= self._fabric.first_tor:
+                    controls[hop.switch] = max(controls.get(hop.switch, 0.0), tour.miss_chance(2 * at))
+        for path in paths:
+            self._read(path, controls.get(path.tor, 1.0), now)
+
+    def _read(self, path: Path, tor_miss_chance: float, now: float) -> None:
+        trail = path.trail
         self._mirrors.watch(path, now)
         self._note_last_hop(path, now)
         self._wait_for_late_copies(path, now)
@@ -59,29 +70,33 @@ class Detective:
         for culprit in crossed:
             if culprit.is_rechecked_by(path):
                 culprit.saw_recheck(path)
-        known, trusted_from = [culprit for culprit in crossed if culprit.explains(now)], self._trusted_from(path)
+        known = [culprit for culprit in crossed if culprit.explains(now)]
+        trusted_from = self._trusted_from(path, tor_miss_chance)
         news = [
             clue
             for clue in self.dossier.clues_in(path, now)
-            if clue.found.point + 1 >= trusted_from or clue.symptom is Symptom.CORRUPTION
+            if clue.found.point + 1 >= trusted_from or clue.found.skipped or clue.symptom is Symptom.CORRUPTION
             if not explain_away(known, clue, self.dossier.background(), now)
         ]
         for clue in news:
             self._due |= dict.fromkeys((clue.symptom, switch) for switch in sorted(clue.switches() - {UNKNOWN}))
-        self.dossier.file(path, news, set(range(trusted_from)).union(*(culprit.shadow(path) for culprit in known)), now)
+        # Where the ToR numbers its copies, a drop on the way into it shows without any reply.
+        blind = set(range(trusted_from - 2 * (2 * trail.numbered > trail.sent)))
+        self.dossier.file(path, news, blind.union(*(culprit.shadow(path) for culprit in known)), now)
         for symptom in Symptom if trail.tag else ():
             if (case := self._cases.get((symptom, trail.tag - 1))) and case.rounds <= QUICK_ROUNDS:
                 case.busy_until = now
 
-    def _trusted_from(self, path: Path) -> int:
-        """The first place at which a drop is a clue. Only replies can show that a ToR's copies have stopped
-        altogether. Without them, a probe last seen short of its ToR may well have reached its host, and that
-        stretch is left to the tours."""
+    def _trusted_from(self, path: Path, tor_miss_chance: float) -> int:
+        """The first place at which a drop is a clue. Without replies, a probe last seen short of its ToR may well
+        have reached its host while the ToR's copies stopped, and that stretch is left to the tours. Unless far
+        more of them vanished on the way in than the ToR lost copies of a tour at the same time."""
         trail, tor_point = path.trail, 2 * path.trail.outward_hops - 2
-        if trail.flow.nic < 0:
+        vanished = sum(path.lost_at[tor_point - 2 : tor_point])
+        if trail.flow.nic < 0 or vanished > SURPRISE * tor_miss_chance * trail.sent:
             return 0
         silent_host = sum(path.lost_at[tor_point : tor_point + 2]) > trail.answered
-        return tor_point + 1 if silent_host or self._surveyor.is_troubled(path.switch_at(tor_point)) else 0
+        return tor_point + 1 if silent_host or self._surveyor.is_troubled(path.tor) else 0
 
     def _wait_for_late_copies(self, path: Path, now: float) -> None:
         """A burst that mattered, and was summed up before some switch's copies were in, is sent again to linger."""
@@ -204,8 +219,7 @@ class Detective:
         trail = clue.path.trail
         if trail.tag:
             return trail.tag - 1 not in clue.switches()
-        tor = clue.path.hops[trail.outward_hops - 1].switch
-        if trail.flow.nic >= 0 and self._surveyor.is_troubled(tor):
-            return tor not in clue.switches()
+        if trail.flow.nic >= 0 and self._surveyor.is_troubled(clue.path.tor):
+            return clue.path.tor not in clue.switches()
         crossed = clue.path.by_switch.keys() & self.culprits.keys()
         return any(self.culprits[switch].is_rechecked_by(clue.path) for switch in crossed)

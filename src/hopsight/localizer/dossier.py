@@ -36,9 +36,8 @@ class Dossier:
     def clues_in(self, path: Path, now: float) -> list[Clue]:
         trail = path.trail
         if trail.numbered:
-            tor = path.hops[trail.outward_hops - 1].switch
-            self._numbered[tor] += trail.numbered
-            self._false_skips[tor] += trail.false_skips
+            self._numbered[path.tor] += trail.numbered
+            self._false_skips[path.tor] += trail.false_skips
         clues = [self._loss(path, found, now) for found in trail.breaks if found.until or found.point != path.dead_at]
         if (dead_at := path.dead_at) is not None:
             found = max((found for found in trail.breaks if found.point == dead_at), key=lambda found: found.probes)
@@ -57,8 +56,7 @@ class Dossier:
             return None  # the host, or the prober, gets the benefit of the doubt
         spill = max(path.spill(reach), path.spill_together(found.point))
         if found.skipped:
-            tor = path.switch_at(found.point)
-            spill *= min(1.0, (2 * self._false_skips[tor] + 3) / (self._numbered[tor] + 1))
+            spill *= min(1.0, (2 * self._false_skips[path.tor] + 3) / (self._numbered[path.tor] + 1))
         places = [place for place in reach.places if place.weight >= NEGLIGIBLE]
         clue = Clue(Symptom.LOSS, now, path, found, places, spill / path.trail.sent)
         return clue if found.probes >= SURPRISE * spill and UNKNOWN not in clue.switches() else None

@@ -19,10 +19,11 @@ from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Order, Post
 from hopsight.plan import LOWEST_PORT, Burst, Flow
 from hopsight.records import AlertEvent, Coverage, Tally
 from hopsight.site import Site
+from hopsight.topology.routes import tour_through
 from hopsight.wire.probe import ID_BYTES
 
 SURVEY_S, RECHECK_S, WARM_UP_S, ASLEEP_S, HANDOVER_LIFE_S = 0.5, 1.0, 1.2, 5.0, 5.0
-LONGEST_RECHECK, STARVED_RACK_DROPS, MOST_STARVED_RACKS = 4000, 3, 40
+LONGEST_RECHECK, STARVED_RACK_DROPS, MOST_STARVED_RACKS, CONTROL_PROBES = 4000, 3, 40, 200
 IDLE_RECHECKS = 0.15  # once a switch has been seen clean; if its fault returns, the scouts say so too
 
 
@@ -86,9 +87,8 @@ class Localizer:
         match message:
             case messages.Trails(trails):
                 self.counters["trails"] += len(trails)
-                for trail in trails:
-                    if trail.sent and max(trail.switches) < len(self._site.fabric):
-                        self._detective.read(trail, now)
+                switches = len(self._site.fabric)
+                self._detective.read([trail for trail in trails if trail.sent and max(trail.switches) < switches], now)
             case messages.MirrorHealth() if len(message.copies) == len(self._site.fabric):
                 self._mirrors.count(message, now)
                 self._nodes[sender] = message.counters
@@ -162,15 +162,18 @@ class Localizer:
         self._book.append(self._book.latest[name].model_copy(update=cleared))
 
     def _watch_starved_racks(self) -> None:
-        """Scouts say nothing about a rack whose hosts are slow, so its host ports are tested with marked probes."""
+        """Scouts say nothing about a rack whose hosts are slow, so its host ports are tested with marked probes.
+        A tour that bounces off the ToR meanwhile shows whether its mirror is working."""
         fabric, orders = self._site.fabric, defaultdict[int, list[Burst]](list)
         tors = [] if self._site.rates.capped else self._surveyor.starved_racks().tolist()
         for tor in self._random.sample(tors, min(len(tors), MOST_STARVED_RACKS)):
             nic = self._random.randrange(*fabric.rack_start[tor - fabric.first_tor :][:2].tolist())
             flow = Flow(self._random.randrange(LOWEST_PORT, 65536), ID_BYTES, nic)
-            orders[tor % len(fabric.prober_names)].append(
-                Burst(flow, int(STARVED_RACK_DROPS / self._site.promise.loss))
-            )
+            control = flow._replace(nic=-1, waypoints=tuple(tour_through(fabric, [tor], self._random)))
+            orders[tor % len(fabric.prober_names)] += [
+                Burst(flow, int(STARVED_RACK_DROPS / self._site.promise.loss)),
+                Burst(control, CONTROL_PROBES),
+            ]
         for prober, bursts in orders.items():
             self._order(prober, Order(bursts, linger=True))
 

@@ -77,6 +77,30 @@ def test_a_black_hole_that_looks_like_the_hosts_leaves_its_tor_not_healthy(rate:
     assert not record.firing
 
 
+def test_a_small_black_hole_is_found_where_no_copy_shows_the_next_hop() -> None:
+    hole = {"at": 1, "kind": "blackhole", "switch": "tor-0-1", "rate": 0.01, "direction": "up"}
+    assert not simulate(scenario_of(hole)).problems
+
+
+def test_a_black_hole_that_eats_its_copies_is_not_pinned_on_the_switch_before_it() -> None:
+    hole = {"at": 1, "kind": "blackhole", "switch": "leaf-0-1", "rate": 0.01, "direction": "up", "eats_mirror": True}
+    assert not simulate(scenario_of(hole)).problems
+
+
+AT_HOST_PORTS = {"kind": "loss", "switch": "tor-0-1", "direction": "down", "stage": "egress", "eats_mirror": True}
+
+
+def test_a_tor_that_eats_everything_for_its_hosts_is_told_from_a_dead_rack_with_no_mirror() -> None:
+    dead = {"at": 1, "kind": "host_down", "rack": "tor-1-1", "share": 1}
+    flickers = [{"at": at, "for": 0.7, "kind": "mirror_off", "switch": "tor-1-1"} for at in range(1, 10)]
+    assert not simulate(scenario_of(AT_HOST_PORTS | {"at": 1, "rate": 1}, dead, *flickers)).problems
+
+
+def test_a_tors_numbers_show_what_it_ate_while_its_hosts_are_stalled() -> None:
+    stall = {"at": 0, "kind": "host_stall", "rack": "tor-0-1", "share": 1, "delay_ms": [500, 12000], "drop": 0.2}
+    assert not simulate(scenario_of(stall, AT_HOST_PORTS | {"at": 1, "rate": 0.001})).problems
+
+
 REFIRED = pytest.mark.xfail(reason="the coverage check misses that an alert resolved and fired again within 6 s")
 
 

@@ -54,7 +54,7 @@ class Background:
             for _ in range(self._chance.poisson(self._weather.leads_per_s * STEP_S)):
                 bursts += self._lead()
             for prober, burst in bursts:
-                self._detective.read(self._trail(prober, burst), now)
+                self._detective.read([self._trail(prober, burst)], now)
             self._detective.work(now)
             self._detective.culprits.clear()  # or a switch named once could not be named again
             if now % SURVEY_S == 0:
