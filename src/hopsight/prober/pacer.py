@@ -13,6 +13,7 @@ class Pacer:
         self.pace = 1.0  # the share of the planned scouts and tours to send
         self.notice_s = NOTICE_S  # a probe is overdue once one sent this much later has been answered
         self.hiccup_at = -np.inf  # the last sign that probes were held up or dropped before the first switch
+        self.deaf_at = -np.inf  # when nothing at all had come back for a while, as when the prober is cut off
         self.congested = False
         self._hiccups, self._behind, self._was_slow = 0, False, False
 
@@ -22,6 +23,8 @@ class Pacer:
             self.notice_s = min(1.3 * self.notice_s, LONGEST_NOTICE_S)
         if hiccups > self._hiccups or now - horizon > LAGGING_S:
             self._hiccups, self.hiccup_at = hiccups, now
+        if now - horizon > CHOKED_S:
+            self.deaf_at = now
 
     def finished_round(self, behind_s: float) -> None:
         self._behind = behind_s > BEHIND_S

@@ -99,6 +99,10 @@ class Prober:
     def _was_smooth(self, sent: Round) -> bool:
         return self._pacer.hiccup_at < sent.starts_at - WATCH_S
 
+    def _was_sound(self, sent: Round) -> bool:
+        """Whether every reply that reached this machine was heard."""
+        return self._own_drops() == sent.own_drops and self._pacer.deaf_at <= sent.starts_at + SLICE_S
+
     def _own_drops(self) -> int:
         return self._wire.overflows() + self.counters["sends_failed"]
 
@@ -107,7 +111,7 @@ class Prober:
         match message:
             case messages.Traced(first, paths) if first in self._rounds:
                 sent = self._rounds[first]
-                if sent.plan.has_evidence and self._own_drops() == sent.own_drops:
+                if sent.plan.has_evidence and self._was_sound(sent):
                     missing, _ = unanswered(sent.rows[: sent.plan.marked])
                     self._post.send(ANALYZER, sender, messages.Heard(first, missing, self._was_smooth(sent)))
                 self._conclude(sent, paths)
@@ -264,7 +268,7 @@ class Prober:
         self._retire(sent)
         self._flights.ring.release(sent.first)
         del self._rounds[sent.first]
-        sound = self._own_drops() == sent.own_drops
+        sound = self._was_sound(sent)
         return messages.RoundReport(sent.first, sent.plan.encode(), missing, late, sound, self._was_smooth(sent))
 
     def _report_watch(self, now: float) -> None:
