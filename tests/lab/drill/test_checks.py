@@ -193,6 +193,19 @@ def test_a_broken_record_is_caught(checker, complaint, breakage):
     assert not verdict_on(record).held
 
 
+@pytest.mark.parametrize(("healthy_at", "rightly"), [(19, False), (20, True), (21, True), (22, False)])
+def test_a_switch_may_be_called_healthy_only_between_its_two_alerts(healthy_at, rightly):
+    record = sound_record()
+    firing, _, resolved = record.alerts
+    record.alerts[2:] = [
+        replace(resolved, seen_at=19.5),
+        replace(firing, seq=4, seen_at=21.5),
+        replace(resolved, seq=5),
+    ]
+    change(record.coverage, healthy_at, faulty=frozenset())
+    assert bool(list(coverage.check(record))) != rightly
+
+
 @pytest.mark.parametrize(("failed", "excused"), [(["store-0"], False), (["store-0", "store-2"], True)])
 def test_only_the_loss_of_the_quorum_excuses_lateness(failed, excused):
     record = sound_record()

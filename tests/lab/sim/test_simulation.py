@@ -101,12 +101,9 @@ def test_a_tors_numbers_show_what_it_ate_while_its_hosts_are_stalled() -> None:
     assert not simulate(scenario_of(stall, AT_HOST_PORTS | {"at": 1, "rate": 0.001})).problems
 
 
-REFIRED = pytest.mark.xfail(reason="the coverage check misses that an alert resolved and fired again within 6 s")
-
-
 @pytest.mark.parametrize(
     ("name", "seed"),
-    [("quiet", 0), ("whisper", 0), pytest.param("mixed", 0, marks=REFIRED), ("innocent", 0), ("innocent", 1)],
+    [("quiet", 0), ("whisper", 0), ("mixed", 0), ("innocent", 0), ("innocent", 1)],
 )
 def test_a_random_scenario_keeps_the_promises(name: str, seed: int) -> None:
     assert not simulate(CAMPAIGNS[name](seed)).problems

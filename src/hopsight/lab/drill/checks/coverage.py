@@ -46,9 +46,8 @@ def _never_wrongly_healthy(record: Record, downtime: Downtime) -> Iterator[str]:
         for silence in record.mirrors_off:
             if downtime.deadline(silence.start, NOTICE_S) <= now <= silence.end:
                 unseen |= silence.switches
-        open_now = {
-            s for s in healthy & alerted if all(record.is_open(s, now + d) for d in (-ALERT_LAG_S, ALERT_LAG_S))
-        }
+        moments = (now - ALERT_LAG_S, now, now + ALERT_LAG_S)  # between the outer two it may resolve and fire again
+        open_now = {s for s in healthy & alerted if all(record.is_open(s, at) for at in moments)}
         for wrong, why in (
             (unseen - reading.unobserved - (reading.faulty & alerted), "has no mirror but is not called unobserved"),
             (healthy & record.layout.unmirrored, "has no mirror but is called healthy"),
