@@ -72,10 +72,6 @@ class History:
                 return AlertPage(events, cursor + len(events))
             self._bell.wait(rung, min(left_s, ALERT_RECHECK_S))
 
-    def alerts_end(self) -> int:
-        """The cursor from which only new events follow."""
-        return times_written(self._etcd.read(get(keys.ALERT_COUNTER))[0])
-
     def acknowledge(self, switch: str, by: str, note: str | None = None, seq: int | None = None) -> AlertEvent:
         """The durable `acknowledged` event. An alert is acknowledged once: a repeat returns the first.
 
