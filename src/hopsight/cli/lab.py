@@ -45,12 +45,20 @@ def _field(text: str) -> tuple[str, object]:
 
 @app.command()
 def inject(
-    kind: Annotated[str, typer.Argument(help="Any kind of a scenario's events that is not a process failure.")],
+    kind: Annotated[str, typer.Argument(help="loss, blackhole, host_stall, mirror_off...: see docs/drills.md.")],
     fields: Annotated[list[str], typer.Argument(help="Its fields as in a scenario, each as FIELD=VALUE.")],
     seconds: Annotated[float | None, typer.Option("--for", help="End it after this long.")] = None,
     folder: Folder = LOCAL_LAB,
 ) -> None:
-    """Start an event now, such as: loss switch=tor-0-1 rate=0.001 direction=down --for 20"""
+    """Start an event now. For example:
+
+    loss switch=tor-0-1 rate=0.001 direction=down --for 20
+    blackhole switch=spine-0-1 rate=0.05
+    corruption switch=leaf-1-0 rate=0.02
+    switch_down switch=leaf-0-1
+    host_stall rack=tor-1-2 'delay_ms=[200, 6000]'
+    mirror_off switch=tor-0-3
+    """
     from hopsight.lab.scenario import ProcessFailure, parse_event
 
     event = parse_event({"at": 0, "for": seconds, "kind": kind} | dict(map(_field, fields)), "event")
