@@ -52,6 +52,8 @@ arithmetic does not know: switches whose background differs, and copies that go 
 The arithmetic is on the high side, by 2.6 times over the three loose runs, by ten at threshold 2, and by four
 in the small test (8.8 predicted, 2 observed). That is more
 than chance. The likely reason, not tested, is that the detective gives up on a case after a clean burst or two.
+Seeds 0 to 5 of the small test gave 2, 2, 1, 1, 2 and 1 alarms: 9 where 53 were predicted. So the arithmetic is a
+ceiling and no forecast, and the test's demand for at least a third of it cannot be met.
 
 **The whole fleet-day has not been run.** It is the command's default, and takes about two core-hours; the run
 above was stopped after four fleet hours. No run of this length could show one alarm a month: that rests on the
