@@ -29,13 +29,11 @@ def far_socket(accepted: socket.socket) -> int:
 
 
 def family_of(pid: int) -> Iterator[int]:
-    """A process and its descendants. Looking through every process, for each call, held up the healthy nodes."""
+    """A process and what its main thread has started. Looking at every process, or every thread, is too slow."""
     yield pid
     with suppress(OSError):
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            with suppress(OSError):
-                for child in Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split():
-                    yield from family_of(int(child))
+        for child in Path(f"/proc/{pid}/task/{pid}/children").read_bytes().split():
+            yield from family_of(int(child))
 
 
 def sockets_of(pids: Iterable[int]) -> set[int]:

@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -33,7 +34,8 @@ class Relay:
         self._listeners: list[socket.socket] = []
         self._calls: WeakSet[_Call] = WeakSet()
         self._cut: set[str] = set()
-        self._changed = threading.Condition()
+        self._changed, self._looking = threading.Condition(), threading.Lock()
+        self._looked_at: dict[str, float] = {}
 
     def forward(self, node: str, advertised_port: int, port: int) -> None:
         listener = socket.create_server((LOOPBACK, advertised_port), backlog=512)
@@ -97,9 +99,16 @@ class Relay:
             return self._changed.wait_for(lambda: self._cut.isdisjoint(call.ends))
 
     def _mark_calls_from(self, node: str) -> None:
-        leaders = [group for group, name in self._process_groups().items() if name == node]
-        owned = sockets_of(pid for leader in leaders for pid in family_of(leader))
-        with self._changed:
-            for call in self._calls:
-                if call.caller_socket in owned:
-                    call.ends.add(node)
+        """One look serves every call that was waiting for it. A look for each would slow healthy nodes' calls
+        until they timed out and called again."""
+        asked_at = time.monotonic()
+        with self._looking:
+            if self._looked_at.get(node, 0) > asked_at:
+                return
+            self._looked_at[node] = time.monotonic()
+            leaders = [group for group, name in self._process_groups().items() if name == node]
+            owned = sockets_of(pid for leader in leaders for pid in family_of(leader))
+            with self._changed:
+                for call in self._calls:
+                    if call.caller_socket in owned:
+                        call.ends.add(node)
