@@ -61,7 +61,7 @@ def rehearse_analyzer() -> None:
     silent, lost, (passed, missed) = np.ones(4, bool), np.arange(4, dtype=np.uint32), np.zeros((2, 2), np.uint32)
     trails_of(fabric, 0, PLAN, traces, silent, True)
     tally_mirrors(traces, silent, routes, fabric.egress, fabric.levels, passed, missed)
-    judge(traces, silent, lost, True, True, fabric.egress, fabric.levels, passed > missed, np.zeros(4, np.uint8))
+    judge(traces, silent, lost, True, True, fabric.egress, fabric.levels, np.zeros(2, np.int8), np.zeros(4, np.uint8))
     keep_paths(traces, lost, routes, fabric.levels)
     trains.rehearse()
     tap.rehearse()

@@ -22,12 +22,14 @@ OUTCOME_OF = np.array(
     np.uint8,
 )
 SURE_PASSES, SURE_MISS_SHARE, MOST_USUAL_MISS_SHARE = 3, 0.035, 0.15
+FAILING, WORKING, UNTESTED = range(3)
 
 
 def working_mirrors(passed: np.ndarray, missed: np.ndarray, usual_miss_share: float) -> np.ndarray:
-    """The switches at which a missing copy means something: in this round they lost no more than is usual."""
+    """A missing copy means something only at a switch that, in this round, lost no more of them than is usual."""
     share = SURE_MISS_SHARE + 1.5 * min(usual_miss_share, MOST_USUAL_MISS_SHARE)
-    return (passed >= SURE_PASSES) & (missed <= 1 + share * passed) & (missed < passed // 2)
+    working = (passed >= SURE_PASSES) & (missed <= 1 + share * passed) & (missed < passed // 2)
+    return np.where(passed > 0, working, UNTESTED).astype(np.int8)
 
 
 @hot
@@ -61,12 +63,13 @@ def _ending(traces, unanswered, i, sound, smooth, egress, levels, working):
         return CHANGED
     if tor < 0 or last > host_side:
         return ON_WAY_HOME if sound and last < 2 * hop_count(trace, levels) - 1 else AT_PROBER
-    sure = working[tor]
+    sure = working[tor] == WORKING
     if last == host_side:
         return AT_HOST if sure else BEFORE_UNSURE_MIRROR
     if last == host_side - 1 and egress[tor] == EGRESS_NONE:
         return BEFORE_UNSURE_MIRROR
-    return BEFORE_SURE_MIRROR if sure else BEFORE_UNSURE_MIRROR
+    # If no probe of the round got as far as the ToR, it would take two silent mirrors in a row to mislead us.
+    return BEFORE_SURE_MIRROR if sure or (working[tor] == UNTESTED and last < host_side - 3) else BEFORE_UNSURE_MIRROR
 
 
 @hot

@@ -90,6 +90,12 @@ class Path:
         return min(1.0, (missed + 3 + 2 * math.sqrt(missed)) / (passed + 3))
 
     @property
+    def beside_host(self) -> range:
+        """The places at which a drop would be put down to the host, so that clean probes there prove nothing."""
+        last = max(point for point in self.points if point < 2 * self._outward)
+        return range(last + 1, 2 * self._outward + 1) if self.trail.flow.nic >= 0 else range(0)
+
+    @property
     def dead_at(self) -> int | None:
         """The furthest point that any probe reached, if none of the burst came back."""
         trail = self.trail

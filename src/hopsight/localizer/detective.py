@@ -81,7 +81,7 @@ class Detective:
         for clue in news:
             self._due |= dict.fromkeys((clue.symptom, switch) for switch in sorted(clue.switches() - {UNKNOWN}))
         # Where the ToR numbers its copies, a drop on the way into it shows without any reply.
-        blind = set(range(trusted_from - 2 * (2 * trail.numbered > trail.sent)))
+        blind = {*range(trusted_from - 2 * (2 * trail.numbered > trail.sent)), *path.beside_host}
         self.dossier.file(path, news, blind.union(*(culprit.shadow(path) for culprit in known)), now)
         for symptom in Symptom if trail.tag else ():
             if (case := self._cases.get((symptom, trail.tag - 1))) and case.rounds <= QUICK_ROUNDS:
