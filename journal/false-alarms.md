@@ -47,7 +47,7 @@ arithmetic does not know: switches whose background differs, and copies that go 
 | 2e-6 | 0 | 1 | 48.5 | 21 |
 | 2e-6 | 2 | 1 | 10.0 | 1 |
 | 2e-6 | 4 | 1 | 1.7 | 1 |
-| 2e-6 | 17 | 4 | 0.00002 | 0 |
+| 2e-6 | 17 | 24 | 0.0001 | 0 |
 
 The arithmetic is on the high side, by 2.6 times over the three loose runs, by ten at threshold 2, and by four
 in the small test (8.8 predicted, 2 observed). That is more
@@ -55,8 +55,7 @@ than chance. The likely reason, not tested, is that the detective gives up on a 
 Seeds 0 to 5 of the small test gave 2, 2, 1, 1, 2 and 1 alarms: 9 where 53 were predicted. So the arithmetic is a
 ceiling and no forecast, and the test's demand for at least a third of it cannot be met.
 
-**The whole fleet-day has not been run.** It is the command's default, and takes about two core-hours; the run
-above was stopped after four fleet hours. No run of this length could show one alarm a month: that rests on the
+The fleet-day saw 500,000 background drops and took nine minutes on eight cores. No run of this length could show one alarm a month: that rests on the
 arithmetic, and on its being on the safe side where it can be checked. The trails have no stalled hosts and no
 bursts of lost copies; the `innocent` campaign in [simulator.md](simulator.md) has those.
 

@@ -22,6 +22,7 @@ OUTCOME_OF = np.array(
     np.uint8,
 )
 SURE_PASSES, SURE_MISS_SHARE, MOST_USUAL_MISS_SHARE = 3, 0.035, 0.15
+COMPANY = 3
 FAILING, WORKING, UNTESTED = range(3)
 
 
@@ -50,15 +51,27 @@ def tally_mirrors(traces, unanswered, routes, egress, levels, passed, missed):
 
 
 @step
+def _left_in_company(traces, unanswered, i):
+    """Our own side drops whole trains. So was this probe deep inside a run of its kind, all of which left a trace?
+    A tracer or a lone tour may have been a train by itself."""
+    if not COMPANY <= i < len(traces) - COMPANY:
+        return False
+    in_burst = in_census = True
+    for other in range(i - COMPANY, i + COMPANY + 1):
+        if other != i and unanswered[other] and not traces[other]["seen"]:
+            return False
+        in_burst &= traces[other]["flow"] == traces[i]["flow"]
+        in_census &= traces[other]["route"] < 0 and (other == i or traces[other]["flow"] != traces[other - 1]["flow"])
+    return in_burst or in_census
+
+
+@step
 def _ending(traces, unanswered, i, sound, smooth, egress, levels, working):
     trace = traces[i]
     last, tor = last_point(trace["seen"]), trace["tor"]
     host_side = 2 * signed(trace["outward_hops"]) - 1
     if last < 0:
-        for neighbour in (max(i - 1, 0), min(i + 1, len(traces) - 1)):
-            if not (sound and smooth) or (unanswered[neighbour] and not traces[neighbour]["seen"] and neighbour != i):
-                return NEVER_ENTERED
-        return BEFORE_SURE_MIRROR
+        return BEFORE_SURE_MIRROR if sound and smooth and _left_in_company(traces, unanswered, i) else NEVER_ENTERED
     if last_point(trace["checked"]) > last_point(trace["intact"]):
         return CHANGED
     if tor < 0 or last > host_side:

@@ -1,5 +1,7 @@
 """How well each switch is watched, from what the probers say was answered, and where to add tours."""
 
+from collections import deque
+
 import numpy as np
 
 from hopsight.localizer.mirrors import Mirrors
@@ -32,6 +34,7 @@ class Surveyor:
         self.carrying = np.ones(len(fabric), bool)  # some probe that had to cross it was answered
         self.top_up = np.zeros(len(fabric), np.float32)
         self.surveyed_at = -np.inf
+        self._recent_rates = deque([self._rate], maxlen=3)
 
         goal, planned = site.rates.needed * site.probing.headroom, site.rates.rack_rate(np.diff(fabric.rack_start))
         through = np.minimum(goal, self._spread(planned)) if site.rates.capped else np.full(len(fabric), goal)
@@ -90,6 +93,7 @@ class Surveyor:
         self._troubled_for = (self._troubled_for + seconds) * (prompt < TROUBLED_SHARE * sent)
         self._slow_at[slow > 0.02 * sent] = now
         self._last_hop *= np.exp(-seconds / 5)
+        self._recent_rates.append(self._rate)
         self.surveyed_at = now
 
     def is_troubled(self, tor: int) -> bool:
@@ -105,9 +109,10 @@ class Surveyor:
     ) -> Coverage:
         fabric, mirrors, needed = self._site.fabric, self._mirrors, self._site.rates.needed
         last_hop = now - self._last_hop_at < LINGER_S
+        rate = np.max(self._recent_rates, axis=0)  # one count falls short whenever probers hand racks over
         reasons = np.zeros(len(fabric), np.uint8)
         for where, reason in (  # the last that applies is the one given
-            (self._rate < needed, Reason.too_few_probes),
+            (rate < needed, Reason.too_few_probes),
             (self.starved_racks(), Reason.hosts_not_answering),
             (last_hop, Reason.last_hop_loss),
             (now - self.unlocated_at < LINGER_S, Reason.loss_not_located),
@@ -120,7 +125,7 @@ class Surveyor:
             ([fabric.number[name] for name in in_maintenance if name in fabric.number], Reason.maintenance),
         ):
             reasons[where] = reason
-        floors = np.minimum(1.0, self._site.promise.loss * needed / np.maximum(self._rate, 1e-9))
+        floors = np.minimum(1.0, self._site.promise.loss * needed / np.maximum(rate, 1e-9))
         floors[~self._probed | mirrors.silent | (reasons == Reason.maintenance)] = 1.0
         return Coverage(
             reasons,

@@ -30,6 +30,11 @@ def test_a_loose_threshold_raises_about_the_predicted_alarms(site: Site) -> None
     assert predicted / 3 <= counts["alarms"] <= 3 * predicted
 
 
+def test_the_arithmetic_bounds_the_alarms_at_a_loose_threshold(site: Site) -> None:
+    counts = Background(site, Weather(2e-6, 10), Thresholds(fault=-2, switch=-1), seed=0).run(900)
+    assert counts["alarms"] <= counts["first_bursts"] * alarms_per_burst(2e-6, FIRST_BURST, HOPS, -2)
+
+
 def test_ten_times_the_background_raises_no_alert(site: Site) -> None:
     counts = Background(site, Weather(2e-5, 10), Thresholds(), seed=0).run(30)
     assert counts["drops"] > 300
