@@ -45,7 +45,7 @@ def trails_of(
         )
         points, casualties = np.zeros((4, 2 * len(path) + 1), np.int64), np.empty(count, CASUALTY)
         tor = fabric.nic_switch[flow.nic]
-        numbered = bool(flow.nic >= 0 and fabric.erspan[tor] >= 2 and fabric.egress[tor])
+        numbered = 1 + bool(fabric.egress[tor]) if flow.nic >= 0 and fabric.erspan[tor] >= 2 else 0
         sent, found, pairs, false_skips = _tally(traces[span], unanswered[span], numbered, smooth, points, casualties)
         breaks: dict[tuple[int, int, bool], list[int]] = {}
         for point, until, skipped, index in casualties[:found].tolist():
@@ -79,16 +79,18 @@ def _find_path(traces, routes, levels, path):
 
 
 @step
-def _no_room_between(before, after, tor_in):
-    """Whether the ToR's numbers leave no room for two copies of the probe between these, as a host's would have."""
-    if signed(before["seen"]) >> tor_in & 3 != 3 or not signed(after["seen"]) >> tor_in & 1:
+def _no_room_between(before, after, tor_in, copies):
+    """Whether the ToR's numbers leave no room for the `copies` of a probe that it passed on between these two."""
+    every = (1 << copies) - 1
+    if signed(before["seen"]) >> tor_in & every != every or not signed(after["seen"]) >> tor_in & 1:
         return False
-    return 2 <= (signed(after["sequence"]) - signed(before["sequence"])) & 0xFFFF <= 3
+    return copies <= (signed(after["sequence"]) - signed(before["sequence"])) & 0xFFFF < 2 * copies
 
 
 @hot
 def _tally(traces, unanswered, numbered, smooth, points, casualties):
-    """Returns the probes that entered the fabric, the casualties among them, `numbered` and `false_skips`."""
+    """Returns the probes that entered the fabric, the casualties among them, and a Trail's `numbered` and
+    `false_skips`. The argument `numbered` is how many numbered copies the ToR makes of a probe that it passes on."""
     count, tor_in = len(traces), 2 * signed(traces[0]["outward_hops"]) - 2
     traceless, outward = 0, (4 << tor_in) - 1
     for i in range(count):
@@ -118,12 +120,12 @@ def _tally(traces, unanswered, numbered, smooth, points, casualties):
         # If the next probe's ingress copy has the very next number, the ToR made no copy in between.
         skipped = False
         if numbered and i + 1 < count and (seen & signed(traces[i + 1]["seen"])) >> tor_in & 1:
-            skipped = (signed(traces[i + 1]["sequence"]) - signed(trace["sequence"])) & 0xFFFF == 1
-            if seen >> (tor_in + 1):
+            skipped = numbered == 2 and (signed(traces[i + 1]["sequence"]) - signed(trace["sequence"])) & 0xFFFF == 1
+            if seen >> (tor_in + numbered - 1):
                 pairs, false_skips = pairs + 1, false_skips + skipped
         skipped &= last == tor_in
-        if numbered and 0 < i < count - 1 and _no_room_between(traces[i - 1], traces[i + 1], tor_in):
-            false_skips += last > tor_in
+        if numbered and 0 < i < count - 1 and _no_room_between(traces[i - 1], traces[i + 1], tor_in, numbered):
+            false_skips += last >= tor_in + numbered - 1
             skipped |= tor_in - 2 <= last < tor_in
         good, changed = last_point(trace["intact"]), signed(trace["checked"] & ~trace["intact"])
         casualty = casualties[found]

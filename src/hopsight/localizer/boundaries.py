@@ -89,6 +89,12 @@ class Path:
             passed, missed = self.by_switch[self.switch_at(point)]
         return min(1.0, (missed + 3 + 2 * math.sqrt(missed)) / (passed + 3))
 
+    def miss_chance_if_numbered(self, point: int) -> float:
+        """Beside probes that the ToR was seen to number, its copies need no reply to vouch for them."""
+        if point != 2 * self._outward - 2:
+            return self.miss_chance(point)
+        return min(self.miss_chance(point), (self.trail.sent - self.trail.copies[point] + 3) / self.trail.sent)
+
     @property
     def beside_host(self) -> range:
         """The places at which a drop would be put down to the host, so that clean probes there prove nothing."""
