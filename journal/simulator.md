@@ -70,14 +70,28 @@ took 19.9 s before and 7.9 s after.
 A wrong guess: "the wire bears out only 29 of its 40 probes" for a dead switch looked like the localizer's fault.
 Those probes had no row of ground truth at all, so the recorder is now emptied eight times a second, not once.
 
+## Four blind spots at the ToR
+
+The table above was measured before these changes. Each time below is from one scenario.
+
+| miss | cause | change | time to alert |
+| --- | --- | --- | --- |
+| 1% of 5-tuples black-holed on a ToR's way up | no copy shows the next hop, so each dead flow was given a 2% chance of being innocent, more than the fault's own share: 11 of them scored 5.7 of the 17 needed | the chance is the usual 0.01% once every possible next hop has been seen mirroring since, and has no dead flow of its own | never, now 4.1 s |
+| a ToR eats everything for its hosts, with the copies | we took it to look just like a dead rack under a stopped mirror. It does not: the ToR still copies tours | a starved rack's burst goes with a *control*, 200 probes that bounce off the ToR in the same slices. Probes that vanish on the way in count if they are 4 times what the control lost in copies. A control from another moment would not do, since mirrors flicker | never, now 3.0 s |
+| the same at 0.1%, while the hosts are stalled | far fewer probes are lost than copies | a copy that is lost later has used up a number, and one never made has not. If the numbers of the probes before and after leave no room, the ToR never passed this one on. Probes that did pass measure how often that misleads | 1.9 s, and 2.8 s with no egress copies; `quiet` seed 4 was missed and is not |
+| a ToR eats replies on its uplinks, with the copies | to a host's probes that is the host's silence, and `quiet` seed 27 had no tour followed up there in 10 s | from the third round of marked bursts at a rack, a bounce is added. Putting it in place of a host's burst lost a race with a stall in seed 7 | never, now in time |
+
+After all four, `campaign quiet --runs 32` has 508 of 511 in time and no false alert; the three misses are case 1 below.
+Eight scenarios made to turn the first three against a sound ToR (a leaf or its link at fault, mostly above a stalled or dead rack)
+all named the leaf, alone or with its peer.
+
 ## Still wrong
 
-1. **Loss only at a ToR's host ports, while those hosts are stalled** (23 of the 24 misses at 0.1%). Tours do not
-   reach those ports, and with no replies a missing copy cannot be told from a missing probe.
-   In 15 the ToR ate the copies too; with ERSPAN 2 or 3, its sequence numbers on
-   the probes before and after could decide those. The campaigns keep drawing these cases.
-2. **A ToR that eats everything on its way to its hosts, with the copies** (all four misses at other rates). It
-   looks like a dead rack under a mirror that has just stopped.
+1. **Loss only at a ToR's host ports, while those hosts are stalled, with ERSPAN 1** (`quiet` seeds 20 and 22). Tours
+   do not reach those ports, there are no numbers, and with no replies a missing copy cannot be told from a missing
+   probe. The rack is reported as `hosts_not_answering`. The campaigns keep drawing these cases.
+2. **In a pod of two leaves, a ToR's fault can be read as one on each leaf.** In one run of `quiet` seed 7 the margin
+   stayed near 8.5 of the 9 needed for 10 s, while the clues went from 62 to 128.
 3. **A short list of evidence may have more than one wrong probe**, though the switch is right: 3 alerts at 0.1%
    and 7 at 0.01%. Those looked into were drops by a faulty neighbour.
 4. Not explained: `quiet` seed 65 (17 s) and `whisper` seed 16 (one clue in 47 s; never alerted).

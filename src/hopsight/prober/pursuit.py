@@ -27,6 +27,7 @@ SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING, FLOOD = 3, 3, 600, 500, 24
 LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, INSIST_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 1.0, 30.0
 LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
 FLOOD_SHARE, REROUTE_GAP_S = 6e-5, 0.5  # leads for each scout; background loss makes a quarter of that
+UNSETTLED_WEAR = 1.5  # two rounds of marked bursts have not settled it
 URGENT, ORDINARY, SPARE = 0.0, 0.1, 0.5  # how much of an allowance each kind of need must leave
 
 
@@ -226,8 +227,11 @@ class Pursuit:
         fabric, tor = self._fabric, lead.place
         nics = range(*fabric.rack_start[tor - fabric.first_tor :][:2])
         flows = [Flow(self._port(), lead.flow.payload, pick(nics, self.random)) for _ in range(SIBLINGS)]
-        if fabric.egress[tor] == EGRESS_NONE:  # then only a bounce tells the ToR's loss from its hosts'
-            flows[0] = flows[0]._replace(nic=-1, waypoints=tuple(tour_through(fabric, [tor], self.random)))
+        # With no egress copy, or if the ToR eats replies with their copies, only a bounce tells its loss from a host's.
+        no_egress = bool(fabric.egress[tor] == EGRESS_NONE)
+        if no_egress or self._wear[tor] > UNSETTLED_WEAR:
+            bounce = flows[0]._replace(nic=-1, waypoints=tuple(tour_through(fabric, [tor], self.random)))
+            return [bounce, *flows[no_egress:]]
         return flows
 
     def _length(self, drops: int, loss: float = 0.0) -> int:
