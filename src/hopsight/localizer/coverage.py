@@ -6,7 +6,6 @@ import numpy as np
 
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.messages import Watch
-from hopsight.plan import Flow
 from hopsight.records import Coverage, Notice, Reason
 from hopsight.site import Site
 
@@ -28,7 +27,7 @@ class Surveyor:
         self._racks, self._rack_at = np.zeros((racks, 3)), np.full(racks, -np.inf)
         self._troubled_for = np.zeros(racks)
         self._slow_at = np.full(racks, -np.inf)
-        self._last_hop, self._last_dead_flow = np.zeros(len(fabric)), dict[int, Flow]()
+        self._last_hop, self._dead_flow_at = np.zeros(len(fabric)), np.full(len(fabric.nic_address), -np.inf)
         self._last_hop_at, self.unlocated_at = np.full((2, len(fabric)), -np.inf)
         self._rate, self._probed = np.zeros(len(fabric)), np.zeros(len(fabric), bool)
         self.carrying = np.ones(len(fabric), bool)  # some probe that had to cross it was answered
@@ -52,10 +51,10 @@ class Surveyor:
         if self._last_hop[tor] >= LAST_HOP_LOSSES:
             self._last_hop_at[tor] = now
 
-    def died_on_last_hop(self, tor: int, flow: Flow, now: float) -> None:
-        """One dead flow is a stalled host. Several, in a rack that answers, may be a black hole at the ToR."""
-        if flow != self._last_dead_flow.get(tor) and not self.is_troubled(tor):
-            self._last_dead_flow[tor] = flow
+    def died_on_last_hop(self, tor: int, nic: int, now: float) -> None:
+        """Dead flows to one NIC are a stalled host. To several, in a rack that answers, they may be a black hole."""
+        if now - self._dead_flow_at[nic] > LINGER_S and not self.is_troubled(tor):
+            self._dead_flow_at[nic] = now
             self.lost_on_last_hop(tor, DEAD_FLOW_LOSSES, now)
 
     def _spread(self, by_rack: np.ndarray) -> np.ndarray:

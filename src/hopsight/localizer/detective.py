@@ -117,7 +117,7 @@ class Detective:
             return
         host_side = max(point for point in path.points if point < 2 * trail.outward_hops)
         if path.dead_at == host_side:
-            self._surveyor.died_on_last_hop(path.switch_at(host_side), trail.flow, now)
+            self._surveyor.died_on_last_hop(path.switch_at(host_side), trail.flow.nic, now)
         if trail.answered <= trail.sent / 2:
             return
         singles = sum(f.runs for f in trail.breaks if f.point == host_side and 2 * f.runs > f.probes)
