@@ -13,6 +13,7 @@ from hopsight.messages import ANALYZER, Clerk, Post
 from hopsight.records import Intent, Outcome, Seal
 
 SURVEY_S, STANDBY_S, ORPHAN_S, ORPHAN_STAGGER_S = 1.0, 0.5, 5.9, 0.3
+HEAD_START_S = 1.0  # for batches open when this process starts: after a full restart, they have waited already
 MOST_WAITING = 20_000
 _NONE = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
 
@@ -25,6 +26,7 @@ class Sealer:
         self._open_since: dict[int, float] = {}
         self._adopted: set[int] = set()
         self._writing, self._survey_at, self._now = 0, 0.0, 0.0
+        self._head_start_s = HEAD_START_S
 
     def seal(self, seal: Seal) -> None:
         self._waiting.append(seal)
@@ -52,7 +54,8 @@ class Sealer:
         now, self._survey_at = self._now, self._now + SURVEY_S
         if isinstance(batches, Exception):
             return
-        self._open_since = {batch: self._open_since.get(batch, now) for batch in batches}
+        self._open_since = {batch: self._open_since.get(batch, now - self._head_start_s) for batch in batches}
+        self._head_start_s = 0.0
         self._adopted &= self._open_since.keys()
         for batch, (due, seal) in list(self._in_reserve.items()):
             if batch not in self._open_since or due <= asked_at:

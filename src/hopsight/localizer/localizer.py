@@ -35,7 +35,6 @@ class Localizer:
         self._site, self._post, self._clerk, self._thresholds = site, post, clerk, thresholds or Thresholds()
         self.counters: Counter[str] = Counter()
         self._book = AlertBook(notary, self._alert_changed)
-        self._nodes: dict[str, dict[str, float]] = {}
         self._handed_over: dict[int, tuple[float, float]] = {}  # for each switch: when told, and when it last lost
         self._random, self._publishing = Random(0), False
         self._now = self._surveyed_at = self._rechecked_at = 0.0
@@ -49,6 +48,7 @@ class Localizer:
             self._site.fabric, self._mirrors, self._surveyor, self._order, self._accuse, self._thresholds
         )
         self._active_since = np.inf
+        self._nodes: dict[str, dict[str, float]] = {}
         self._book.wanted.clear()
         self._book.silenced.clear()
         for event in self._book.latest.values():
