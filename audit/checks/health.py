@@ -22,7 +22,8 @@ def the_unwatched_is_never_healthy(record: Record) -> Findings:
     for event in record.events_of("mirror_off") + [
         f for f in record.faults if "peer" not in f or f["switch"] not in links
     ]:
-        spans.append((event["switch"], f"has {event['kind']}", event["started_at"] + LIMIT_S, event["ended_at"]))
+        onset = at["ended"] if event["switch"] == MAINTAINED else event["started_at"]
+        spans.append((event["switch"], f"has {event['kind']}", onset + LIMIT_S, event["ended_at"]))
     readings = record.answers["coverage"]
     for switch, why, start, end in spans:
         during = [row for row in readings if start < row["asked_at"] and row["seen_at"] < end]
