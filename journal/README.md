@@ -27,4 +27,5 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [lab.md](lab.md), [drills.md](drills.md) | the stand-in network, and how drills are run and checked |
 | [real-packets.md](real-packets.md), [topology-reload.md](topology-reload.md) | GRE, real interfaces and a Linux Clos; changing the topology |
 | [api.md](api.md), [console.md](console.md), [notifications.md](notifications.md) | what the engineer sees, and how it reaches them |
+| [audit.md](audit.md) | the promises checked from outside, and what that found |
 | [setup.md](setup.md) | two commands without root |
