@@ -251,4 +251,7 @@ def list_unanswered(rows, missing, late):
 def unanswered(rows: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     missing, late = np.empty(len(rows), np.uint32), np.empty(len(rows), np.uint32)
     missed, slow = list_unanswered(rows, missing, late)
-    return missing[:missed].copy(), late[:slow].copy()
+    late, late_rows = late[:slow], rows[late[:slow]]
+    # No host delays a tour. Where one came late, so did its slice, and the hosts are not to blame.
+    held_up = late_rows["slice"][late_rows["target"] < 0]
+    return missing[:missed].copy(), late[~np.isin(late_rows["slice"], held_up)] if len(held_up) else late.copy()
