@@ -28,7 +28,8 @@ LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, INSIST_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 
 LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
 FLOOD_SHARE, REROUTE_GAP_S = 6e-5, 0.5  # leads for each scout; background loss makes a quarter of that
 UNSETTLED_WEAR = 1.5  # two rounds of marked bursts have not settled it
-URGENT, ORDINARY, SPARE = 0.0, 0.1, 0.5  # how much of an allowance each kind of need must leave
+# How much of an allowance each kind of need must leave. The last steps to an alert may overdraw it.
+URGENT, ORDINARY, SPARE = -0.5, 0.1, 0.5
 
 
 @dataclass
@@ -270,7 +271,7 @@ class Pursuit:
 
     def age(self, seconds: float, congested: bool) -> None:
         """A congested wire makes false leads, and following those would congest it further."""
-        self._pace = max(0.1, self._pace / 2) if congested else min(1.0, self._pace + 0.25)
+        self._pace = max(0.35, 0.7 * self._pace) if congested else min(1.0, self._pace + 0.25)
         self._heat *= np.exp(-seconds / HEAT_S)
         self._wear *= np.exp(-seconds / 5)
         # A lead that is shed wastes the scouts that found it, but a long burst on a clear path does their work too.
