@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [false-alarms.md](false-alarms.md) | the thresholds, derived and checked |
 | [simulator.md](simulator.md) | thousands of faults in virtual time, beside the published rule |
 | [overload.md](overload.md) | Larkfield on one machine; what gives way first |
+| [results.md](results.md) | the last runs of every drill, failures included |
 | [first-version.md](first-version.md) | the yardstick commit and its figures |
 
 | keeping it | |

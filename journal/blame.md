@@ -42,6 +42,7 @@ Each was a case of trusting a measurement beyond what it measured.
 | a ToR under a leaf whose fault had just ended | one burst's drops fitted both; the leaf's many clean crossings *afterwards* cleared it | clean probes clear a neighbour only while the loss is seen again, in a later burst |
 | a border, while a prober was cut off | the prober heard no replies just as the border's copies went to a dead analyzer | a round during which nothing at all came back for 0.4 s is not evidence |
 | a leaf's link to a bad ToR that has no egress copies | probes to hosts counted as clean crossings, though their drops are always put down to the host | a place where a drop is no clue counts no crossings |
+| a ToR with silent hosts (in the simulator) | one late copy of 170 made its ingress the flow's furthest point | a dead flow is a clue only if a quarter of it was seen there |
 
 And one miss: both leaves of a pod had open alerts, which explained away a ToR's new fault. A fault now explains only
 the side and directions that it was found on, and only while its rechecks still lose.

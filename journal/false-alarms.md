@@ -59,8 +59,8 @@ The fleet-day saw 500,000 background drops and took nine minutes on eight cores.
 arithmetic, and on its being on the safe side where it can be checked. The trails have no stalled hosts and no
 bursts of lost copies; the `innocent` campaign in [simulator.md](simulator.md) has those.
 
-**Nor has the hour at ten times the background.** It took more than a core-second for each second of the fleet, and
-no stretch was finished. The made-up probers have no allowance, so they may overstate what the detective orders;
+**The hour at ten times the background was not finished.** Fifteen stretches of 75 s, 0.3 fleet hours, raised no alarm,
+and took about four core-seconds for each second of the fleet. The made-up probers have no allowance, so they may overstate what the detective orders;
 if not, one localizer cannot keep up with such a fleet. On 620 switches, 30 s of it raised no alert.
 
 On a fabric of 18 switches with real packets, eight runs of 40 s at five and ten times the background raised no

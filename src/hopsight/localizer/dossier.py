@@ -44,7 +44,9 @@ class Dossier:
             dead = Clue(Symptom.DEAD_FLOW, now, path, found, [], INNOCENT_DEAD_FLOW)
             dead.places = path.reach(dead_at, lambda point: 0.0).places
             # Short of the host, a dead flow's other breaks are only its lost copies.
-            clues = [*clues] if not dead.places else [dead]
+            # If few of its probes showed even at the furthest point, the next may simply have missed them all.
+            seen_well = dead_at < 0 or 4 * trail.copies[dead_at] >= trail.sent
+            clues = [*clues] if not dead.places else [dead] * seen_well
         return [clue for clue in clues if clue]
 
     def _loss(self, path: Path, found: Break, now: float) -> Clue | None:
