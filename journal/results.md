@@ -13,13 +13,14 @@
 | `bf0a7c1` | not measured | 300 | 0.73, 2.88, 3.92 s | 10.3 | pass |
 | `a0a558b` | 160 s | 299 | 1.08, 7.83, 10.5 s | 11.0 | **fail** |
 | `a0a558b` | 799 s | 262 | 3.81 s, never | 10.8 | **fail**, also on coverage and one alert's evidence |
+| `e694e6e` | not measured | 300 | 0.64, 2.22, 2.94 s | 10.1 | pass |
 
 None had a false alert, or an outcome missing, repeated or late. The system took about 9 GB and was ready in 15 to 20 s.
 
 The tail is not the wait for a first drop. In the `bf0a7c1` run the two slowest pursuits, 3.2 and 3.8 s, began five to
 seven seconds after a killed analyzer came back, while a prober was shedding. `a0a558b` lets cross-checks overdraw their
-allowance and keeps more focus under congestion. It has run only on a starved host, so **whether it helps or harms is
-not known**. That is the first thing to measure, then the analyzer's return.
+allowance and keeps more focus under congestion. It has had one good run on a quiet machine and two bad ones on a
+starved host, which is too few to say whether it helps. That is the first thing to measure, then the analyzer's return.
 
 `headroom.yaml`, once, at `d09c114`: 16.8 M copies a second for 65 s, no outcome late.
 
