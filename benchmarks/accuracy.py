@@ -2,6 +2,9 @@
 
     python benchmarks/accuracy.py --plot docs/time-to-alert.png
 
+To share the work among N machines, run `--part K --parts N --save K.json` on each, for K from 0, and then give
+all those files as arguments, with `--plot`.
+
 It exits 0 if 99.9% of the faults at 0.1% were alerted within 10 s, 99% of those at 0.01% within 90 s, and no
 healthy switch was named. `hopsight campaign NAME --seed N` replays any scenario that it lists.
 """
@@ -9,13 +12,15 @@ healthy switch was named. `hopsight campaign NAME --seed N` replays any scenario
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Annotated
 
 import numpy as np
 import typer
 from baseline import Baseline
 from matplotlib.figure import Figure
+from pydantic import ConfigDict, TypeAdapter
 
 from hopsight.lab.drill.checks.evidence import false_alerts
 from hopsight.lab.drill.record import Alert, Record
@@ -30,6 +35,16 @@ OURS, PUBLISHED, WITH_BURSTS = "hopsight", "published rule", "published rule, gi
 MUST_BE_IN_TIME = {"quiet": 0.999, "whisper": 0.99}
 
 
+@dataclass(frozen=True)
+class Result:
+    campaign: str
+    seed: int
+    scores: dict[str, tuple[list[Timing], int]]  # for each method, its timings and how many healthy switches it named
+
+
+RESULTS = TypeAdapter(list[Result], config=ConfigDict(ser_json_inf_nan="constants"))
+
+
 def jobs(name: str, faults: int, first_seed: int) -> Iterator[tuple[str, int]]:
     for seed in itertools.count(first_seed):
         if faults <= 0:
@@ -38,8 +53,7 @@ def jobs(name: str, faults: int, first_seed: int) -> Iterator[tuple[str, int]]:
         yield name, seed
 
 
-def compare(job: tuple[str, int]) -> tuple[str, dict[str, tuple[list[Timing], int]]]:
-    """For each method, its timings and how many healthy switches it named."""
+def compare(job: tuple[str, int]) -> Result:
     name, seed = job
     rules = {PUBLISHED: Baseline(with_bursts=False), WITH_BURSTS: Baseline(with_bursts=True)}
 
@@ -56,7 +70,7 @@ def compare(job: tuple[str, int]) -> tuple[str, dict[str, tuple[list[Timing], in
         names = simulation.site.fabric.names
         alerts = [Alert(names[switch], 1, "firing", "loss", None, None, [], at) for at, switch in rule.alerts()]
         records[method] = replace(records[OURS], alerts=alerts, final_alerts=[])
-    return name, {method: score(record) for method, record in records.items()}
+    return Result(name, seed, {method: score(record) for method, record in records.items()})
 
 
 def score(record: Record) -> tuple[list[Timing], int]:
@@ -92,14 +106,12 @@ def draw(timings: dict[str, list[Timing]], path: Path) -> None:
     figure.savefig(path, dpi=110)
 
 
-def main(quiet: int = 3000, whisper: int = 300, rates: int = 200, seed: int = 0, plot: Path | None = None) -> None:
-    """The options say how many faults: at 0.1%, at 0.01%, and at other rates."""
-    wanted = {"quiet": quiet, "whisper": whisper, "rates": rates}
+def report(results: list[Result], plot: Path | None) -> bool:
+    """Whether the goals were met."""
     timings: defaultdict[str, defaultdict[str, list[Timing]]] = defaultdict(lambda: defaultdict(list))
     wronged: Counter[tuple[str, str]] = Counter()
-    every_job = [job for name, count in wanted.items() for job in jobs(name, count, seed)]
-    for name, scores in in_parallel(compare, every_job):
-        for method, (found, healthy) in scores.items():
+    for (name, _), result in sorted({(result.campaign, result.seed): result for result in results}.items()):
+        for method, (found, healthy) in result.scores.items():
             timings[name][method] += found
             wronged[name, method] += healthy
     held = True
@@ -115,7 +127,29 @@ def main(quiet: int = 3000, whisper: int = 300, rates: int = 200, seed: int = 0,
     if plot:
         methods_in_order = (OURS, PUBLISHED, WITH_BURSTS)
         draw({method: [t for found in timings.values() for t in found[method]] for method in methods_in_order}, plot)
-    raise typer.Exit(not held)
+    return held
+
+
+def main(
+    saved: Annotated[list[Path] | None, typer.Argument(help="Report on these files instead of simulating.")] = None,
+    quiet: Annotated[int, typer.Option(help="How many faults at 0.1%.")] = 3000,
+    whisper: Annotated[int, typer.Option(help="How many at 0.01%.")] = 300,
+    rates: Annotated[int, typer.Option(help="How many at other rates.")] = 200,
+    seed: Annotated[int, typer.Option(help="Each campaign's first seed.")] = 0,
+    part: Annotated[int, typer.Option(min=0, help="Which share of the scenarios to run.")] = 0,
+    parts: Annotated[int, typer.Option(min=1, help="How many shares there are.")] = 1,
+    save: Path | None = None,
+    plot: Path | None = None,
+) -> None:
+    if saved:
+        results = [result for path in saved for result in RESULTS.validate_json(path.read_bytes())]
+    else:
+        wanted = {"whisper": whisper, "rates": rates, "quiet": quiet}  # the longest first, so that cores end together
+        every_job = [job for name, count in wanted.items() for job in jobs(name, count, seed)]
+        results = list(in_parallel(compare, every_job[part::parts]))
+    if save:
+        save.write_bytes(RESULTS.dump_json(results, by_alias=True, exclude_unset=True))
+    raise typer.Exit(not report(results, plot))
 
 
 if __name__ == "__main__":

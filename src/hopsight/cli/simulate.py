@@ -12,7 +12,7 @@ app = typer.Typer()
 
 PROBLEMS_SHOWN = 20
 
-Campaign = StrEnum("Campaign", "quiet whisper rates mixed innocent")
+Campaign = StrEnum("Campaign", "quiet whisper rates stalled mixed innocent")
 
 
 @app.command(rich_help_panel=PANEL)
@@ -44,7 +44,7 @@ def simulate(
 
 @app.command(rich_help_panel=PANEL)
 def campaign(
-    name: Annotated[Campaign, typer.Argument(help="0.1% loss, 0.01%, other rates, other faults, or no fault at all.")],
+    name: Annotated[Campaign, typer.Argument(help="What is drawn: see docs/simulator.md.")],
     runs: Annotated[int, typer.Option(min=1, help="How many scenarios, with consecutive seeds.")] = 1,
     seed: Annotated[int, typer.Option(min=0, help="The first seed.")] = 0,
     out: Annotated[Path | None, typer.Option(help="Write each scenario that fails to this folder.")] = None,

@@ -58,6 +58,22 @@ def losses(name: str, rates: tuple[float, ...], most: int, gap_s: float, seed: i
     return _scenario(name, seed, random, shape, [*faults, *_surges(random, layout, faults)])
 
 
+def stalled(seed: int) -> Scenario:
+    """The hardest one in sixty of `quiet`'s faults: at a ToR's host ports, while every host there is stalled."""
+    random = Random(f"stalled {seed}")
+    layout = Layout(shape := draws.draw_shape(random, largest=3))
+    tors, events = layout.tiers["tor"], list[Event]()
+    for turn, tor in enumerate(random.sample(tors, 3)):
+        at = _moment(random, 5 + 6 * turn, 6 + 6 * turn)
+        fields = {"switch": tor, "rate": PROMISED_RATE, "at": at, "lasts": PROMISED_S}
+        fault = draw_fault(random, shape, **fields)
+        while not draws.at_host_ports(fault):
+            fault = draw_fault(random, shape, **fields)
+        surge = draws.draw_surge(random, tor, _moment(random, at - 5, at), PROMISED_S + 5)
+        events += [fault, surge.model_copy(update={"share": 1.0})]
+    return _scenario("stalled", seed, random, shape, events)
+
+
 def _odd_fault(random: Random, shape: Shape, switch: str, at: float) -> SwitchFault:
     """Rates are those at which enough matching probes cross the switch for an alert to be due in time."""
     layout = Layout(shape)
@@ -124,6 +140,7 @@ CAMPAIGNS: dict[str, Callable[[int], Scenario]] = {
     "quiet": partial(losses, "quiet", (PROMISED_RATE,), 24, 2.5),
     "whisper": partial(losses, "whisper", (0.0001,), 6, 1.0),
     "rates": partial(losses, "rates", OTHER_RATES, 12, 4.0),
+    "stalled": stalled,
     "mixed": mixed,
     "innocent": innocent,
 }

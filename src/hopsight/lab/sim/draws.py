@@ -24,6 +24,11 @@ def undecidable(fault: SwitchFault, shape: Shape) -> str | None:
     return None
 
 
+def at_host_ports(fault: SwitchFault) -> bool:
+    """For a ToR's fault: whether no tour meets it."""
+    return (fault.direction, fault.stage) in (("down", "egress"), ("up", "ingress"))
+
+
 def log_uniform(random: Random, low: float, high: float) -> float:
     return float(f"{math.exp(random.uniform(math.log(low), math.log(high))):.2g}")
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from hopsight.lab.drill.checks import coverage, detection, evidence, hosts
 from hopsight.lab.drill.record import Alert, Fault, Record, blames
 from hopsight.lab.scenario import SwitchFault
+from hopsight.lab.sim.draws import at_host_ports
 
 CHECKS = (evidence.check, hosts.check, detection.check, coverage.check)
 
@@ -48,8 +49,7 @@ def timings_of(record: Record) -> list[Timing]:
 
 
 def _timing(record: Record, fault: Fault, required: bool) -> Timing:
-    at_host_ports = (fault.spec.direction, fault.spec.stage) in (("down", "egress"), ("up", "ingress"))
-    behind_surge = at_host_ports and any(
+    behind_surge = at_host_ports(fault.spec) and any(
         fault.spec.switch in surge.switches and surge.start < fault.end and fault.start < surge.end
         for surge in record.host_trouble
     )
