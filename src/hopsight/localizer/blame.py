@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import kernel
+from hopsight.jit import kernel, step
 from hopsight.localizer.boundaries import LIKELY, NEGLIGIBLE, UNKNOWN, Clue, Hop, Symptom
 from hopsight.topology.fabric import Fabric
 
@@ -86,18 +86,15 @@ class Inquiry:
     ) -> None:
         self.clues, self.innocent = clues, innocent
         keys, weights = zip(*(_support(clue, traits) for clue in clues), strict=True)
-        packed, rows = np.unique(np.concatenate(keys), return_inverse=True)
-        cells = rows * len(clues) + np.repeat(np.arange(len(clues)), [len(some) for some in keys])
-        summed = np.bincount(cells, np.concatenate(weights), len(packed) * len(clues)).astype(np.float64)
-        table = np.stack(np.unravel_index(packed, (VALUES, 2, 8, VALUES, 2)), axis=1)
-        table[:, 3] -= VALUES // 2
-        kept = np.array([switch in suspects for switch in table[:, 0].tolist()], bool)
-        self._table = table = np.ascontiguousarray(table[kept])
-        self.weights = summed.reshape(-1, len(clues))[kept]
+        owners = np.arange(len(clues)).repeat([len(some) for some in keys])
+        table, self.weights = tabulate(
+            np.concatenate(keys), np.concatenate(weights), owners, np.array(sorted(suspects)), len(clues)
+        )
+        self._table = table
         self.exposures = exposure(table, np.array([clue.at for clue in clues]))
         if clues[0].symptom is Symptom.DEAD_FLOW:  # these are not among the crossings
             self.exposures += np.cumsum(self.weights[:, ::-1], axis=1)[:, ::-1]
-        self.exposures = np.maximum(self.exposures, 1.0)
+        np.maximum(self.exposures, 1.0, out=self.exposures)
         self.switch, self.trait, self.value = table[:, 0], table[:, 2], table[:, 3]
         self.penalty = PENALTIES[self.trait] + LARGE_PENALTY * table[:, 4]
         self._counts = np.array([clue.count for clue in clues], np.float64)
@@ -138,16 +135,31 @@ class Inquiry:
 
 
 @kernel
-def _best_fit(weights, exposures, counts, rates, shares):
+def tabulate(keys, weights, owners, suspects, clues):
+    """The suspects' theories among the packed `keys`, unpacked and in order, and each one's weight in each clue."""
+    switches = keys // (2 * 8 * VALUES * 2)
+    kept = np.flatnonzero(suspects[np.searchsorted(suspects[:-1], switches)] == switches)
+    packed = np.unique(keys[kept])
+    table, summed = np.empty((len(packed), 5), np.int64), np.zeros((len(packed), clues))
+    for at in kept:
+        summed[np.searchsorted(packed, keys[at]), owners[at]] += weights[at]
+    for row, key in enumerate(packed):
+        rest, value = divmod(key // 2, VALUES)
+        table[row] = rest // 16, rest // 8 % 2, rest % 8, value - VALUES // 2, key % 2
+    return table, summed
+
+
+@step
+def _best_fit(weights, exposures, counts, rates, shares, totals):
     """One theory's greatest gain over clues that already happen at `rates`: gain, share and first clue."""
     best, best_share, best_since = 0.0, 0.0, 0
-    for share in shares:
-        total = 0.0
-        for clue in range(len(counts) - 1, -1, -1):
-            if weights[clue] > 0:
-                total += counts[clue] * np.log1p(share * weights[clue] / rates[clue])
-                if total - share * exposures[clue] > best:
-                    best, best_share, best_since = total - share * exposures[clue], share, clue
+    totals[:] = 0.0
+    for clue in range(len(counts) - 1, -1, -1):
+        if weights[clue] > 0:
+            for at, share in enumerate(shares):
+                totals[at] += counts[clue] * np.log1p(share * weights[clue] / rates[clue])
+                if totals[at] - share * exposures[clue] > best:
+                    best, best_share, best_since = totals[at] - share * exposures[clue], share, clue
     return best, best_share, best_since
 
 
@@ -155,11 +167,12 @@ def _best_fit(weights, exposures, counts, rates, shares):
 def best_explanation(weights, exposures, counts, innocent, penalty, shares, most):
     rates, chosen, faults, score = innocent.copy(), np.zeros((most, 4)), 0, 0.0
     ceiling = np.full(len(weights), np.inf)  # a theory's gain only falls as others are added
+    totals = np.empty(len(shares))
     while faults < most:
         best = 0.0
         for row in range(len(weights)):
             if penalty[row] < np.inf and ceiling[row] - penalty[row] > best:
-                gain, share, since = _best_fit(weights[row], exposures[row], counts, rates, shares)
+                gain, share, since = _best_fit(weights[row], exposures[row], counts, rates, shares, totals)
                 ceiling[row] = gain
                 if gain - penalty[row] > best:
                     best = gain - penalty[row]

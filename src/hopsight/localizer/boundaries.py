@@ -9,6 +9,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -172,7 +173,7 @@ class Clue:
     at: float
     path: Path
     found: Break
-    places: list[Place]
+    places: list[Place]  # may be narrowed until it is filed; the cached properties are for after that
     innocent: float  # the rate, for each probe or flow, at which it would happen with no fault
     is_background: bool = False  # whether it is counted as what healthy switches lose
     support: tuple[np.ndarray, np.ndarray] | None = field(default=None, init=False)  # blame keeps its reading here
@@ -183,6 +184,19 @@ class Clue:
 
     def switches(self, least_weight: float = LIKELY) -> set[int]:
         return {self.path.hops[place.hop].switch for place in self.places if place.weight >= least_weight}
+
+    @cached_property
+    def likely(self) -> set[int]:
+        return self.switches()
+
+    @cached_property
+    def possible(self) -> set[int]:
+        return self.switches(NEGLIGIBLE) - {UNKNOWN}
+
+    @cached_property
+    def healthy_switches(self) -> float:
+        """How many switches' background loss would look like this."""
+        return max(1, sum(place.weight for place in self.places if place.side == AFTER))
 
     def silent_switches(self) -> set[int]:
         """For a dead flow, those beyond its last copy that no burst since has shown to be mirroring."""

@@ -125,7 +125,8 @@ class Detective:
         if 2 * singles >= trail.sent - trail.answered:
             self._surveyor.lost_on_last_hop(path.switch_at(host_side), singles, now)
 
-    def work(self, now: float, most_inquiries: int = 40) -> None:
+    def work(self, now: float, most_inquiries: int = 40) -> bool:
+        """Returns whether more is waiting to be weighed."""
         for key, case in list(self._cases.items()):
             if now - case.ordered_at > COLD_S:
                 del self._cases[key]
@@ -138,9 +139,10 @@ class Detective:
             del self._due[key]
             if inquiry := self.dossier.inquiry(symptom, switch, set(self.culprits), now):
                 self._weigh(inquiry, symptom, switch, now)
+        return bool(self._due)
 
     def _weigh(self, inquiry: Inquiry, symptom: Symptom, switch: int, now: float) -> None:
-        near = {switch}.union(*(clue.switches() for clue in inquiry.clues if switch in clue.switches()))
+        near = {switch}.union(*(clue.likely for clue in inquiry.clues if switch in clue.likely))
         score, faults = inquiry.explain()
         rivals = {inquiry.theory(fault).switch for fault in faults} | self.culprits.keys()
         faults = [fault for fault in faults if inquiry.theory(fault).switch in near]

@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 
 from hopsight.localizer.blame import Inquiry, is_large, trait_reader
-from hopsight.localizer.boundaries import AFTER, NEGLIGIBLE, UNKNOWN, Clue, Path, Place, Symptom
+from hopsight.localizer.boundaries import NEGLIGIBLE, UNKNOWN, Clue, Path, Place, Symptom
 from hopsight.localizer.crossings import FLOWS, PROBES, Crossings
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.messages import Break
@@ -18,6 +18,7 @@ MEMORY_S, MOST_CLUES = 25.0, 96
 # What a healthy switch is taken to lose until its peers have shown otherwise, and how many crossings that counts for.
 PRIOR_LOSS, PRIOR_CROSSINGS, BACKGROUND_MARGIN, BACKGROUND_S = 2e-6, 2e6, 1.5, 300.0
 INNOCENT_CORRUPTION, INNOCENT_DEAD_FLOW, INNOCENT_DEAD_END, DEAD_END_WAIT_S = 1e-6, 1e-4, 0.02, 3.0
+BACKGROUND_SLACK = 0.9  # a switch is cleared against a lower background, so that it stays so while that wavers
 LEAST_SHARE = 5  # times the background; a switch that loses less is not at fault
 SURPRISE = 4  # lost probes are a clue only if they are this many times what loss further on would leave here
 
@@ -30,6 +31,7 @@ class Dossier:
         self._lost, self._crossed = np.zeros(len(fabric)), self._crossings.probes
         self._numbered, self._false_skips = np.zeros((2, len(fabric)))
         self._background = PRIOR_LOSS
+        self._blameless: dict[tuple[Symptom, int], float] = {}  # as long as the background is at least this
 
     # Reading trails
 
@@ -82,7 +84,8 @@ class Dossier:
         for clue in clues:
             if clue.symptom is Symptom.LOSS:  # with no crossings to set against it, a theory there would cost nothing
                 clue.places = [place for place in clue.places if 2 * place.hop + place.side not in shadow]
-            for switch in clue.switches(NEGLIGIBLE) - {UNKNOWN}:
+            for switch in clue.possible:
+                self._blameless.pop((clue.symptom, switch), None)
                 self._clues[switch].append(clue)
                 del self._clues[switch][:-MOST_CLUES]
             if clue.symptom is Symptom.LOSS and clue.innocent < 1e-4:
@@ -137,28 +140,42 @@ class Dossier:
 
     def inquiry(self, symptom: Symptom, switch: int, known: set[int], now: float) -> Inquiry | None:
         """Everything that bears on a switch, on those that could be blamed instead, and on their own rivals."""
-        suspects, clues, reached = {switch}, dict[int, Clue](), set[int]()
+        suspects, clues, newest = {switch}, dict[int, Clue](), {switch}
         for ring in range(3):
-            for suspect in suspects - reached:
-                reached.add(suspect)
+            for suspect in newest:
                 for clue in self._clues.get(suspect, ()):
                     if clue.symptom is symptom and id(clue) not in clues and (read := self._reread(clue, known, now)):
                         clues[id(clue)] = read
-            if ring < 2:
-                suspects = suspects.union(*(clue.switches(NEGLIGIBLE) for clue in clues.values())) - {UNKNOWN}
+            rivals = set().union(*(clue.possible for clue in clues.values())) - suspects if ring < 2 else ()
+            if not (newest := {rival for rival in rivals if self._could_be_blamed(symptom, rival)}):
+                break
+            suspects |= newest
         if not clues:
             return None
-        own = sorted(clues.values(), key=lambda clue: (switch in clue.switches(), clue.at))[-2 * MOST_CLUES :]
-        ordered, least_share = sorted(own, key=lambda clue: clue.at), 0.0
-        innocent = np.array([clue.innocent for clue in ordered])
-        if symptom is Symptom.LOSS:
-            background = self.background()
-            innocent += [background * max(1, sum(p.weight for p in clue.places if p.side == AFTER)) for clue in ordered]
-            least_share = LEAST_SHARE * background
+        own = sorted(clues.values(), key=lambda clue: (switch in clue.likely, clue.at))[-2 * MOST_CLUES :]
+        return self._inquiry(symptom, sorted(own, key=lambda clue: clue.at), suspects, self.background())
+
+    def _could_be_blamed(self, symptom: Symptom, switch: int) -> bool:
+        """A theory gains most with no other beside it. If even so none of a switch's pays its penalty, it is in no
+        explanation, and that lasts until its next clue. So an inquiry does not spread through a healthy fleet."""
+        if symptom is Symptom.DEAD_FLOW:  # these are read anew each time
+            return True
+        if self._blameless.get((symptom, switch), np.inf) <= self.background():
+            return False
+        clues = [clue for clue in self._clues.get(switch, ()) if clue.symptom is symptom]
+        background = BACKGROUND_SLACK * self.background()
+        if clues and self._inquiry(symptom, clues, {switch}, background).explain(most=1)[1]:
+            return True
+        self._blameless[symptom, switch] = background
+        return False
+
+    def _inquiry(self, symptom: Symptom, clues: list[Clue], suspects: set[int], background: float) -> Inquiry:
+        background *= symptom is Symptom.LOSS
+        innocent = np.array([clue.innocent + background * clue.healthy_switches for clue in clues])
         column = FLOWS if symptom is Symptom.DEAD_FLOW else PROBES
         # A reset has no payload to corrupt.
         exposure = partial(self._crossings.exposure, column=column, outward_only=symptom is Symptom.CORRUPTION)
-        return Inquiry(ordered, innocent, suspects, self.traits, exposure, least_share)
+        return Inquiry(clues, innocent, suspects, self.traits, exposure, LEAST_SHARE * background)
 
     def _reread(self, clue: Clue, known: set[int], now: float) -> Clue | None:
         """A dead flow cannot measure the mirrors beyond its end, so it is read in the light of other bursts."""

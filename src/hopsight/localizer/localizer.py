@@ -69,7 +69,7 @@ class Localizer:
             self._active_since = self._surveyed_at = now
         for sender, message in letters:
             self._read(sender, message, now)
-        self._detective.work(now)
+        behind = self._detective.work(now)
         self._book.tick(now)
         if now - self._surveyed_at >= SURVEY_S:
             self._survey(now)
@@ -77,7 +77,7 @@ class Localizer:
             self._rechecked_at = now
             self._hand_over(now)
             self._recheck(now)
-        return now + 0.1
+        return now if behind else now + 0.1
 
     @property
     def _in_charge(self) -> bool:

@@ -55,7 +55,8 @@ class Background:
                 bursts += self._lead()
             for prober, burst in bursts:
                 self._detective.read([self._trail(prober, burst)], now)
-            self._detective.work(now)
+            while self._detective.work(now):
+                pass
             self._detective.culprits.clear()  # or a switch named once could not be named again
             if now % SURVEY_S == 0:
                 self._detective.dossier.age(now, SURVEY_S)
