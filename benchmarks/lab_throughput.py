@@ -3,13 +3,13 @@
     python benchmarks/lab_throughput.py core                  nanoseconds a probe, without sockets
     python benchmarks/lab_throughput.py sockets --probers 2   real processes, each prober at its full Larkfield rate
 
+The probes, and the faults and stalls under way, are those of a moment in the Larkfield drill.
 Probes are made once and sent again and again: the lab keeps nothing from one probe to the next.
 """
 
 import argparse
 import dataclasses
 import multiprocessing
-import select
 import tempfile
 import time
 from pathlib import Path
@@ -32,6 +32,15 @@ from hopsight.wire.trains import TRAIN, Packets, TrainReceiver, TrainSender
 
 SHAPE = {"pods": 200, "tors_per_pod": 50, "leaves_per_pod": 8, "spines_per_plane": 48, "borders": 16}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "mirror_duplicate": 0.001, "busy_hosts": 0.01}
+TROUBLE = [
+    *({"kind": "loss", "switch": f"tor-{pod}-7", "rate": 0.001, "direction": "down"} for pod in range(0, 200, 6)),
+    *({"kind": "loss", "switch": f"leaf-{pod}-3", "rate": 0.001, "direction": "up"} for pod in range(1, 200, 25)),
+    *({"kind": "loss", "switch": f"spine-{plane}-9", "rate": 0.001, "direction": "down"} for plane in (1, 5)),
+    *(
+        {"kind": "host_stall", "rack": f"tor-{pod}-9", "delay_ms": [200, 6000], "drop": 0.2}
+        for pod in range(2, 200, 25)
+    ),
+]
 LARKFIELD = Scenario.model_validate(
     {
         "duration": 60,
@@ -39,9 +48,11 @@ LARKFIELD = Scenario.model_validate(
         "cluster": {"probers": 8, "analyzers": 6},
         "noise": NOISE,
         "record": {"sample": 251},
+        "events": [{"at": 0} | event for event in TROUBLE],
     }
 )
-SLICE_S, SLICES = 0.01, 8
+SLICE_S, SLICES = 0.02, 10
+BUFFER_BYTES = 512 << 10  # what a prober writes before it sends
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,102 +61,116 @@ class Kind:
     per_second: float  # from all 8 probers
     payload_bytes: int
     marked: bool = False
-    tour: bool = False
+    bounces: int = -1  # of a tour, between a leaf and its ToRs
+    flows: int = 0  # of bursts, from each prober; 0 for a sweep
 
 
 MIX = [
-    Kind("small", 25e6, 8),
-    Kind("large", 1e6, 1200),
-    Kind("tour of 7 layers", 1e6, 8, tour=True),
     Kind("marked", 0.6e6, 512, marked=True),
-    Kind("marked small", 0.3e6, 8, marked=True),
+    Kind("marked small", 0.35e6, 8, marked=True, flows=4),
+    Kind("scout", 25e6, 8),
+    Kind("tour of 7 layers", 0.2e6, 8, bounces=0),
+    Kind("tour of 15 layers", 0.8e6, 8, bounces=4),
+    Kind("large scout", 0.4e6, 1460),
+    Kind("burst", 2e6, 8, flows=8),
 ]
 
 
 @kernel
-def _write_probes(data, offset, size, source, routes, tos, first_id):
+def _write_probes(data, offset, size, source, routes, ports, tos, first_id):
     """Each row of `routes` has the address of each layer, outermost first."""
     for probe in range(len(routes)):
         at, end = offset + probe * size, offset + (probe + 1) * size
         for layer, address in enumerate(routes[probe]):
             write_ip(data, at, end - at, tos, TCP if layer == routes.shape[1] - 1 else IP_IN_IP, source, address)
             at += 20
-        put32(data, at, (1024 + (first_id + probe) % 60_000) << 16 | 47011)
+        put32(data, at, ports[probe] << 16 | 47011)
         put32(data, at + 12, 0x5002_0000)
         put64(data, at + 20, first_id + probe)
         put16(data, at + 16, fold(word_sum(data, at - 8, end - at + 8) + TCP + end - at) ^ 0xFFFF)
 
 
-def _routes(fabric: Fabric, prober: int, kind: Kind, count: int, chance: np.random.Generator) -> np.ndarray:
-    """Rack by rack through the prober's own eighth of the fleet."""
-    share = len(fabric.nic_address) // len(fabric.prober_names)
-    nics = prober * share + np.sort(chance.integers(share, size=count))
-    if not kind.tour:
+def _routes(fabric: Fabric, prober: int, kind: Kind, turns: np.ndarray, chance: np.random.Generator) -> np.ndarray:
+    """Through the prober's own eighth of the fleet: scouts rack by rack, and the census NIC by NIC."""
+    share, hosts, count = len(fabric.nic_address) // len(fabric.prober_names), 20, len(turns)
+    laps, racks = np.divmod(turns, share // hosts)
+    nics = prober * share + (turns % share if kind.marked else racks * hosts + (laps + racks) % hosts)
+    if kind.bounces < 0:
         return fabric.nic_address[nics, None].astype(np.int64)
-    tors = fabric.nic_switch[nics]
-    sides = []
-    for _ in range(2):
-        plane = chance.integers(SHAPE["leaves_per_pod"], size=count)
-        leaf = fabric.number["leaf-0-0"] + (tors - fabric.first_tor) // SHAPE["tors_per_pod"] * 8 + plane
-        spine = SHAPE["borders"] + plane * 48 + chance.integers(48, size=count)
-        sides.append([chance.integers(SHAPE["borders"], size=count), spine, leaf])
-    switches = fabric.address[np.stack([*sides[0], tors, *reversed(sides[1])], axis=1)]
+    pods = (fabric.nic_switch[nics] - fabric.first_tor) // SHAPE["tors_per_pod"]
+    planes = chance.integers(8, size=(kind.bounces + 2, count))
+    leaves = fabric.number["leaf-0-0"] + pods * 8 + planes
+    tors = fabric.first_tor + pods * SHAPE["tors_per_pod"] + chance.integers(SHAPE["tors_per_pod"], size=leaves.shape)
+    spines = SHAPE["borders"] + planes[[0, -1]] * 48 + chance.integers(48, size=(2, count))
+    borders = chance.integers(SHAPE["borders"], size=(2, count))
+    middle = [switch for pair in zip(leaves, tors, strict=True) for switch in pair][:-1]
+    switches = fabric.address[np.stack([borders[0], spines[0], *middle, spines[1], borders[1]], axis=1)]
     return np.column_stack([switches, np.full(count, fabric.prober_address[prober])]).astype(np.int64)
 
 
-def make_slice(fabric: Fabric, prober: int, kinds: list[Kind], number: int) -> Packets:
-    """What one prober sends in SLICE_S."""
-    chance = np.random.default_rng([prober, number])
-    routes = [_routes(fabric, prober, kind, int(kind.per_second * SLICE_S / 8), chance) for kind in kinds]
-    trains = np.zeros(len(kinds), TRAIN)
-    trains["count"] = [len(route) for route in routes]
-    trains["size"] = [20 * route.shape[1] + 20 + kind.payload_bytes for kind, route in zip(kinds, routes, strict=True)]
-    lengths = trains["size"] * trains["count"]
-    trains["offset"], data = np.cumsum(lengths) - lengths, np.zeros(lengths.sum(), np.uint8)
-    for kind, route, (offset, size, _, _) in zip(kinds, routes, trains.tolist(), strict=True):
-        source, first_id = int(fabric.prober_address[prober]), int(chance.integers(1 << 40))
-        _write_probes(data, offset, size, source, route, 46 << 2 if kind.marked else 0, first_id)
-    return Packets(data, trains)
+def make_slice(fabric: Fabric, prober: int, kinds: list[Kind], number: int) -> list[Packets]:
+    """What one prober sends in SLICE_S, a bufferful at a time."""
+    chance, lots = np.random.default_rng([prober, number]), []
+    for kind in kinds:
+        count = int(kind.per_second * SLICE_S / 8)
+        turns, ports = number * count + np.arange(count), chance.integers(16384, 65536, count)
+        if kind.flows:
+            flow = np.arange(count) * kind.flows // count
+            turns, ports = chance.integers(1 << 20, size=kind.flows)[flow], ports[flow]
+        routes = _routes(fabric, prober, kind, turns, chance)
+        size, source = 20 * routes.shape[1] + 20 + kind.payload_bytes, int(fabric.prober_address[prober])
+        data, tos = np.zeros(size * count, np.uint8), 46 << 2 if kind.marked else 0
+        _write_probes(data, 0, size, source, routes, ports, tos, int(chance.integers(1 << 40)))
+        for first in range(0, count, most := BUFFER_BYTES // size):
+            lots.append(Packets(data, np.array([(first * size, size, min(most, count - first), 0)], TRAIN)))
+    return lots
 
 
-def time_core(fabric: Fabric, seconds: float) -> None:
+def time_core(fabric: Fabric, kinds: list[Kind], seconds: float) -> None:
     network, now = Network(LARKFIELD, fabric), 0.0
     network.recorder.start(0)
-    for name, kinds in [*((kind.name, [kind]) for kind in MIX), ("the whole mix", MIX)]:
-        slices = [make_slice(fabric, 0, kinds, number) for number in range(SLICES)]
-        spent = []
+    for index, event in enumerate(LARKFIELD.events):
+        network.events.begin(index, event, now)
+    for name, some in [*((kind.name, [kind]) for kind in kinds), ("all together", kinds)]:
+        slices = [make_slice(fabric, 0, some, number) for number in range(SLICES)]
+        spent, before = [], network.counters()
         for number in range(int(seconds / SLICE_S)):
-            began = time.perf_counter()
-            network.carry("prober-0", slices[number % SLICES], now)
-            now += SLICE_S
-            for _ in network.due(now):
-                pass
+            began, now = time.perf_counter(), now + SLICE_S
+            for packets in slices[number % SLICES]:
+                network.carry("prober-0", packets, now)
+                for _ in network.due(now):
+                    pass
             spent.append(time.perf_counter() - began)
         network.recorder.drain()
-        each_ns = 1e9 * np.median(spent) / slices[0].trains["count"].sum()
-        print(f"{name:18} {each_ns:7.1f} ns a probe, {8 * np.median(spent) / SLICE_S:5.2f} cores at Larkfield's rate")
+        after, all_ns = network.counters(), 1e9 * np.median(spent) * len(spent)
+        probes, copies = after.probes_sent - before.probes_sent, after.copies_sent - before.copies_sent
+        per_copy = f", {all_ns / copies:5.1f} ns a copy" if all(kind.marked for kind in some) else ""
+        cores = 8 * np.median(spent) / SLICE_S
+        print(f"{name:18} {cores:5.2f} cores at Larkfield's rate, {all_ns / probes:7.1f} ns a probe{per_copy}")
 
 
-def _send(fabric: Fabric, config: Config, prober: int, seconds: float) -> None:
-    slices = [make_slice(fabric, prober, MIX, number) for number in range(SLICES)]
+def _send(fabric: Fabric, config: Config, prober: int, kinds: list[Kind], seconds: float) -> None:
+    slices = [make_slice(fabric, prober, kinds, number) for number in range(SLICES)]
     sender, began = TrainSender(str(config.probers[f"prober-{prober}"].gateway)), time.monotonic()
     for number in range(int(seconds / SLICE_S)):
         time.sleep(max(0, began + number * SLICE_S - time.monotonic()))
-        sender.send(slices[number % SLICES])
+        for packets in slices[number % SLICES]:
+            sender.send(packets)
 
 
 def _count(receivers: list[TrainReceiver], until: float) -> np.ndarray:
     """Packets and trains that reach each receiver."""
     counts = np.zeros((len(receivers), 2), np.int64)
     while time.monotonic() < until:
-        for receiver in select.select(receivers, [], [], 0.1)[0]:
-            if packets := receiver.receive():
+        time.sleep(0.005)  # as in the system, no reader waits on its socket, so the lab wakes nobody
+        for receiver in receivers:
+            while packets := receiver.receive():
                 counts[receivers.index(receiver)] += packets.trains["count"].sum(), len(packets.trains)
     return counts
 
 
-def time_sockets(fabric: Fabric, folder: Path, probers: int, workers: int | None, seconds: float) -> None:
-    ports = Ports()
+def time_sockets(fabric: Fabric, folder: Path, kinds: list[Kind], options: argparse.Namespace) -> None:
+    ports, probers, seconds = Ports(), options.probers, options.seconds
     config = Config.model_validate(
         {
             "topology": folder / "topology.json",
@@ -164,10 +189,12 @@ def time_sockets(fabric: Fabric, folder: Path, probers: int, workers: int | None
     addresses = [*(p.replies for p in config.probers.values()), *(a.capture for a in config.analyzers.values())]
     receivers = [TrainReceiver(str(address)) for address in addresses]
     make_slice(fabric, 0, MIX, 0)
-    with Lab(LARKFIELD, config, folder, workers) as lab:
+    with Lab(LARKFIELD, config, folder, options.workers) as lab:
+        for index in range(len(LARKFIELD.events)):
+            lab.begin(index)
         processes = [psutil.Process(pid) for pid in lab.pids]
         senders = [
-            multiprocessing.get_context("fork").Process(target=_send, args=(fabric, config, prober, seconds))
+            multiprocessing.get_context("fork").Process(target=_send, args=(fabric, config, prober, kinds, seconds))
             for prober in range(probers)
         ]
         before = sum(sum(process.cpu_times()[:2]) for process in processes)
@@ -183,7 +210,9 @@ def time_sockets(fabric: Fabric, folder: Path, probers: int, workers: int | None
         print(f"memory {sum(process.memory_full_info().pss for process in processes) >> 20} MB")
     (replies, _), (copies, trains) = counts[:8].sum(axis=0), counts[8:].sum(axis=0)
     print(f"received {replies / seconds / 1e6:.2f} M replies/s and {copies / seconds / 1e6:.2f} M copies/s,", end=" ")
-    print(f"{copies / trains:.0f} copies a train; {sum(r.overflows() for r in receivers)} overflows on this side")
+    print(
+        f"{copies / max(trains, 1):.0f} copies a train; {sum(r.overflows() for r in receivers)} overflows on this side"
+    )
     print(f"{counters.probes_sent / seconds / 1e6:.2f} M probes/s in {cpu_s / seconds:.2f} cores:", end=" ")
     print(f"{1e9 * cpu_s / counters.probes_sent:.0f} ns a probe, {8 / probers * cpu_s / seconds:.1f} cores for all 8")
 
@@ -194,13 +223,15 @@ def main() -> None:
     parser.add_argument("--probers", type=int, default=8, help="how many of the 8 send")
     parser.add_argument("--workers", type=int, help="lab workers for each prober")
     parser.add_argument("--seconds", type=float, default=5)
+    parser.add_argument("--only", nargs="+", choices=[kind.name for kind in MIX], help="send just these kinds")
     options, topology = parser.parse_args(), topology_of(LARKFIELD)
+    kinds = [kind for kind in MIX if kind.name in (options.only or [kind.name])]
     if options.what == "core":
-        time_core(build_fabric(topology), options.seconds)
+        time_core(build_fabric(topology), kinds, options.seconds)
         return
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "topology.json").write_text(topology.model_dump_json())
-        time_sockets(build_fabric(topology), Path(folder), options.probers, options.workers, options.seconds)
+        time_sockets(build_fabric(topology), Path(folder), kinds, options)
 
 
 if __name__ == "__main__":

@@ -37,7 +37,7 @@ class Rig:
         common = {"src": self.addresses["prober-0"], "tos": MARK * marked}
         payload = self._next_id.to_bytes(8) + bytes(n % 256 for n in range(payload_bytes - 8))
         segment = TCP(sport=port or 1024 + self._next_id, dport=47011, flags="S", seq=0xFFFFFFF0)
-        packet = IP(dst=self.addresses[target], **common | header) / segment / payload
+        packet = IP(**{"dst": self.addresses[target]} | common | header) / segment / payload
         for switch in reversed(via):
             packet = IP(dst=self.addresses[switch], **common) / packet
         return bytes(packet)

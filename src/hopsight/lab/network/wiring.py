@@ -72,6 +72,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
             matched=zeros(events, np.int64, shared=True),
             truth=zeros(TRUTH_ROWS, t.TRUTH, shared=True),
             current=_one(t.CURRENT, dice=chance.integers(1 << 62)),
+            lane=t.Lane(*np.zeros((len(t.Lane._fields), t.LANE_PACKETS), np.int64)),
             reply_wheel=reply_wheel,
             copy_wheel=copy_wheel,
             to_probers=to_probers,

@@ -4,10 +4,13 @@ import math
 
 from hopsight.jit import hot, inner
 from hopsight.lab.network.dataplane.dice import tries_until
+from hopsight.lab.network.dataplane.express import TIERS, clear_scouts
 from hopsight.lab.network.dataplane.faults import corrupt, strike
 from hopsight.lab.network.dataplane.headers import (
     IP_BYTES,
     IP_IN_IP,
+    PROBE_ID_BYTES,
+    SMALLEST_PROBE_BYTES,
     TCP,
     TCP_BYTES,
     dscp,
@@ -19,15 +22,16 @@ from hopsight.lab.network.dataplane.headers import (
     tcp_checksum_holds,
     ttl,
 )
-from hopsight.lab.network.dataplane.hosts import RESET_BYTES, answer, become_reply
+from hopsight.lab.network.dataplane.hosts import RESET_BYTES, answer, become_reply, write_reset
 from hopsight.lab.network.dataplane.mirror import mirror, send_copies, stamp_copies
-from hopsight.lab.network.dataplane.routing import destination, look_ahead, next_hop
+from hopsight.lab.network.dataplane.routing import addressee, next_hop
 from hopsight.lab.network.dataplane.tables import (
     ANSWERED,
     CORRUPTED_ANSWERED,
     CORRUPTED_DROPPED,
     CORRUPTION,
     HOST_DROPPED,
+    LANE_PACKETS,
     LATE,
     MAX_PACKET_BYTES,
     NIC,
@@ -36,12 +40,11 @@ from hopsight.lab.network.dataplane.tables import (
     PROBER,
     SWITCH_DROPPED,
 )
-from hopsight.lab.network.dataplane.truth import blame, is_recorded, settle
+from hopsight.lab.network.dataplane.truth import blame, is_recorded, is_sampled, keep, settle
 from hopsight.lab.network.dataplane.waiting import TICK_S, let_go, next_time, schedule, take_due
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE
 from hopsight.wire.octets import copy_bytes, get64
 
-PROBE_ID_BYTES = 8
 STAMP_EVERY = 256
 LATE_AFTER_S, SLOW_WAIT_S = 1.0, 0.02
 
@@ -118,24 +121,36 @@ def _coast(net, here, behind, goal, flow):
 
 
 @inner
+def _has_room(outbox, size):
+    return outbox.used[0] + size <= len(outbox.data) and outbox.used[1] < len(outbox.trains)
+
+
+@inner
+def _post(outbox, prober, size, count, now):
+    """Adds to the outbox's trains the packets that were just written at its end."""
+    filled, trains = outbox.used
+    last = outbox.trains[max(trains - 1, 0)]
+    if trains and last["size"] == size and last.arrived_at == now and outbox.receivers[trains - 1] == prober:
+        last["count"] += count
+    else:
+        train = outbox.trains[trains]
+        train.offset, train["size"], train["count"], train.arrived_at = filled, size, count, now
+        outbox.receivers[trains], outbox.used[1] = prober, trains + 1
+    outbox.used[0] = filled + size * count
+
+
+@inner
 def _hand_over(net, prober, now):
     """The packet has reached a prober's port."""
     current, probe, outbox = net.current[0], net.probe[0], net.to_probers
-    size, (filled, trains) = current.end - current.start, outbox.used
+    size = current.end - current.start
     if probe.fate == ANSWERED and now - probe.sent_at >= LATE_AFTER_S:
         probe.fate = LATE
-    if filled + size > len(outbox.data) or trains == len(outbox.trains):
+    if not _has_room(outbox, size):
         net.tally[0].out_of_memory += 1
         return
-    last = outbox.trains[max(trains - 1, 0)]
-    if trains and last["size"] == size and last.arrived_at == now and outbox.receivers[trains - 1] == prober:
-        last["count"] += 1
-    else:
-        train = outbox.trains[trains]
-        train.offset, train["size"], train["count"], train.arrived_at = filled, size, 1, now
-        outbox.receivers[trains], outbox.used[1] = prober, trains + 1
-    copy_bytes(outbox.data, filled, net.frame, current.start, size)
-    outbox.used[0] = filled + size
+    copy_bytes(outbox.data, outbox.used[0], net.frame, current.start, size)
+    _post(outbox, prober, size, 1, now)
 
 
 @inner
@@ -156,7 +171,7 @@ def _route_of(net, at):
     """Where a header leads and how it hashes. Every switch would read the same, so it is read once."""
     if not is_sound(net.frame, at, net.current[0].end):
         return NONE, 0
-    return destination(net, net.frame, at), flow_hash(net.frame, at)
+    return addressee(net, net.frame, at), flow_hash(net.frame, at)
 
 
 @inner
@@ -176,7 +191,7 @@ def _travel(net, sender, now):
                     if leaves_at < math.inf and _hold(net, leaves_at):
                         return
                     break
-                goal, flow = destination(net, net.frame, 0), flow_hash(net.frame, 0)
+                goal, flow = addressee(net, net.frame, 0), flow_hash(net.frame, 0)
             ahead = net.nodes[here].switch
         elif tier == PROBER:
             if behind != NONE:
@@ -208,7 +223,7 @@ def _admit(net, size, sent_at):
     if payload < at + IP_BYTES + TCP_BYTES or payload + PROBE_ID_BYTES > size:
         return False
     current.start, current.innermost, current.end, current.leg = 0, at, size, PROBE_LEG
-    target = destination(net, net.frame, at)
+    target = addressee(net, net.frame, at)
     probe.probe_id, probe.sent_at = get64(frame, payload), sent_at
     probe.marked = dscp(frame, 0) == net.settings[0].dscp
     probe.nic = target - net.settings[0].first_nic if target != NONE and net.nodes[target].tier == NIC else NONE
@@ -216,20 +231,62 @@ def _admit(net, size, sent_at):
     return True
 
 
+@inner
+def _answer_cleared(net, prober, data, at, size, first, count, sent_at, now):
+    """Hosts answer the lane's packets from `first` on, up to one that is not clear or that is due to be lost."""
+    current, probe, outbox, nics = net.current[0], net.probe[0], net.to_probers, net.lane.nics
+    if nics[first] == NONE or not _has_room(outbox, LANE_PACKETS * RESET_BYTES):
+        return 0
+    packet, stop, to = first, min(count, first + (current.hops_until_loss - 1) // (2 * TIERS)), outbox.used[0]
+    recorded = is_recorded(net, sent_at)
+    probe.sent_at, probe.marked = sent_at, False
+    blame(net, ANSWERED, NONE, NONE)
+    while packet < stop and nics[packet] != NONE:
+        write_reset(outbox.data, to, data, at, at + size)
+        lower_ttl(outbox.data, to, TIERS)
+        probe_id = get64(data, at + IP_BYTES + TCP_BYTES)
+        if recorded and is_sampled(net, probe_id):
+            probe.probe_id, probe.nic = probe_id, nics[packet]
+            keep(net, probe)
+        packet, at, to = packet + 1, at + size, to + RESET_BYTES
+    if packet > first:
+        _post(outbox, prober, RESET_BYTES, packet - first, now)
+    current.hops_until_loss -= 2 * TIERS * (packet - first)
+    net.tally[0].recorded_fates += recorded * (packet - first)
+    return packet - first
+
+
+@inner
+def _carry_some(net, prober, data, start, size, count, sent_at, now):
+    """Takes up to LANE_PACKETS through the fabric, in their order. Says how many were probes."""
+    sender, packet, admitted = net.settings[0].first_prober + prober, 0, count
+    express = count > 1 and size >= SMALLEST_PROBE_BYTES and now - sent_at < LATE_AFTER_S
+    if express:
+        clear_scouts(net, sender, data, start, size, count, now)
+    while packet < count:
+        if express:
+            packet += _answer_cleared(net, prober, data, start + packet * size, size, packet, count, sent_at, now)
+        if packet < count:
+            copy_bytes(net.frame, 0, data, start + packet * size, size)
+            if _admit(net, size, sent_at):
+                _travel(net, sender, now)
+            else:
+                admitted -= 1
+            packet += 1
+    return admitted
+
+
 @hot
 def carry(net, prober, data, trains, now):
     """Takes a prober's packets through the fabric. What comes back is added to the probers' outbox."""
-    tally, sender = net.tally[0], net.settings[0].first_prober + prober
+    tally = net.tally[0]
     if net.current[0].hops_until_loss == 0:
         net.current[0].hops_until_loss = tries_until(net, net.settings[0].loss)
     for train in trains:
         size, sent_at, admitted = train["size"], train.arrived_at if train.arrived_at else now, 0
-        for packet in range(train["count"] if IP_BYTES <= size <= MAX_PACKET_BYTES else 0):
-            look_ahead(net, data, train.offset + packet * size, size, train["count"] - packet)
-            copy_bytes(net.frame, 0, data, train.offset + packet * size, size)
-            if _admit(net, size, sent_at):
-                admitted += 1
-                _travel(net, sender, now)
+        for first in range(0, train["count"] if IP_BYTES <= size <= MAX_PACKET_BYTES else 0, LANE_PACKETS):
+            count = min(LANE_PACKETS, train["count"] - first)
+            admitted += _carry_some(net, prober, data, train.offset + first * size, size, count, sent_at, now)
         tally.probes_sent += admitted
         tally.malformed += train["count"] - admitted
         tally.recorded_probes += admitted * is_recorded(net, sent_at)

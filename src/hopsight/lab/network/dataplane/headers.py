@@ -3,7 +3,8 @@
 from hopsight.jit import inner
 from hopsight.wire.octets import fold, get8, get16, get32, get64, mix, put32, put64, raw32, word_sum, wrapping_product
 
-IP_BYTES, TCP_BYTES = 20, 20
+IP_BYTES, TCP_BYTES, PROBE_ID_BYTES = 20, 20, 8
+SMALLEST_PROBE_BYTES = IP_BYTES + TCP_BYTES + PROBE_ID_BYTES
 IP_IN_IP, TCP, GRE = 4, 6, 47
 DONT_FRAGMENT, FIRST_TTL = 0x4000, 64
 
@@ -28,10 +29,15 @@ def is_sound(data, at, end):
 
 
 @inner
+def five_tuple_hash(addresses, ports, carried):
+    return mix(wrapping_product(addresses, 0x2545F4914F6CDD1D) ^ (ports << 8 | carried))
+
+
+@inner
 def flow_hash(data, at):
     """Of the addresses and the protocol, and of the ports if this header is TCP's."""
     ports = get32(data, at + IP_BYTES) if protocol(data, at) == TCP else 0
-    return mix(wrapping_product(get64(data, at + 12), 0x2545F4914F6CDD1D) ^ (ports << 8 | protocol(data, at)))
+    return five_tuple_hash(get64(data, at + 12), ports, protocol(data, at))
 
 
 @inner
@@ -60,8 +66,14 @@ def write_ip(data, at, length, tos, carried, source, destination):
 
 @inner
 def tcp_checksum_holds(data, at, end):
-    """The addresses lie just before the segment, so one sum covers them and it."""
-    return fold(word_sum(data, at + 12, end - at - 12) + TCP + end - at - IP_BYTES) == 0xFFFF
+    """The addresses lie just before the segment, so one sum covers them and it. It is taken in the machine's order."""
+    total, rest = TCP + end - at - IP_BYTES, at + SMALLEST_PROBE_BYTES
+    if rest < end:
+        total += word_sum(data, rest, end - rest)
+    total <<= 8
+    for offset in range(12, SMALLEST_PROBE_BYTES, 4):
+        total += raw32(data, at + offset)
+    return total % 0xFFFF == 0
 
 
 @inner

@@ -30,8 +30,8 @@ SHORTEST_STALL_S, LONGEST_STALL_S = 0.1, 5.0
 
 
 @inner
-def _write_reset(frame, at, end):
-    """Puts the answer to the segment at `at` at the start of the frame, as RFC 9293 and Linux have it."""
+def write_reset(out, to, frame, at, end):
+    """Puts the answer to the segment at `at` in `out`, which may be the same place, as RFC 9293 and Linux have it."""
     tcp = at + IP_BYTES
     source, target, flags = get32(frame, at + 12), get32(frame, at + 16), get8(frame, tcp + 13)
     ports = get16(frame, tcp + 2) << 16 | get16(frame, tcp)
@@ -41,12 +41,12 @@ def _write_reset(frame, at, end):
         taken = end - payload_start(frame, at) + (flags & SYN != 0) + (flags & FIN != 0)
         sequence, acknowledged, control = 0, (get32(frame, tcp + 4) + taken) & 0xFFFFFFFF, 0x5000 | RST | ACK
     checksum = fold(source + target + TCP + TCP_BYTES + ports + sequence + acknowledged + control) ^ 0xFFFF
-    write_ip(frame, 0, RESET_BYTES, get8(frame, at + 1) & 0xFC, TCP, target, source)
-    put32(frame, 20, ports)
-    put32(frame, 24, sequence)
-    put32(frame, 28, acknowledged)
-    put32(frame, 32, control << 16)
-    put32(frame, 36, checksum << 16)
+    write_ip(out, to, RESET_BYTES, get8(frame, at + 1) & 0xFC, TCP, target, source)
+    put32(out, to + 20, ports)
+    put32(out, to + 24, sequence)
+    put32(out, to + 28, acknowledged)
+    put32(out, to + 32, control << 16)
+    put32(out, to + 36, checksum << 16)
 
 
 @inner
@@ -86,7 +86,7 @@ def answer(net, nic, now):
         if delayed_to > leaves_at and probe.fate == ANSWERED:
             probe.event = index
         leaves_at = max(leaves_at, delayed_to)
-    _write_reset(frame, at, current.end)
+    write_reset(frame, 0, frame, at, current.end)
     become_reply(current)
     return leaves_at
 

@@ -1,34 +1,20 @@
 """Where a switch sends a packet: by a shortest path, and by its own hash where there are several."""
 
 from hopsight.jit import inner
-from hopsight.lab.network.dataplane.memory import expect
 from hopsight.lab.network.dataplane.tables import BORDER, FIRST_ADDRESS, LEAF, NONE, PROBER, SPINE, TOR
 from hopsight.wire.octets import get32, wrapping_product
 
-AHEAD = 4
-
 
 @inner
-def destination(net, data, at):
-    """The node that the header at `at` is addressed to, or NONE."""
-    offset = get32(data, at + 16) - FIRST_ADDRESS
+def destination(net, address):
+    """The node that has this address, or NONE."""
+    offset = address - FIRST_ADDRESS
     return net.node_at[offset] if 0 <= offset < len(net.node_at) else NONE
 
 
 @inner
-def look_ahead(net, data, at, size, left):
-    """Starts fetching what the packets after this one will need, each step a few packets before the one it feeds."""
-    if left > 4 * AHEAD:
-        for offset in range(0, size, 64):
-            expect(data, at + 4 * AHEAD * size + offset)
-    if left > 3 * AHEAD:
-        expect(net.node_at, get32(data, at + 3 * AHEAD * size + 16) - FIRST_ADDRESS)
-    if left > 2 * AHEAD:
-        node = destination(net, data, at + 2 * AHEAD * size)
-        expect(net.nodes, node)
-        expect(net.hosts, node - net.settings[0].first_nic)
-    if left > AHEAD:
-        expect(net.nodes, net.nodes[max(destination(net, data, at + AHEAD * size), 0)].switch)
+def addressee(net, data, at):
+    return destination(net, get32(data, at + 16))
 
 
 @inner
@@ -63,11 +49,17 @@ def _equal_choices(net, here, goal):
 
 
 @inner
+def choose(node, flow, count):
+    """Which of that many equal ways the node's own hash picks."""
+    return (wrapping_product(flow, node.seed) >> 32 & 0xFFFFFFFF) * count >> 32
+
+
+@inner
 def next_hop(net, here, goal, flow):
     first, count = _equal_choices(net, here, goal)
     if count == 1:
         return first
-    return first + ((wrapping_product(flow, net.nodes[here].seed) >> 32 & 0xFFFFFFFF) * count >> 32)
+    return first + choose(net.nodes[here], flow, count)
 
 
 @inner

@@ -13,7 +13,7 @@ NONE = -1
 
 FIRST_ADDRESS = 0x0A000000
 MAX_PACKET_BYTES, MAX_COPY_BYTES = 2048, 2048 + 64
-EVENTS_PER_NODE = 16
+EVENTS_PER_NODE, LANE_PACKETS = 16, 128
 
 
 def _record(**fields: str) -> np.dtype:
@@ -134,6 +134,17 @@ class Outbox(NamedTuple):
     used: np.ndarray  # int64; bytes and trains
 
 
+class Lane(NamedTuple):
+    """What is known so far of each packet of a train on the express way. All int64."""
+
+    addresses: np.ndarray
+    ports: np.ndarray
+    flows_out: np.ndarray
+    flows_back: np.ndarray
+    tors: np.ndarray
+    nics: np.ndarray
+
+
 class Tables(NamedTuple):
     # One for the whole lab, in memory that its workers share.
     settings: np.ndarray  # one SETTINGS
@@ -150,6 +161,7 @@ class Tables(NamedTuple):
     matched: np.ndarray  # int64, by event
     truth: np.ndarray  # TRUTH, a ring
     # The worker's own.
+    lane: Lane
     current: np.ndarray  # one CURRENT: the packet being forwarded
     frame: np.ndarray  # uint8; its bytes
     probe: np.ndarray  # one TRUTH; what has become of it so far

@@ -1,5 +1,7 @@
 """The ground truth: what became of each probe. The system never sees it."""
 
+import numpy as np
+
 from hopsight.jit import inner
 from hopsight.lab.network.dataplane.tables import ANSWERED, NONE, SWITCH_DROPPED
 
@@ -17,17 +19,28 @@ def blame(net, fate, switch, event):
 
 
 @inner
+def is_sampled(net, probe_id):
+    return np.uint64(probe_id) % net.settings[0].sample == 0
+
+
+@inner
+def keep(net, probe):
+    tally = net.tally[0]
+    if tally.truth_written - tally.truth_read < len(net.truth):
+        net.truth[tally.truth_written % len(net.truth)] = probe
+        tally.truth_written += 1
+    else:
+        tally.truth_lost += 1
+
+
+@inner
 def settle(net):
     """The probe's fate is final. It is kept if it is in the sample, or if a switch harmed it."""
     probe, tally = net.probe[0], net.tally[0]
     if not is_recorded(net, probe.sent_at):
         return
-    if probe.fate >= SWITCH_DROPPED or probe.probe_id % net.settings[0].sample == 0:
+    if probe.fate >= SWITCH_DROPPED or is_sampled(net, probe.probe_id):
         if probe.fate == ANSWERED:
             probe.event = NONE
-        if tally.truth_written - tally.truth_read < len(net.truth):
-            net.truth[tally.truth_written % len(net.truth)] = probe
-            tally.truth_written += 1
-        else:
-            tally.truth_lost += 1
+        keep(net, probe)
     tally.recorded_fates += 1

@@ -1,0 +1,102 @@
+"""Packets in trains may take the express way, and packets that come alone never do. Nothing may tell them apart."""
+
+import functools
+import itertools
+import random
+
+import numpy as np
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+from scapy.layers.inet import IP, TCP
+
+from hopsight.wire.trains import TRAIN, Packets, pack
+
+SWITCHES = ["border-0", "border-1", "spine-0-1", "spine-1-0", "leaf-0-0", "leaf-2-1", "tor-0-0", "tor-1-1"]
+TOUR = ["border-0", "spine-0-1", "leaf-0-0", "tor-0-0", "leaf-0-1", "spine-1-0", "border-1"]
+ODD_SEGMENTS = [{"flags": flags} for flags in ("A", "R", "SF", "")] + [{"dataofs": 4}, {"dataofs": 6}, {"chksum": 1}]
+
+switch_faults = st.fixed_dictionaries(
+    {
+        "kind": st.sampled_from(["loss", "blackhole", "corruption"]),
+        "switch": st.sampled_from(SWITCHES),
+        "rate": st.just(0.3),
+        "direction": st.sampled_from(["any", "down", "up"]),
+    }
+)
+other_events = st.sampled_from(
+    [
+        {"kind": "host_stall", "rack": "tor-2-0", "share": 0.5, "delay_ms": [20, 1500], "drop": 0.2},
+        {"kind": "host_down", "host": "host-1-0-2"},
+        {"kind": "mirror_loss", "switch": "spine-*", "rate": 0.5},
+    ]
+)
+noises = st.fixed_dictionaries({"loss": st.sampled_from([0, 0.001, 0.05]), "busy_hosts": st.sampled_from([0, 0.1])})
+
+
+def with_segment(probe, fields):
+    packet = IP(probe)
+    del packet[TCP].chksum
+    for name, value in fields.items():
+        setattr(packet[TCP], name, value)
+    return bytes(packet)
+
+
+@functools.cache
+def runs_of_probes(rig_of):
+    """Each run is of one size: mostly plain probes, and among them every kind that must not be taken for one."""
+    rig, chance = rig_of(), random.Random(0)
+    hosts, runs = list(rig.topology.hosts), []
+    for payload_bytes in (8, 13, 200):
+        probe = functools.partial(rig.probe, marked=False, payload_bytes=payload_bytes)
+        run = [probe(host, port=chance.randrange(1, 1 << 16)) for host in hosts * 8]
+        run += [probe(hosts[ttl], ttl=ttl) for ttl in range(7)]
+        run += [probe(target) for target in ("prober-0", "prober-1", "tor-0-0", "border-0")]
+        run += [probe(src=rig.addresses[source]) for source in ("prober-1", hosts[5])]
+        run += [probe(dst=address) for address in ("9.0.0.1", "10.0.0.200", "11.0.0.1")]
+        run += [probe(marked=True), probe(tos=0x23), probe(proto=17), probe(len=47)]
+        runs.append(run + [with_segment(probe(), fields) for fields in ODD_SEGMENTS])
+    tour = functools.partial(rig.probe, marked=False, payload_bytes=8)
+    run = [tour("prober-0", via=TOUR) for _ in range(30)]
+    run += [tour("prober-0", via=[*TOUR[:at], other, *TOUR[at + 1 :]]) for at in range(7) for other in SWITCHES]
+    run += [tour("prober-0", via=TOUR, **header) for header in ({"ttl": 1}, {"ttl": 2}, {"tos": 46 << 2})]
+    run += [tour(target, via=TOUR) for target in ("prober-1", hosts[0], "border-1")]
+    run += [tour("prober-0", via=TOUR, marked=True), tour("prober-0", via=TOUR[:1], payload_bytes=128)]
+    return [*runs, run]
+
+
+def damaged(probe, chance):
+    at = chance.randrange(len(probe))
+    return probe[:at] + bytes([probe[at] ^ 1 << chance.randrange(8)]) + probe[at + 1 :]
+
+
+def in_trains(probes, sent_at):
+    loose = pack(probes, sent_at)
+    runs = [list(run) for _, run in itertools.groupby(loose.trains, lambda train: train["size"])]
+    return Packets(loose.data, np.array([(run[0]["offset"], run[0]["size"], len(run), sent_at) for run in runs], TRAIN))
+
+
+def all_that_happens(rig, packing, events, lots):
+    seen, indexes = [], [rig.begin(**event) for event in events]
+    for probes, waited_s in lots:
+        seen.append(rig.wait(1.6))
+        rig.network.carry("prober-0", packing(probes, rig.now - waited_s), rig.now)
+    seen.append(rig.wait(10))
+    matched = [rig.network.events.matched(index) for index in indexes]
+    return (
+        seen,
+        rig.network.recorder.drain().tolist(),
+        rig.network.recorder.unsettled(),
+        matched,
+        rig.network.counters(),
+    )
+
+
+@settings(max_examples=100, deadline=None, suppress_health_check=[HealthCheck.function_scoped_fixture])
+@given(st.integers(0, 1000), noises, st.sampled_from([1, 3]), st.lists(switch_faults | other_events, max_size=3))
+def test_a_train_fares_exactly_as_its_packets_would_one_by_one(rig_of, seed, noise, sample, events):
+    chance, lots = random.Random(seed), []
+    for waited_s in (0, 0.001, 0, 1.5):
+        probes = [probe for run in runs_of_probes(rig_of) for probe in chance.sample(run, len(run))]
+        lots.append(([damaged(probe, chance) if chance.random() < 0.1 else probe for probe in probes], waited_s))
+    one_by_one = all_that_happens(rig_of(noise, seed, sample), pack, events, lots)
+    assert all_that_happens(rig_of(noise, seed, sample), in_trains, events, lots) == one_by_one
