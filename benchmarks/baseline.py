@@ -10,8 +10,8 @@ from collections import Counter, defaultdict
 import numpy as np
 
 from hopsight.analyzer.paths import PATH
+from hopsight.deadlines import REPORT_AFTER_S
 from hopsight.plan import NICS, Plan
-from hopsight.prober.batches import REPORT_AFTER_S
 from hopsight.prober.flight import HOST_TIMEOUT_S
 from hopsight.records import Seal
 

@@ -40,6 +40,13 @@ class Intent:
     plan: bytes  # see hopsight.plan
 
 
+class OpenBatch(NamedTuple):
+    """A batch with an intent and no seal."""
+
+    batch: int
+    abandoned: bool  # its prober has taken a new epoch since
+
+
 @dataclass(frozen=True)
 class Seal:
     """The outcomes of a batch. Every probe has the `usual` outcome but for the exceptions."""
@@ -170,3 +177,12 @@ class Coverage:
     rechecks: dict[str, Tally] = field(default_factory=dict)  # for each open alert, since this localizer learnt of it
     peers: Tally = field(default_factory=Tally)  # recent crossings of the switches that are not at fault
     topology: int = 0  # the fingerprint of that fabric; 0 for any of that size
+    after_revision: int = 0  # the ledger's revision as its writer had last seen it
+    after_s: float = 0.0  # how long after seeing that it was made
+
+
+class Publication(NamedTuple):
+    """The ledger's revision at a call, and the view that it then held, unless the caller has that already."""
+
+    revision: int
+    view: Coverage | None

@@ -104,6 +104,7 @@ class Node:
         log.info("started", node=self.mailbox.label)
         due = 0.0
         while self.running:
+            counters["wakeups"] += 1
             due = tick(self._wait(due, expecting()))
             if self.topology.outdated and (finished() if finished else not self.mailbox.live(PROBER)):
                 self._wind_up()

@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -103,7 +104,8 @@ class Desk:
         while not stopped.wait(0.5):
             with suppress(LedgerUnavailable):
                 if view := self.view:
-                    self.ledger.publish_coverage("analyzer-0", view)
+                    seen = self.ledger.read_coverage().revision
+                    self.ledger.publish_coverage(replace(view, after_revision=seen))
 
 
 @pytest.fixture(scope="module")

@@ -10,7 +10,7 @@ from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.history import NotOpen
 from hopsight.ledger.keys import HINT_SLACK
-from hopsight.records import Coverage, Intent, Notice, Outcome, batch_id
+from hopsight.records import Coverage, Intent, Notice, OpenBatch, Outcome, batch_id
 
 pytestmark = pytest.mark.cluster
 
@@ -25,8 +25,10 @@ def test_epochs_never_repeat_and_fence_their_predecessor(stores):
     assert ledger.commit_intent(intent)
     assert ledger.commit_intent(intent), "a repeat learns that the first attempt applied"
     assert not ledger.commit_intent(Intent(batch_id(new, 4), 1, b"")), "a straggler is refused"
-    assert ledger.open_batches() == [intent.batch]
+    assert ledger.open_batches() == [OpenBatch(intent.batch, abandoned=False)]
     assert ledger.read_intent(intent.batch) == intent
+    ledger.new_epoch("prober-0")
+    assert ledger.open_batches() == [OpenBatch(intent.batch, abandoned=True)]
 
 
 def test_a_batch_is_sealed_once_whatever_arrives_late(stores):
@@ -94,11 +96,23 @@ def test_members_and_coverage_read_back(stores):
     stores.ledger.register("analyzer-0", "127.0.0.1:9")
     assert stores.ledger.members() == {"analyzer-0": "127.0.0.1:9"}
     notices, nodes = [Notice(kind="hosts_silent", switch="tor", text="…")], {"a": {"copies": np.int64(3)}}
-    stores.ledger.publish_coverage("a", Coverage(np.array([1], np.uint8), np.array([0.5], np.float32), notices, nodes))
-    revision, read = stores.ledger.read_coverage()["a"]
-    stores.connect().publish_coverage("a", read)
-    assert stores.ledger.read_coverage()["a"][0] > revision, "a restarted localizer takes over its own entry"
+    stores.ledger.publish_coverage(Coverage(np.array([1], np.uint8), np.array([0.5], np.float32), notices, nodes))
+    read = stores.ledger.read_coverage().view
     assert (read.reasons.tolist(), read.floors.tolist(), read.notices, read.nodes) == ([1], [0.5], notices, nodes)
+
+
+def test_a_view_that_was_held_up_replaces_no_later_one(stores):
+    def view(reason, after_revision):
+        return Coverage(np.array([reason], np.uint8), np.ones(1), after_revision=after_revision, after_s=0.5)
+
+    cut_off, standby = stores.ledger, stores.connect()
+    seen = cut_off.publish_coverage(view(1, 0)).revision
+    refusal = standby.publish_coverage(view(2, 0))
+    assert refusal.view.reasons == [1]
+    assert standby.publish_coverage(view(2, refusal.revision)).view is None
+    assert cut_off.publish_coverage(view(3, seen)).view.reasons == [2]
+    kept = cut_off.read_coverage().view
+    assert (kept.reasons, kept.after_revision, kept.after_s) == ([2], refusal.revision, 0.5)
 
 
 def test_messages_far_larger_than_a_flow_control_window_go_both_ways(stores):

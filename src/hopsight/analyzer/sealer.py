@@ -9,11 +9,10 @@ from functools import partial
 
 import numpy as np
 
+from hopsight.deadlines import ABANDONED_S, ORPHAN_S, STAGGER_S, STANDBY_S, SURVEY_S
 from hopsight.messages import ANALYZER, Clerk, Post
-from hopsight.records import Intent, Outcome, Seal
+from hopsight.records import Intent, OpenBatch, Outcome, Seal
 
-SURVEY_S, STANDBY_S, ORPHAN_S, ORPHAN_STAGGER_S = 1.0, 0.5, 5.9, 0.3
-HEAD_START_S = 1.0  # for batches open when this process starts: after a full restart, they have waited already
 MOST_WAITING = 20_000
 _NONE = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
 
@@ -24,24 +23,35 @@ class Sealer:
         self._waiting: deque[Seal] = deque(maxlen=MOST_WAITING)
         self._in_reserve: dict[int, tuple[float, Seal]] = {}
         self._open_since: dict[int, float] = {}
+        self._overdue: deque[tuple[float, int]] = deque()  # when each open batch is to be given up, soonest first
         self._adopted: set[int] = set()
-        self._writing, self._survey_at, self._now = 0, 0.0, 0.0
-        self._head_start_s = HEAD_START_S
+        self._survey: tuple[float, list[OpenBatch]] | None = None  # when it was asked for; it waits for a tick's `now`
+        self._writing, self._survey_at = 0, 0.0
 
     def seal(self, seal: Seal) -> None:
+        self._adopted.add(seal.intent.batch)
         self._waiting.append(seal)
 
     def stand_by(self, seal: Seal, now: float) -> None:
         self._in_reserve[seal.intent.batch] = now + STANDBY_S, seal
 
     def tick(self, now: float) -> None:
-        self._now = now
+        if self._survey:
+            self._take_stock(*self._survey, now)
+            self._survey = None
+        while self._overdue and self._overdue[0][0] <= now:
+            self._give_up(self._overdue.popleft()[1])
         while self._waiting and self._writing < 4:
             self._writing, seal = self._writing + 1, self._waiting.popleft()
             self._clerk.ask("seal", seal, then=partial(self._written, seal))
         if now >= self._survey_at:
             self._survey_at = np.inf
             self._clerk.ask("open_batches", then=partial(self._surveyed, now))
+
+    @property
+    def _turn(self) -> int:
+        analyzers = self._post.live(ANALYZER)[:2]
+        return analyzers.index(self._post.name) if self._post.name in analyzers else len(analyzers)
 
     def _written(self, seal: Seal, won: bool | Exception) -> None:
         self._writing -= 1
@@ -50,25 +60,32 @@ class Sealer:
         else:
             self._counters["seals_written" if won else "seals_forestalled"] += 1
 
-    def _surveyed(self, asked_at: float, batches: list[int] | Exception) -> None:
-        now, self._survey_at = self._now, self._now + SURVEY_S
-        if isinstance(batches, Exception):
-            return
-        self._open_since = {batch: self._open_since.get(batch, now - self._head_start_s) for batch in batches}
-        self._head_start_s = 0.0
+    def _surveyed(self, asked_at: float, batches: list[OpenBatch] | Exception) -> None:
+        self._survey_at = asked_at + SURVEY_S * (2 if self._turn else 1)
+        if not isinstance(batches, Exception):
+            self._survey = asked_at, batches
+
+    def _take_stock(self, asked_at: float, batches: list[OpenBatch], now: float) -> None:
+        self._open_since = {batch: self._open_since.get(batch, now) for batch, _ in batches}
         self._adopted &= self._open_since.keys()
         for batch, (due, seal) in list(self._in_reserve.items()):
-            if batch not in self._open_since or due <= asked_at:
+            if due <= asked_at:
                 del self._in_reserve[batch]
                 if batch in self._open_since:
-                    self._adopted.add(batch)
                     self.seal(seal)
-        analyzers = self._post.live(ANALYZER)
-        turn = analyzers.index(self._post.name) if self._post.name in analyzers else 0
-        for batch, since in self._open_since.items():
-            if now - since >= ORPHAN_S + ORPHAN_STAGGER_S * min(turn, 2) and batch not in self._adopted:
-                self._adopted.add(batch)
-                self._clerk.ask("read_intent", batch, then=partial(self._adopt, batch))
+        stagger_s = STAGGER_S * self._turn
+        deadlines = (
+            (self._open_since[batch] + (ABANDONED_S if abandoned else ORPHAN_S) + stagger_s, batch)
+            for batch, abandoned in batches
+        )
+        self._overdue = deque(sorted(deadlines))
+
+    def _give_up(self, batch: int) -> None:
+        if batch in self._in_reserve:
+            self.seal(self._in_reserve.pop(batch)[1])
+        elif batch not in self._adopted:
+            self._adopted.add(batch)
+            self._clerk.ask("read_intent", batch, then=partial(self._adopt, batch))
 
     def _adopt(self, batch: int, intent: Intent | Exception | None) -> None:
         if isinstance(intent, Intent):

@@ -1,6 +1,7 @@
 """What each role counts. docs/runbook.md says what to do about each."""
 
-_MAILBOX = {
+_EVERY_NODE = {
+    "wakeups": "Turns of its main loop.",
     "callers_refused": "Connections to the mailbox without the cluster's key.",
     "letters_dropped": "Messages to another node that were dropped because its queue was full.",
     "letters_forged": "Messages with a wrong signature.",
@@ -26,7 +27,7 @@ COUNTERS = {
         "marked_for_cross_checks": "Marked probes spent on telling suspect switches apart.",
         "marked_for_rechecks": "Marked probes spent on seeing whether an open alert's fault has ended.",
         "marked_for_starved_racks": "Marked probes spent on racks whose hosts answer too few scouts.",
-        **_MAILBOX,
+        **_EVERY_NODE,
     },
     "analyzer": {
         "copies_received": "Mirror copies of our probes and their replies.",
@@ -41,9 +42,9 @@ COUNTERS = {
         "seals_written": "Batches whose outcomes this analyzer made durable.",
         "seals_forestalled": "Seals that another analyzer wrote first.",
         "batches_orphaned": "Batches sealed as insufficient evidence because nobody reported on them.",
-        **_MAILBOX,
+        **_EVERY_NODE,
     },
-    "localizer": {"trails": "Marked bursts weighed as evidence.", **_MAILBOX},
+    "localizer": {"trails": "Marked bursts weighed as evidence.", **_EVERY_NODE},
 }
 
 # These go down as well as up.

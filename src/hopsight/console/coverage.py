@@ -1,17 +1,18 @@
 """What may be said about each switch right now. No I/O: it is handed the ledger's readings and the time."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import cast, get_args
 
 import numpy as np
 
 from hopsight.console.schema import CoverageReport, State, Status, SwitchCoverage
-from hopsight.records import Coverage, Reason
+from hopsight.records import Coverage, Publication, Reason
 from hopsight.topology.fabric import Fabric
 
 STALE_AFTER_S = 3.0
+READS_KEPT = 16
 STATES: tuple[State, ...] = get_args(State)
 _STATE_OF_REASON = np.array([STATES.index(cast(State, reason.coverage)) for reason in Reason])
 
@@ -21,27 +22,17 @@ class Reading:
     """The newest view in the ledger, as one read found it. Times are on this process's monotonic clock."""
 
     coverage: Coverage | None = None
-    revision: int = 0
-    asked_at: float = -math.inf
-    written_after: float = -math.inf
+    made_after: float = -math.inf
+    reads: tuple[tuple[float, int], ...] = ()  # when each of the last ones was asked for, and the revision then
 
-    def followed_by(self, views: Mapping[str, tuple[int, Coverage]], asked_at: float) -> "Reading":
-        """A new revision is known only to be younger than the last read, which after a pause may be long ago."""
-        revision, coverage = max(views.values(), key=lambda view: view[0], default=(0, None))
-        if coverage and self.coverage and _is_older(coverage, self.coverage):
-            return Reading(self.coverage, revision, asked_at, self.written_after)
-        return Reading(coverage, revision, asked_at, self.asked_at if revision > self.revision else self.written_after)
-
-
-def _is_older(view: Coverage, than: Coverage) -> bool:
-    """A write that a cut or a pause held up lands after its successors. The probers' counters show its age."""
-    behind = [
-        counters["probes_sent"] < known["probes_sent"]
-        for node, counters in view.nodes.items()
-        if "probes_sent" in counters and "probes_sent" in (known := than.nodes.get(node, {}))
-        if counters.get("started_at") == known.get("started_at")
-    ]
-    return bool(behind) and all(behind)
+    def followed_by(self, found: Publication, asked_at: float) -> "Reading":
+        """A view may land long after it was made, so it is dated by the revision that its writer had seen.
+        That is known only to be younger than the last read before it, which after a pause may be long ago."""
+        view, made_after = found.view, -math.inf
+        if view:
+            earlier = (at for at, revision in self.reads if revision < view.after_revision)
+            made_after = min(max(earlier, default=-math.inf) + view.after_s, asked_at)
+        return Reading(view, made_after, (*self.reads, (asked_at, found.revision))[-READS_KEPT:])
 
 
 class Picture:
@@ -50,7 +41,7 @@ class Picture:
     def __init__(self, fabric: Fabric, reading: Reading, alerting: Iterable[str], now: float) -> None:
         view = reading.coverage
         fits = view is not None and len(view.reasons) == len(fabric) and view.topology in (0, fabric.fingerprint)
-        if view is None or not fits or now - reading.written_after > STALE_AFTER_S:
+        if view is None or not fits or now - reading.made_after > STALE_AFTER_S:
             view = Coverage(np.full(len(fabric), Reason.blind, np.uint8), np.ones(len(fabric), np.float32))
         self.blind = view is not reading.coverage
         self.notices = view.notices

@@ -62,7 +62,7 @@ class Tracker:
         self.trouble: str | None = None  # what is wrong with the ledger, as a sentence for the operator
         self._fabric, self._ledger, self._history = fabric, ledger, history
         self._reading = Reading()
-        self._room_checked_at = -math.inf
+        self._read_at = self._room_checked_at = -math.inf
         self._stopped = threading.Event()
 
     def start(self) -> None:
@@ -96,10 +96,10 @@ class Tracker:
 
     def _look(self) -> None:
         """Alerts come first, so that no view is shown without the alerts that were open before it."""
-        due_at = self._reading.asked_at + COVERAGE_POLL_S
+        due_at = self._read_at + COVERAGE_POLL_S
         self.board = self.current_board(wait_s=max(0, due_at - time.monotonic()))
         if (now := time.monotonic()) >= due_at:
-            self._reading = self._reading.followed_by(self._ledger.read_coverage(), now)
+            self._reading, self._read_at = self._reading.followed_by(self._ledger.read_coverage(), now), now
             if view := self._reading.coverage:
                 self.curves.add(
                     view, {switch: self.board.last[switch][0].seq for switch in self.board.open}, time.time()

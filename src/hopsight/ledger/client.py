@@ -14,6 +14,7 @@ from hopsight.ledger import codec, keys
 from hopsight.ledger.etcd import (
     Etcd,
     LedgerUnavailable,
+    Message,
     delete,
     found,
     get,
@@ -21,11 +22,12 @@ from hopsight.ledger.etcd import (
     holds_less_than,
     put,
     times_written,
+    unchanged_since,
     written,
     written_less_than,
 )
 from hopsight.ledger.room import Room, measure_room
-from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, Seal, epoch_of
+from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, OpenBatch, Publication, Seal, epoch_of
 from hopsight.security import tls
 
 __all__ = ["Ledger", "LedgerUnavailable"]
@@ -49,7 +51,6 @@ class Ledger:
         self._latest_position: int | None = None  # how far into the alert feed `_latest` reaches
         self._last_alert_position = 0  # only a guess: a wrong one costs a retry
         self._seals_seen = 0  # likewise
-        self._views_published: dict[str, int] = {}  # likewise
 
     def close(self) -> None:
         self.etcd.close()
@@ -78,9 +79,11 @@ class Ledger:
         reply = self.etcd.txn([holds_less_than(fence, batch)], [put(fence, batch), put(key, value)], [get(key)])
         return reply.succeeded or any(stored.value == value for stored in found(reply)[0])
 
-    def open_batches(self) -> list[int]:
-        (intents,) = self.etcd.read(get_under(keys.OPEN, keys_only=True))
-        return [keys.number_in(intent.key) for intent in intents]
+    def open_batches(self) -> list[OpenBatch]:
+        intents, fences = self.etcd.read(get_under(keys.OPEN, keys_only=True), get_under(keys.FENCE, keys_only=True))
+        epochs = {keys.number_in(fence.key) for fence in fences}
+        batches = [keys.number_in(intent.key) for intent in intents]
+        return [OpenBatch(batch, abandoned=epoch_of(batch) not in epochs) for batch in batches]
 
     def read_intent(self, batch: int) -> Intent | None:
         """None once the batch is sealed."""
@@ -160,23 +163,13 @@ class Ledger:
         (members,) = self.etcd.read(get_under(keys.MEMBER))
         return {keys.name_in(keys.MEMBER, member.key): member.value.decode() for member in members}
 
-    def publish_coverage(self, name: str, coverage: Coverage) -> None:
-        """A view that was held up on its way never replaces a later one."""
-        key, value = keys.named(keys.COVERAGE, name), codec.encode_coverage(coverage)
-        while True:
-            before = self._views_published.get(name, 0)
-            reply = self.etcd.txn([written(key, before)], [put(key, value)], [get(key, keys_only=True)])
-            self._views_published[name] = before + 1 if reply.succeeded else times_written(found(reply)[0])
-            if reply.succeeded:
-                return
+    def publish_coverage(self, view: Coverage) -> Publication:
+        """Refused if a view has come since `view.after_revision`. The answer then has that one."""
+        fence, value = unchanged_since(keys.COVERAGE, view.after_revision), codec.encode_coverage(view)
+        return _publication(self.etcd.txn([fence], [put(keys.COVERAGE, value)], [get(keys.COVERAGE)]))
 
-    def read_coverage(self) -> dict[str, tuple[int, Coverage]]:
-        """Each localizer's last view, with the revision at which it was published."""
-        (views,) = self.etcd.read(get_under(keys.COVERAGE))
-        return {
-            keys.name_in(keys.COVERAGE, view.key): (view.mod_revision, codec.decode_coverage(view.value))
-            for view in views
-        }
+    def read_coverage(self) -> Publication:
+        return _publication(self.etcd.txn((), [get(keys.COVERAGE)]))
 
     def room(self) -> Room:
         """How full the ledger is, and if intents are being refused, why."""
@@ -189,3 +182,8 @@ class Ledger:
                 log.warning(refusal or "the ledger has room again, so probing resumes")
             self._was_full, self._room_checked_at = bool(refusal), time.monotonic()
         return self._was_full
+
+
+def _publication(reply: Message) -> Publication:
+    (stored,) = found(reply)
+    return Publication(reply.header.revision, codec.decode_coverage(stored[0].value) if stored else None)

@@ -54,11 +54,12 @@ def decode_alert(data: bytes) -> AlertEvent:
 def encode_coverage(coverage: Coverage) -> bytes:
     reasons, floors = coverage.reasons.astype(np.uint8).tobytes(), coverage.floors.astype("<f4").tobytes()
     notices = [notice.model_dump() for notice in coverage.notices]
-    return _pack(reasons, floors, notices, coverage.nodes, coverage.rechecks, coverage.peers, coverage.topology)
+    tallies, date = (coverage.rechecks, coverage.peers), (coverage.after_revision, coverage.after_s)
+    return _pack(reasons, floors, notices, coverage.nodes, *tallies, coverage.topology, *date)
 
 
 def decode_coverage(data: bytes) -> Coverage:
-    reasons, floors, notices, nodes, rechecks, peers, topology = _unpack(data)
+    reasons, floors, notices, nodes, rechecks, peers, topology, *date = _unpack(data)
     return Coverage(
         np.frombuffer(reasons, np.uint8),
         np.frombuffer(floors, "<f4"),
@@ -67,4 +68,5 @@ def decode_coverage(data: bytes) -> Coverage:
         {switch: Tally(*counts) for switch, counts in rechecks.items()},
         Tally(*peers),
         topology,
+        *date,
     )

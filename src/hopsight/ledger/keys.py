@@ -28,7 +28,7 @@ DELIVERY = b"hopsight/delivery/"  # webhook -> Progress through the alerts
 MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON
 
 MEMBER = b"hopsight/member/"  # name -> mailbox address
-COVERAGE = b"hopsight/coverage/"  # localizer -> Coverage
+COVERAGE = b"hopsight/coverage"  # the newest Coverage
 DISK_FULL = b"hopsight/disk-full"  # a sentence, while a store is short of disk
 NOTHING = b"hopsight/nothing"  # never put: deleting it adds an entry to the log and changes no data
 

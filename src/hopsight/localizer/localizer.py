@@ -14,8 +14,9 @@ from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import CLEAN_DROPS, UNSEEN_MEMORY_S, Culprit
 from hopsight.localizer.detective import SHORTEST_ROUND, Detective
 from hopsight.localizer.mirrors import Mirrors
+from hopsight.localizer.publisher import Publisher
 from hopsight.localizer.verdict import Finding, Thresholds, firing
-from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Order, Post
+from hopsight.messages import LOCALIZER, PROBER, Clerk, Order, Post
 from hopsight.plan import LOWEST_PORT, Burst, Flow
 from hopsight.records import AlertEvent, Coverage, Tally
 from hopsight.site import Site
@@ -32,11 +33,11 @@ class Localizer:
         self, site: Site, post: Post, clerk: Clerk, notary: Clerk, thresholds: Thresholds | None = None
     ) -> None:
         """`notary` is kept for alerts, so that they never queue behind coverage."""
-        self._site, self._post, self._clerk, self._thresholds = site, post, clerk, thresholds or Thresholds()
+        self._site, self._post, self._thresholds = site, post, thresholds or Thresholds()
         self.counters: Counter[str] = Counter()
         self._book = AlertBook(notary, self._alert_changed)
         self._handed_over: dict[int, tuple[float, float]] = {}  # for each switch: when told, and when it last lost
-        self._random, self._publishing = Random(0), False
+        self._random, self._publisher = Random(0), Publisher(post, clerk)
         self._now = self._surveyed_at = self._rechecked_at = 0.0
         self._start_afresh()
 
@@ -48,7 +49,6 @@ class Localizer:
             self._site.fabric, self._mirrors, self._surveyor, self._order, self._accuse, self._thresholds
         )
         self._active_since = np.inf
-        self._nodes: dict[str, dict[str, float]] = {}
         self._book.wanted.clear()
         self._book.silenced.clear()
         for event in self._book.latest.values():
@@ -71,6 +71,8 @@ class Localizer:
             self._read(sender, message, now)
         behind = self._detective.work(now)
         self._book.tick(now)
+        if self._publisher.was_refused(now):
+            self._publish(now)
         if now - self._surveyed_at >= SURVEY_S:
             self._survey(now)
         if now - self._rechecked_at >= RECHECK_S:
@@ -91,10 +93,10 @@ class Localizer:
                 self._detective.read([trail for trail in trails if trail.sent and max(trail.switches) < switches], now)
             case messages.MirrorHealth() if len(message.copies) == len(self._site.fabric):
                 self._mirrors.count(message, now)
-                self._nodes[sender] = message.counters
+                self._publisher.hear(sender, message.counters)
             case messages.Watch():
                 self._surveyor.hear(sender, message, now)
-                self._nodes[sender] = message.counters
+                self._publisher.hear(sender, message.counters)
 
     def _order(self, prober: int, order: Order) -> None:
         """A flow's path depends on its prober, so the same one sends it again if it can."""
@@ -187,18 +189,14 @@ class Localizer:
             return
         self._mirrors.age(now, seconds, self._surveyor.carrying)
         self._advise(now)
-        if self._in_charge and not self._publishing:
-            culprits, live = self._detective.culprits.values(), {*self._post.live(PROBER), *self._post.live(ANALYZER)}
-            nodes = {name: counters for name, counters in self._nodes.items() if name in live}
-            nodes |= {f"{LOCALIZER}/{name}": {} for name in self._post.live(LOCALIZER)}  # a standby is only alive
-            nodes[f"{LOCALIZER}/{self._post.name}"] = dict(self.counters)
+        self._publish(now)
+
+    def _publish(self, now: float) -> None:
+        if self._in_charge and now - self._active_since >= WARM_UP_S and not self._publisher.busy:
+            culprits, nodes = self._detective.culprits.values(), self._publisher.nodes(dict(self.counters))
             alerted, unseen = ([c.switch for c in culprits if bool(c.recheck) == named] for named in (True, False))
-            coverage = self._with_tallies(self._surveyor.report(alerted, unseen, self._book.in_maintenance, nodes, now))
-            self._publishing = True
-            self._clerk.ask(
-                "publish_coverage", self._post.name, coverage,
-                then=lambda _: setattr(self, "_publishing", False),
-            )  # fmt: skip
+            coverage = self._surveyor.report(alerted, unseen, self._book.in_maintenance, nodes, now)
+            self._publisher.publish(self._with_tallies(coverage), now)
 
     def _with_tallies(self, coverage: Coverage) -> Coverage:
         culprits, names = self._detective.culprits, self._site.fabric.names

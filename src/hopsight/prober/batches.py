@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from hopsight.deadlines import OPEN_S, REPORT_AFTER_S, SEND_WITHIN_S
 from hopsight.messages import ANALYZER, Clerk, Post, Report, RoundReport
 from hopsight.plan import Plan
 from hopsight.prober.flight import Round
@@ -16,9 +17,7 @@ from hopsight.records import MAX_BATCH, NUMBER_BITS, Intent, batch_id
 from hopsight.shards import owners
 from hopsight.wire.tokens import ROUNDS_PER_BATCH
 
-# Counted from when the commit is asked for. Others may seal the batch from six seconds after they see it.
-RENEW_S, OPEN_S, SEND_WITHIN_S = 0.9, 1.5, 2.2
-REPORT_AFTER_S = 2.0  # from a batch's last probe, for late replies and copies
+RENEW_S = 0.9  # after this the next focus batch is asked for
 
 
 @dataclass
@@ -34,6 +33,10 @@ class Batch:
     def deadline(self) -> float:
         return self.asked_at + SEND_WITHIN_S
 
+    @property
+    def over_at(self) -> float:
+        return max([self.asked_at + OPEN_S, *(sent.ended_at + REPORT_AFTER_S for sent in self.rounds)])
+
     def has_room(self, probes: int, now: float) -> bool:
         return (
             now < self.asked_at + OPEN_S and len(self.rounds) < ROUNDS_PER_BATCH and self.used + probes <= self.capacity
@@ -47,7 +50,7 @@ class Batches:
         self._committed: list[Batch] = []
         self._for_focus: list[Batch] = []
         self._next_id: int | None = None
-        self._asking, self._resting_until = False, 0.0
+        self._asking, self._resting_until, self._report_at = False, 0.0, 0.0
 
     @property
     def all_reported(self) -> bool:
@@ -107,14 +110,12 @@ class Batches:
         return next((batch for batch in self._for_focus[:: -1 if newest else 1] if batch.has_room(probes, now)), None)
 
     def report_finished(self, now: float, sum_up: Callable[[Round], RoundReport]) -> None:
-        for batch in list(self._committed):
-            over_at = max([batch.asked_at + OPEN_S, *(sent.ended_at + REPORT_AFTER_S for sent in batch.rounds)])
-            if now >= over_at:
-                self._committed.remove(batch)
-                report, live = (
-                    Report(batch.id, [sum_up(sent) for sent in batch.rounds], False),
-                    self._post.live(ANALYZER),
-                )
-                heirs = batch.owners + (owners(live, self._prober, batch.id) if live else [])
-                for rank, owner in enumerate([owner for owner in dict.fromkeys(heirs) if owner in live][:2]):
-                    self._post.send(ANALYZER, owner, report._replace(standby=rank > 0))
+        if now < self._report_at:
+            return
+        for batch in [batch for batch in self._committed if now >= batch.over_at]:
+            self._committed.remove(batch)
+            report, live = Report(batch.id, [sum_up(sent) for sent in batch.rounds], False), self._post.live(ANALYZER)
+            heirs = batch.owners + (owners(live, self._prober, batch.id) if live else [])
+            for rank, owner in enumerate([owner for owner in dict.fromkeys(heirs) if owner in live][:2]):
+                self._post.send(ANALYZER, owner, report._replace(standby=rank > 0))
+        self._report_at = min([now + OPEN_S, *(batch.over_at for batch in self._committed)])

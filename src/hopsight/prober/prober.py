@@ -82,8 +82,8 @@ class Prober:
             self._follow(sent, now)
         self._plan(now)
         due = [self._send(sent, now) for sent in list(self._busy.values()) if sent.ended_at == np.inf]
+        self._batches.report_finished(now, self._sum_up)
         if now - self._reported_at >= WATCH_S:
-            self._batches.report_finished(now, self._sum_up)
             self._report_watch(now)
         return min([now + SLICE_S, *due])
 

@@ -48,7 +48,7 @@ def test_is_it_the_network(site, alerting, silent, overloaded, age_s, verdict):
     view = Coverage(np.zeros(len(fabric), np.uint8), np.zeros(len(fabric), np.float32), notices)
     view.reasons[[fabric.number[name] for name in silent]] = Reason.mirror_silent
     board = Board().followed_by([AlertEvent(switch=s, seq=1, state="firing", kind="loss", at=0) for s in alerting])
-    picture = Picture(fabric, Reading(view, 1, 0, 0), board.open, age_s)
+    picture = Picture(fabric, Reading(view, 0), board.open, age_s)
     assert Views(Atlas(fabric), picture, board, 0).host("host-0-0-0").verdict == verdict
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from hopsight.lab.sim.agenda import Agenda
-from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, Seal
+from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, OpenBatch, Publication, Seal, epoch_of
 
 
 class MemoryLedger:
@@ -11,23 +11,22 @@ class MemoryLedger:
 
     def __init__(self, agenda: Agenda, sealed: Callable[[float, Seal], None]) -> None:
         self._agenda, self._sealed = agenda, sealed
-        self._epochs = 0
+        self._epochs: dict[str, int] = {}
         self._open: dict[int, Intent] = {}
         self._latest: dict[str, AlertEvent] = {}
         self.alerts: list[tuple[float, AlertEvent]] = []  # each with the moment at which it became durable
-        self.views: dict[str, tuple[int, Coverage]] = {}
-        self._revision = 0
+        self._newest = Publication(0, None)  # only views count as revisions
 
     def new_epoch(self, prober: str) -> int:
-        self._epochs += 1
-        return self._epochs
+        self._epochs[prober] = max(self._epochs.values(), default=0) + 1
+        return self._epochs[prober]
 
     def commit_intent(self, intent: Intent) -> bool:
         self._open[intent.batch] = intent
         return True
 
-    def open_batches(self) -> list[int]:
-        return list(self._open)
+    def open_batches(self) -> list[OpenBatch]:
+        return [OpenBatch(batch, abandoned=epoch_of(batch) not in self._epochs.values()) for batch in self._open]
 
     def read_intent(self, batch: int) -> Intent | None:
         return self._open.get(batch)
@@ -50,6 +49,11 @@ class MemoryLedger:
     def maintenance(self) -> list[Maintenance]:
         return []
 
-    def publish_coverage(self, name: str, coverage: Coverage) -> None:
-        self._revision += 1
-        self.views[name] = self._revision, coverage
+    def publish_coverage(self, view: Coverage) -> Publication:
+        if view.after_revision < self._newest.revision:
+            return self._newest
+        self._newest = Publication(self._newest.revision + 1, view)
+        return Publication(self._newest.revision, None)
+
+    def read_coverage(self) -> Publication:
+        return self._newest

@@ -1,0 +1,57 @@
+"""Puts a localizer's views in the ledger, so that none is ever taken for newer than it is.
+
+Each view names the last revision that its writer had seen, and the ledger refuses it if another view has come since.
+So a view that a cut or a pause held up replaces no later one, and a reader can tell its age: see console.coverage.
+"""
+
+from dataclasses import replace
+
+from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Post
+from hopsight.records import Coverage, Publication
+
+Counters = dict[str, float]
+
+
+class Publisher:
+    def __init__(self, post: Post, clerk: Clerk) -> None:
+        self._post, self._clerk = post, clerk
+        self._counters: dict[str, Counters] = {}
+        self._revision, self._seen_at = 0, 0.0
+        self._answer: Publication | None = None  # it waits for a tick's `now`
+        self.busy = False
+
+    def hear(self, node: str, counters: Counters) -> None:
+        """Letters may be seconds old, and so older than what another localizer has already published."""
+        known = self._counters.get(node, {})
+        restarted = known.get("started_at") != counters.get("started_at")
+        if restarted or counters.get("wakeups", 0) >= known.get("wakeups", 0):
+            self._counters[node] = counters
+
+    def nodes(self, own: Counters) -> dict[str, Counters]:
+        """The counters of each live node."""
+        live = {*self._post.live(PROBER), *self._post.live(ANALYZER)}
+        nodes = {name: counters for name, counters in self._counters.items() if name in live}
+        nodes |= {f"{LOCALIZER}/{name}": {} for name in self._post.live(LOCALIZER)}  # a standby is only alive
+        return nodes | {f"{LOCALIZER}/{self._post.name}": own}
+
+    def publish(self, view: Coverage, now: float) -> None:
+        """Only when not `busy`."""
+        self.busy = True
+        dated = replace(view, after_revision=self._revision, after_s=now - self._seen_at)
+        self._clerk.ask("publish_coverage", dated, then=self._answered)
+
+    def was_refused(self, now: float) -> bool:
+        """Call it at every tick. True, once, if the last view is to be made again: the next one knows better."""
+        answer, self._answer = self._answer, None
+        if answer is None:
+            return False
+        self.busy, self._revision, self._seen_at = False, answer.revision, now
+        for node, counters in answer.view.nodes.items() if answer.view else ():
+            self.hear(node, counters)
+        return answer.view is not None
+
+    def _answered(self, answer: Publication | Exception) -> None:
+        if isinstance(answer, Exception):
+            self.busy = False
+        else:
+            self._answer = answer

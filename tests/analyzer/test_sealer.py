@@ -1,0 +1,82 @@
+"""Three analyzers' sealers and one batch, in virtual time. Second 0 is the batch's commit."""
+
+from collections import Counter
+from random import Random
+
+import numpy as np
+import pytest
+
+from hopsight.analyzer.sealer import Sealer
+from hopsight.console.client import OUTCOME_REST_S
+from hopsight.deadlines import REPORT_AFTER_S, SEND_WITHIN_S
+from hopsight.lab.sim.agenda import Agenda
+from hopsight.lab.sim.ledger import MemoryLedger
+from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
+from hopsight.messages import ANALYZER
+from hopsight.records import Intent, Outcome, Seal, batch_id
+
+FAILOVER_S = 1.75  # the longest measured: journal/ledger.md
+LATEST_SEAL_S = 8 - OUTCOME_REST_S  # for a client to have it with 2 s to spare
+STARTS = [-1 - phase / 20 for phase in range(20)]
+
+
+class SlowClerk(SimulatedClerk):
+    """A call that is made during the failover waits for its end."""
+
+    failover_at = np.inf
+
+    def ask(self, method, *args, then):
+        if self.failover_at <= self._agenda.now < self.failover_at + FAILOVER_S:
+            self._free_at = max(self._free_at, self.failover_at + FAILOVER_S)
+        super().ask(method, *args, then=then)
+
+
+class Timeline:
+    def __init__(self, start, failover_at=np.inf):
+        self.agenda, self.sealed, self.sealers, roster = Agenda(100), [], [], {}
+        self.ledger = MemoryLedger(self.agenda, lambda at, seal: self.sealed.append((at - 110, seal.usual)))
+        self.intent = Intent(batch_id(self.ledger.new_epoch("prober"), 0), 10, b"")
+        self.at(0, lambda: self.ledger.commit_intent(self.intent))
+        for name in "abc":
+            node = SimulatedNode(self.agenda, roster, ANALYZER, name)
+            clerk = SlowClerk(self.agenda, self.ledger, node, Random(0))
+            clerk.failover_at = 110 + failover_at
+            self.sealers.append(sealer := Sealer(node, clerk, Counter()))
+            self.at(start, lambda node=node, sealer=sealer: node.serve(lambda _: self._tick(sealer)))
+
+    def _tick(self, sealer):
+        sealer.tick(self.agenda.now)
+        return self.agenda.now + 0.015
+
+    def at(self, second, action):
+        self.agenda.at(110 + second, action)
+
+    def outcome(self):
+        self.agenda.run_until(125)
+        (sealed,) = self.sealed
+        return sealed
+
+
+@pytest.mark.parametrize("failover_at", [np.inf, -0.1, 0.3, 2, 4.9, 5.2, 5.5])
+def test_a_lost_probers_batch_is_sealed_with_time_to_spare_even_in_a_failover(failover_at):
+    for start in STARTS:
+        at, outcome = Timeline(start, failover_at).outcome()
+        assert SEND_WITHIN_S + REPORT_AFTER_S < at < LATEST_SEAL_S
+        assert outcome == Outcome.insufficient_evidence
+
+
+@pytest.mark.parametrize("start", [-1.2, 0.001, 4])
+def test_a_restarted_probers_batch_is_sealed_as_soon_as_none_of_it_can_be_sent(start):
+    """The old process may still be running, on a machine that is being replaced."""
+    timeline = Timeline(start)
+    timeline.at(0.002, lambda: timeline.ledger.new_epoch("prober"))
+    assert SEND_WITHIN_S < timeline.outcome()[0] < max(start, 0.5) + 2.5
+
+
+@pytest.mark.parametrize("standby", range(3))
+def test_a_standby_seals_a_dead_owners_batch_before_anyone_gives_it_up(standby):
+    for start in STARTS:
+        timeline = Timeline(start)
+        seal = Seal(timeline.intent, Outcome.answered, np.zeros(0, np.uint32), np.zeros(0, np.uint8))
+        timeline.at(3.6, lambda t=timeline, seal=seal: t.sealers[standby].stand_by(seal, t.agenda.now))
+        assert timeline.outcome()[1] == Outcome.answered
