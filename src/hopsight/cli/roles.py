@@ -1,5 +1,6 @@
 """One command for each role. Each runs one node of the configuration until SIGTERM."""
 
+import gc
 import importlib
 import logging
 import signal
@@ -55,9 +56,13 @@ def _add_command(role: str, section: str, module: str, summary: str) -> None:
         nodes = getattr(config, section)
         if name not in nodes:
             raise BadInput(f"{config_file}: {section}: has no {name}, only {', '.join(nodes) or 'nothing'}")
+        gc.disable()  # loading leaves little garbage, and looking for it would slow every restart
         if role in ("prober", "analyzer", "localizer"):
             getattr(importlib.import_module("hopsight.rehearsal"), f"rehearse_{role}")()
-        importlib.import_module(module).run(config, name)
+        run = importlib.import_module(module).run
+        gc.freeze()
+        gc.enable()
+        run(config, name)
 
 
 for _role, _details in ROLES.items():
