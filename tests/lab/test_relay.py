@@ -89,6 +89,26 @@ def test_a_process_that_starts_during_a_cut_is_cut_too(tmp_path):
     assert not heard
 
 
+def test_a_caller_that_hangs_up_at_once_is_cut_too(tmp_path):
+    """As when a call times out before the relay has looked for its owner."""
+    hanging_up = (
+        "import socket, sys\n"
+        "for _ in range(20):\n"
+        "    with socket.create_connection(('127.0.0.1', int(sys.argv[1]))) as line: line.sendall(b'0\\n')"
+    )
+    groups: dict[int, str] = {}
+    with closing(Ports()) as ports, closing(Relay(lambda: groups)) as relay, Callee() as callee:
+        threading.Thread(target=callee.serve_forever, daemon=True).start()
+        relay.forward("callee", advertised := ports.take(), callee.server_address[1])
+        relay.cut("caller")
+        caller = ProcessGroup([sys.executable, "-c", hanging_up, str(advertised)], tmp_path / "caller.log")
+        groups[caller.id] = "caller"
+        heard = callee.hears(b"0", within_s=1)
+        caller.kill()
+        callee.shutdown()
+    assert not heard
+
+
 def test_clusters_never_share_a_port():
     with closing(Ports()) as one, closing(Ports()) as other:
         taken = [ports.take() for ports in (one, other) for _ in range(4000)]

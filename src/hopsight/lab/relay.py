@@ -69,10 +69,14 @@ class Relay:
             call = _Call(far_socket(caller), {called})
             with self._changed:
                 self._calls.add(call)
-            for node in self._cut - call.ends:
+            suspects = self._cut - call.ends
+            for node in suspects:
                 self._mark_calls_from(node)
+            hung_up = suspects and not far_socket(caller)
             if self._wait_while_cut(call):
                 return  # across a real cut it would never have opened, so nothing sent on it may arrive later
+            if hung_up:  # a closed socket has no owner to be found, so it may have been a cut node's
+                self._wait_while_cut(_Call(0, suspects))
             with socket.create_connection((LOOPBACK, port)) as callee:
                 back = threading.Thread(target=self._carry, args=(call, callee, caller), daemon=True)
                 back.start()
