@@ -104,7 +104,7 @@ class Desk:
         while not stopped.wait(0.5):
             with suppress(LedgerUnavailable):
                 if view := self.view:
-                    seen = self.ledger.read_coverage().revision
+                    seen = self.ledger.read_coverage()[0].revision
                     self.ledger.publish_coverage(replace(view, after_revision=seen))
 
 

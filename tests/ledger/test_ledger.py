@@ -92,12 +92,22 @@ def test_a_waiting_reader_is_woken_by_an_alert(stores):
     assert time.monotonic() - started < 0.9, "the first unprompted read is at 1 s"
 
 
+def test_a_watch_gives_the_events_in_order_whatever_it_missed(stores):
+    first, second = stores.alert("a", 1), stores.alert("b", 1)
+    stores.ledger.append_alert(first)
+    history = stores.history()
+    assert history.await_alerts(0, 0.3) == []
+    stores.ledger.append_alert(second)
+    assert history.await_alerts(1, 5) == [second]
+    assert history.await_alerts(0, 5) == [first, second]
+
+
 def test_members_and_coverage_read_back(stores):
     stores.ledger.register("analyzer-0", "127.0.0.1:9")
     assert stores.ledger.members() == {"analyzer-0": "127.0.0.1:9"}
     notices, nodes = [Notice(kind="hosts_silent", switch="tor", text="…")], {"a": {"copies": np.int64(3)}}
     stores.ledger.publish_coverage(Coverage(np.array([1], np.uint8), np.array([0.5], np.float32), notices, nodes))
-    read = stores.ledger.read_coverage().view
+    read = stores.ledger.read_coverage()[0].view
     assert (read.reasons.tolist(), read.floors.tolist(), read.notices, read.nodes) == ([1], [0.5], notices, nodes)
 
 
@@ -111,7 +121,7 @@ def test_a_view_that_was_held_up_replaces_no_later_one(stores):
     assert refusal.view.reasons == [1]
     assert standby.publish_coverage(view(2, refusal.revision)).view is None
     assert cut_off.publish_coverage(view(3, seen)).view.reasons == [2]
-    kept = cut_off.read_coverage().view
+    kept = cut_off.read_coverage()[0].view
     assert (kept.reasons, kept.after_revision, kept.after_s) == ([2], refusal.revision, 0.5)
 
 

@@ -27,7 +27,7 @@ def test_a_localizer_that_returns_from_a_cut_publishes_no_counters_older_than_it
         publisher.hear(PROBER, {"started_at": started_at, "wakeups": wakeups})
         publisher.publish(Coverage(np.zeros(1), np.zeros(1), nodes=publisher.nodes({})), agenda.now)
         agenda.run_until(agenda.now + 0.5)
-        return publisher.was_refused(agenda.now), ledger.read_coverage().view.nodes[PROBER]["wakeups"]
+        return publisher.was_refused(agenda.now), ledger.read_coverage()[0].view.nodes[PROBER]["wakeups"]
 
     assert publish(first, 10) == (False, 10)
     assert publish(standby, 50) == (True, 10)

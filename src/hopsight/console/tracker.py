@@ -74,12 +74,12 @@ class Tracker:
     def picture(self) -> Picture:
         return Picture(self._fabric, self._reading, self.board.open, time.monotonic())
 
-    def current_board(self, wait_s: float = 0) -> Board:
+    def current_board(self) -> Board:
         """Has every event confirmed before the call. Raises LedgerUnavailable."""
         board = self.board
         while True:
-            events = self._history.alerts(board.cursor, wait_s).events
-            board, wait_s = board.followed_by(events), 0
+            events = self._history.alerts(board.cursor).events
+            board = board.followed_by(events)
             if len(events) < ALERTS_PER_READ:
                 return board
 
@@ -97,9 +97,12 @@ class Tracker:
     def _look(self) -> None:
         """Alerts come first, so that no view is shown without the alerts that were open before it."""
         due_at = self._read_at + COVERAGE_POLL_S
-        self.board = self.current_board(wait_s=max(0, due_at - time.monotonic()))
+        self.board = self.board.followed_by(self._history.await_alerts(self.board.cursor, due_at - time.monotonic()))
         if (now := time.monotonic()) >= due_at:
-            self._reading, self._read_at = self._reading.followed_by(self._ledger.read_coverage(), now), now
+            found, last_alert = self._ledger.read_coverage()
+            if last_alert > self.board.cursor:
+                self.board = self.current_board()
+            self._reading, self._read_at = self._reading.followed_by(found, now), now
             if view := self._reading.coverage:
                 self.curves.add(
                     view, {switch: self.board.last[switch][0].seq for switch in self.board.open}, time.time()

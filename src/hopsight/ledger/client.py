@@ -168,8 +168,10 @@ class Ledger:
         fence, value = unchanged_since(keys.COVERAGE, view.after_revision), codec.encode_coverage(view)
         return _publication(self.etcd.txn([fence], [put(keys.COVERAGE, value)], [get(keys.COVERAGE)]))
 
-    def read_coverage(self) -> Publication:
-        return _publication(self.etcd.txn((), [get(keys.COVERAGE)]))
+    def read_coverage(self) -> tuple[Publication, int]:
+        """Also the position of the last alert event at that moment."""
+        reply = self.etcd.txn((), [get(keys.COVERAGE), get(keys.ALERT_COUNTER)])
+        return _publication(reply), times_written(found(reply)[1])
 
     def room(self) -> Room:
         """How full the ledger is, and if intents are being refused, why."""
@@ -185,5 +187,5 @@ class Ledger:
 
 
 def _publication(reply: Message) -> Publication:
-    (stored,) = found(reply)
+    stored = found(reply)[0]
     return Publication(reply.header.revision, codec.decode_coverage(stored[0].value) if stored else None)

@@ -7,6 +7,7 @@ gaps, so a cursor means the same on every api node, whatever has failed or been 
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import takewhile
 
 import pyarrow as pa
 
@@ -56,7 +57,7 @@ class History:
         self._ledger, self._etcd = ledger, ledger.etcd
         self._archive = Archive(config.archive)
         self._backlog = Backlog(ledger.etcd)
-        self._bell = Bell(ledger.etcd, keys.ALERT_COUNTER)
+        self._bell = Bell(ledger.etcd, keys.ALERT)
 
     def close(self) -> None:
         self._bell.close()
@@ -65,12 +66,19 @@ class History:
         """The events after the cursor. If there is none yet, waits up to `wait_s` for one."""
         give_up_at = time.monotonic() + wait_s
         while True:
-            rung = self._bell.revision
             events = self._ledger.alerts_after(cursor, limit)
             left_s = give_up_at - time.monotonic()
+            if not events and left_s > 0:
+                events = self.await_alerts(cursor, min(left_s, ALERT_RECHECK_S), limit)
             if events or left_s <= 0 or self._bell.closed:
                 return AlertPage(events, cursor + len(events))
-            self._bell.wait(rung, min(left_s, ALERT_RECHECK_S))
+
+    def await_alerts(self, cursor: int, wait_s: float, limit: int = ALERTS_PER_READ) -> list[AlertEvent]:
+        """The next events, straight from a watch. It costs no read, so getting none does not prove there are none."""
+        heard = self._bell.wait(keys.numbered(keys.ALERT, cursor + 1), wait_s)
+        wanted = (keys.numbered(keys.ALERT, cursor + 1 + offset) for offset in range(limit))
+        events = [codec.decode_alert(heard[key]) for key in takewhile(heard.__contains__, wanted)]
+        return events if events or not heard else self._ledger.alerts_after(cursor, limit)
 
     def acknowledge(self, switch: str, by: str, note: str | None = None, seq: int | None = None) -> AlertEvent:
         """The durable `acknowledged` event. An alert is acknowledged once: a repeat returns the first.

@@ -55,5 +55,5 @@ class MemoryLedger:
         self._newest = Publication(self._newest.revision + 1, view)
         return Publication(self._newest.revision, None)
 
-    def read_coverage(self) -> Publication:
-        return self._newest
+    def read_coverage(self) -> tuple[Publication, int]:
+        return self._newest, len(self.alerts)

@@ -83,7 +83,7 @@ class Simulation:
             for now in np.linspace(ZERO + second - 1, ZERO + second, DRAINS_PER_S + 1)[1:].tolist():
                 self._agenda.run_until(now)
                 truth.append(self._network.recorder.drain())
-                view = view.followed_by(self._ledger.read_coverage(), now)
+                view = view.followed_by(self._ledger.read_coverage()[0], now)
             alerting = [name for name, event in self._ledger.latest_alerts().items() if event.state != "resolved"]
             report = console.Picture(self.site.fabric, view, alerting, now).report()
             readings.append(Reading(second, *map(frozenset, (report.faulty, report.unobserved, report.partial))))
