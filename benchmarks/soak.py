@@ -32,7 +32,8 @@ def memory_mb(cluster: Cluster) -> Counter[str]:
     groups, used = cluster.nodes.process_groups(), Counter[str]()
     for process in psutil.Process().children(recursive=True):
         if node := groups.get(os.getpgid(process.pid)):
-            used[node.partition("-")[0]] += process.memory_info().rss >> 20
+            role = "localizer" if "localizer" in process.cmdline() else node.partition("-")[0]
+            used[role] += process.memory_info().rss >> 20
     return used
 
 

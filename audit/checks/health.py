@@ -18,12 +18,9 @@ def the_unwatched_is_never_healthy(record: Record) -> Findings:
     at = {row["step"]: row["seen_at"] for row in record.answers["maintenance"]}
     spans = [(switch, "has no mirror", 0, np.inf) for switch in UNMIRRORED]
     spans.append((MAINTAINED, "is in maintenance", at["began"] + FRESH_S, at["ending"]))
-    links = {alert["peer"] for alert in record.firings}  # an alert for a link may be kept under its other end
-    for event in record.events_of("mirror_off") + [
-        f for f in record.faults if "peer" not in f or f["switch"] not in links
-    ]:
+    for event in record.events_of("mirror_off") + record.faults:
         onset = at["ended"] if event["switch"] == MAINTAINED else event["started_at"]
-        spans.append((event["switch"], f"has {event['kind']}", onset + LIMIT_S, event["ended_at"]))
+        spans.append((_kept_under(record, event), f"has {event['kind']}", onset + LIMIT_S, event["ended_at"]))
     readings = record.answers["coverage"]
     for switch, why, start, end in spans:
         during = [row for row in readings if start < row["asked_at"] and row["seen_at"] < end]
@@ -40,12 +37,16 @@ def loss_that_looks_like_the_hosts_gets_a_notice(record: Record) -> Findings:
         readings = [
             row["body"] for row in record.answers["coverage"] if fault["started_at"] < row["seen_at"] < deadline
         ]
-        if not any(notice["switch"] == fault["switch"] for reading in readings for notice in reading["notices"]):
+        kinds = {n["kind"] for reading in readings for n in reading["notices"] if n["switch"] == fault["switch"]}
+        if not kinds & ({"last_hop_loss", "unobserved_loss"} if fault["switch"] in UNMIRRORED else {"last_hop_loss"}):
             yield f"none for {fault['kind']} on {fault['switch']}, from {record.when(fault['started_at'])}"
     notices = {(n["kind"], n["switch"]) for row in record.answers["coverage"] for n in row["body"]["notices"]}
-    troubled = [event.get("switch") or event.get("rack", "") for event in record.events]
-    idle = [s for kind, s in notices if kind == "last_hop_loss" and not any(fnmatch(s, glob) for glob in troubled)]
-    return f"{len(faults)} such faults; {len(idle)} undisturbed racks got that notice too"
+    racks = [event["host"].replace("host", "tor").rpartition("-")[0] for event in record.events if "host" in event]
+    troubled = racks + [event.get("switch") or event.get("rack", "") for event in record.events]
+    for kind, switch in sorted(notices):  # or a notice for every rack would pass
+        if kind == "last_hop_loss" and not any(fnmatch(switch, glob) for glob in troubled):
+            yield f"{switch} got that notice, and nothing disturbed it"
+    return f"{len(faults)} such faults"
 
 
 def coverage_adds_up(record: Record) -> Findings:
@@ -114,6 +115,13 @@ def the_api_answers_as_described(record: Record) -> Findings:
     for row in record.answers["surprises"]:
         yield f"{row['client']} gave up at {record.when(row['seen_at'])}: {row['error']}"
     return f"{len(record.answers['refusals'])} wrong requests; no other answer but 200, 204 and 503"
+
+
+def _kept_under(record: Record, event: dict) -> str:
+    """A link's alert may be kept under its other end. Then that is the end that must not be healthy."""
+    link = event.get("peer"), event["switch"]
+    during = [alert for alert in record.firings if event["started_at"] < alert["seen_at"] < event["ended_at"]]
+    return event["peer"] if any((alert["switch"], alert["peer"]) == link for alert in during) else event["switch"]
 
 
 def _not_healthy(report: dict) -> set[str]:

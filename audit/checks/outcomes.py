@@ -13,6 +13,8 @@ from audit.scenario import HOSTS, PODS, SAMPLE, TORS
 PINNED = ["pinned-0", "pinned-1"]
 PARTS = [f"part-{part}" for part in range(PARTITIONS)]
 ON_THE_LINE = 1e-4  # the lab and the prober may disagree on a reply that takes just 1 s
+NEVER = 1e-5  # a tenth of the quietest loss of interest
+UNDECIDED = 0.1  # three failed probers and the full restart cost about 3 s each
 WRONG_SIDE = 0.02  # host or network rests on one or two copies, and the drill loses 1% of them
 
 
@@ -54,7 +56,9 @@ def outcomes_are_true(record: Record) -> Findings:
     by_host = np.isin(wire["fate"], ["late", "host_dropped"])
     for what, rows, untrue, most in (
         ("dropped called answered", by_switch | (wire["fate"] == "host_dropped"), ["answered"], 0.0),
-        ("answered called timeouts", wire["fate"] == "answered", ["host_timeout", "network_timeout"], ON_THE_LINE),
+        ("answered put on hosts", wire["fate"] == "answered", ["host_timeout"], ON_THE_LINE),
+        ("answered put on the network", wire["fate"] == "answered", ["network_timeout"], NEVER),
+        ("answered left undecided", wire["fate"] == "answered", ["insufficient_evidence"], UNDECIDED),
         ("switches' drops put on hosts", by_switch & clear, ["host_timeout"], WRONG_SIDE),
         ("hosts' silences put on the network", by_host & clear, ["network_timeout"], WRONG_SIDE),
     ):
@@ -62,13 +66,16 @@ def outcomes_are_true(record: Record) -> Findings:
         figures.append(f"{wrong.sum()} of {len(wrong):,} {what}")
         if wrong.mean() > most:
             yield f"{figures[-1]}, such as {wire['probe_id'][rows][wrong][0]}"
+    for fault in record.faults:  # a dead switch's drops must not hide those of a quiet one
+        said = told[by_switch & clear & (wire["event"] == fault["index"])]
+        if (wrong_side := np.sum(said == "host_timeout")) > 2 + len(said) / 5:
+            yield f"{wrong_side} of {len(said)} drops by {fault['switch']} were put on hosts"
     feed = record.outcomes(PINNED[0])
     inside = (feed["seen_at"] > record.run["started_at"] + 2 * LIMIT_S) & (feed["seen_at"] < record.run["ended_at"])
     decided = feed["probe_id"][inside & (feed["outcome"] != "insufficient_evidence")]
     if invented := np.sum(~find(wire["probe_id"], decided)[1]):
         yield f"{invented} probes were decided but never sent"
-    undecided = np.mean(told[wire["probe_id"] % SAMPLE == 0] == "insufficient_evidence")
-    return f"{', '.join(figures)}; {undecided:.1%} of the sample is undecided"
+    return ", ".join(figures)
 
 
 def outcomes_survive_and_every_reader_agrees(record: Record) -> Findings:
