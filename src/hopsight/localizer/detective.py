@@ -4,8 +4,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 
-import numpy as np
-
 from hopsight.localizer.blame import Fault, Inquiry
 from hopsight.localizer.boundaries import UNKNOWN, Clue, Path, Symptom
 from hopsight.localizer.coverage import Surveyor
@@ -13,7 +11,7 @@ from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
 from hopsight.localizer.dossier import SURPRISE, Dossier
 from hopsight.localizer.experiments import cross_checks
 from hopsight.localizer.mirrors import Mirrors
-from hopsight.localizer.verdict import LEAST_PROBES, Finding, Thresholds, decide, witnesses
+from hopsight.localizer.verdict import LEAST_PROBES, SURE, Finding, Thresholds, decide, witnesses
 from hopsight.messages import Order, Trail
 from hopsight.plan import Burst, Flow
 from hopsight.topology.fabric import Fabric
@@ -21,6 +19,16 @@ from hopsight.topology.fabric import Fabric
 ROUND_DROPS, SHORTEST_ROUND, LONGEST_ROUND = 3, 32, 12_000
 ROUND_WAIT_S, LINGER_WAIT_S, QUICK_ROUNDS, SLOW_ROUND_S, COLD_S = 0.7, 2.5, 16, 1.0, 6.0
 MOST_LINGERING = 48
+
+
+def is_worth_pursuing(gain: float, share: float, background: float, thresholds: Thresholds) -> bool:
+    """Loss too near the background leaves no sure clue, and long bursts after it only turn up more of the same."""
+    is_faint = share < SURE * (share + background)
+    return gain >= (thresholds.pursue_faint if is_faint else thresholds.pursue)
+
+
+def round_length(share: float) -> int:
+    return min(max(int(ROUND_DROPS / share), SHORTEST_ROUND), LONGEST_ROUND)
 
 
 @dataclass
@@ -190,7 +198,9 @@ class Detective:
 
     def _pursue(self, inquiry: Inquiry, fault: Fault, now: float) -> None:
         theory, clues = inquiry.theory(fault), inquiry.caused_by(fault)
-        if fault.gain < self._thresholds.pursue or not clues or now - clues[-1].at > COLD_S:
+        if not clues or now - clues[-1].at > COLD_S:
+            return
+        if not is_worth_pursuing(fault.gain, fault.share, self.dossier.background(), self._thresholds):
             return
         clue, trail = clues[-1], clues[-1].path.trail
         if len(clues) == clue.count == 1 and clue.symptom is Symptom.LOSS and self._is_by_the_way(clue):
@@ -199,7 +209,7 @@ class Detective:
             return
         case = self._cases.setdefault((clue.symptom, theory.switch), Case())
         dead = clue.symptom is Symptom.DEAD_FLOW
-        probes = SHORTEST_ROUND if dead else int(np.clip(ROUND_DROPS / fault.share, SHORTEST_ROUND, LONGEST_ROUND))
+        probes = SHORTEST_ROUND if dead else round_length(fault.share)
         others = cross_checks(self._fabric, clue, self._random) if dead or sum(c.count for c in clues) > 1 else []
         flows = [] if dead else [trail.flow]
         bursts = [Burst(flow, probes, True, theory.switch + 1) for flow in flows]

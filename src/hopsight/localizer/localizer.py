@@ -57,7 +57,7 @@ class Localizer:
     def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
         """Returns when it next has something to do."""
         asleep, self._now = now - self._now > ASLEEP_S, now
-        active = self._post.name in messages.active_localizers(self._post)
+        active = self.is_active()
         if self._active_since < np.inf and (asleep or not active):
             self._start_afresh()
         for _, message in letters:
@@ -80,6 +80,10 @@ class Localizer:
             self._hand_over(now)
             self._recheck(now)
         return now if behind else now + 0.1
+
+    def is_active(self) -> bool:
+        """The others are sent no evidence, and need not wake for each heartbeat."""
+        return self._post.name in messages.active_localizers(self._post)
 
     @property
     def _in_charge(self) -> bool:

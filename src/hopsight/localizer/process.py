@@ -11,4 +11,4 @@ from hopsight.runtime import Node
 def run(config: Config, name: str) -> None:
     node = Node(config, LOCALIZER, name)
     localizer = Localizer(node.site, node.mailbox, node.clerk(), node.clerk())
-    node.serve(lambda letters: localizer.tick(letters, time.monotonic()), localizer.counters)
+    node.serve(lambda letters: localizer.tick(letters, time.monotonic()), localizer.counters, localizer.is_active)

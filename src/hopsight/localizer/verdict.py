@@ -19,6 +19,7 @@ class Thresholds:
     fault: float = 17.0  # net gain that shows there is a fault at all
     switch: float = 9.0  # what the best explanation must lose by leaving the switch out
     pursue: float = 1.5  # gain at which more probes are worth sending
+    pursue_faint: float = 4.5  # the same for a share that is near the background
 
 
 LEAST_PROBES, MOST_PROBES, MOST_RECHECKS = 3, 40, 6

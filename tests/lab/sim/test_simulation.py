@@ -49,6 +49,16 @@ def test_a_fault_is_found_next_to_a_known_one() -> None:
     assert not simulate(scenario_of(known, beside | {"eats_mirror": True}, duration=12, mirror_egress=False)).problems
 
 
+def test_the_promise_holds_at_ten_times_the_background() -> None:
+    faults = [
+        {"at": at, "kind": "loss", "switch": switch, "rate": 0.001, "direction": direction}
+        for at, switch, direction in ((2, "tor-0-1", "down"), (4, "leaf-1-0", "up"), (6, "spine-1-1", "down"))
+    ]
+    scenario = scenario_of(*faults, duration=16)
+    scenario.noise.loss *= 10
+    assert not simulate(scenario).problems
+
+
 def test_a_very_bad_link_is_not_pinned_on_its_sound_end_alone() -> None:
     link = {"at": 1, "kind": "loss", "switch": "tor-1-2", "peer": "leaf-1-0", "stage": "egress", "rate": 0.86}
     assert not simulate(scenario_of(link, duration=6, erspan=1)).problems

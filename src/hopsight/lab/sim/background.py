@@ -1,11 +1,14 @@
 """A whole fleet with nothing wrong, as counts: the production detective reads made-up trails, and no packet moves.
 
-Background loss makes probers send marked bursts at random racks. Whatever the detective orders is answered too.
+Background loss makes probers send marked bursts at random racks. What the detective orders is answered too,
+out of the same allowance.
 """
 
+import math
 from collections import Counter, deque
 from dataclasses import dataclass
 from random import Random
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,13 +21,13 @@ from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.verdict import Thresholds
 from hopsight.messages import Break, MirrorHealth, Order, Trail
 from hopsight.plan import LOWEST_PORT, Burst, Flow
-from hopsight.prober.pursuit import EVIDENCE_DROPS, SIBLING_DROPS, SIBLINGS
+from hopsight.prober.allowance import Allowance
+from hopsight.prober.pursuit import CONFIRM_DROPS, EVIDENCE_DROPS, ORDINARY, SIBLING_DROPS, SIBLINGS, URGENT
 from hopsight.site import Site
 from hopsight.topology.routes import climb
 from hopsight.wire.probe import ID_BYTES
 
 LEAD_BURSTS = [round(drops / Promise().loss) for drops in (EVIDENCE_DROPS, *[SIBLING_DROPS] * SIBLINGS)]
-FIRST_BURST = sum(LEAD_BURSTS) / len(LEAD_BURSTS)
 STEP_S = 0.25  # about as long as an order takes to come back
 MISSING_COPIES = 0.09  # 1% are lost, and 8% are still on the management path when a burst is summed up
 
@@ -32,7 +35,28 @@ MISSING_COPIES = 0.09  # 1% are lost, and 8% are still on the management path wh
 @dataclass(frozen=True)
 class Weather:
     loss: float  # at each switch
-    leads_per_s: float  # those that get as far as marked bursts
+    leads_per_s: float  # those that get as far as marked bursts, if the allowance lets them
+
+    @classmethod
+    def at(cls, site: Site, loss: float) -> "Weather":
+        """Marks a lead once it loses one more probe. Probers ask for two, but busy hosts make leads as well."""
+        fabric, confirming = site.fabric, CONFIRM_DROPS / site.promise.loss
+        path_loss = 2 * fabric.levels * loss
+        missing = path_loss * float(site.rates.rack_rate(np.diff(fabric.rack_start)).sum())
+        return cls(loss, min(missing, site.rates.focus / confirming) * -math.expm1(-path_loss * confirming))
+
+
+class Traffic(NamedTuple):
+    """What was sent marked, each second."""
+
+    loss: float
+    leads: float
+    ordered_bursts: float
+    ordered_probes: float
+
+    @classmethod
+    def of(cls, loss: float, counts: Counter[str]) -> "Traffic":
+        return cls(loss, *(counts[name] / counts["seconds"] for name in cls._fields[1:]))
 
 
 class Background:
@@ -40,6 +64,7 @@ class Background:
         self._site, self._weather = site, weather
         self._random, self._chance = Random(seed), np.random.default_rng(seed)
         self._orders: deque[tuple[int, Burst]] = deque()
+        self._allowance = Allowance(site.rates.marked_focus, 1.0)
         self.counts: Counter[str] = Counter()
         mirrors, everyone = Mirrors(site.fabric), np.ones(len(site.fabric), np.uint32)
         mirrors.count(MirrorHealth(everyone, everyone, 0 * everyone, {}), 0.0)
@@ -52,7 +77,8 @@ class Background:
         for step in range(round(seconds / STEP_S)):
             now, bursts = step * STEP_S, [self._orders.popleft() for _ in range(len(self._orders))]
             for _ in range(self._chance.poisson(self._weather.leads_per_s * STEP_S)):
-                bursts += self._lead()
+                bursts += self._lead() if self._allowance.spend(sum(LEAD_BURSTS), ORDINARY) else []
+            self._allowance.refill(now + STEP_S)
             for prober, burst in bursts:
                 self._detective.read([self._trail(prober, burst)], now)
             while self._detective.work(now):
@@ -60,10 +86,13 @@ class Background:
             self._detective.culprits.clear()  # or a switch named once could not be named again
             if now % SURVEY_S == 0:
                 self._detective.dossier.age(now, SURVEY_S)
+        self.counts["seconds"] += round(seconds)
         return self.counts
 
     def _order(self, prober: int, order: Order) -> None:
-        self._orders += [(prober, burst) for burst in order.bursts]
+        if self._allowance.spend(probes := sum(burst.probes for burst in order.bursts), URGENT):
+            self._orders += [(prober, burst) for burst in order.bursts]
+            self.counts.update(ordered_bursts=len(order.bursts), ordered_probes=probes)
 
     def _accuse(self, *_: object) -> None:
         self.counts["alarms"] += 1
@@ -72,7 +101,7 @@ class Background:
         fabric, random = self._site.fabric, self._random
         rack, prober = random.randrange(len(fabric.rack_start) - 1), random.randrange(len(fabric.prober_names))
         nics = fabric.rack_start[rack : rack + 2].tolist()
-        self.counts["first_bursts"] += len(LEAD_BURSTS)
+        self.counts["leads"] += 1
         return [
             (prober, Burst(Flow(random.randrange(LOWEST_PORT, 65536), ID_BYTES, random.randrange(*nics)), probes))
             for probes in LEAD_BURSTS
