@@ -1,5 +1,6 @@
 """The whole stand-in network, without sockets or clocks: packets and the time go in, and packets come out."""
 
+import bisect
 import math
 from collections.abc import Callable, Collection, Iterator
 from typing import Any
@@ -106,11 +107,17 @@ def _compiled(kernel: Any, *examples: object) -> Callable[..., Any]:
 
 
 def _empty(outbox: Outbox, names: list[str]) -> Iterator[tuple[str, Packets]]:
-    if count := outbox.used[1]:
+    if count := int(outbox.used[1]):
         outbox.used[:] = 0
-        trains, receivers = outbox.trains[:count], outbox.receivers[:count]
-        for receiver in sorted(set(receivers.tolist())):
-            yield names[receiver], Packets(outbox.data, trains[receivers == receiver])
+        trains, receivers = outbox.trains[:count], outbox.receivers[:count].tolist()
+        if receivers != sorted(receivers):
+            trains = trains[np.argsort(receivers, kind="stable")]
+            receivers.sort()
+        start = 0
+        while start < count:
+            stop = bisect.bisect_right(receivers, receivers[start])
+            yield names[receivers[start]], Packets(outbox.data, trains[start:stop])
+            start = stop
 
 
 def compile_kernels() -> None:

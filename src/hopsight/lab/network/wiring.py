@@ -1,5 +1,6 @@
 """From a scenario and its fabric to the data plane's tables."""
 
+import contextlib
 import functools
 import math
 import mmap
@@ -18,7 +19,7 @@ from hopsight.wire.trains import TRAIN
 
 LIVE_EVENTS = 4096
 CHRONIC_SHARE, CHRONIC_FACTOR = 0.05, 10  # these few hosts are stalled this many times more than the average
-UNSTAMPED_ROWS = 4096  # more than STAMP_EVERY and the copies of the longest journey together
+FRESH_ROWS = 8192  # more than DISPATCH_EVERY and the copies of the longest journey together
 # Limits, not sizes: only the part that is used takes memory.
 HEAP_BYTES, WAITING_COPIES, WAITING_REPLIES = 1 << 30, 1 << 23, 1 << 24
 REPLY_BYTES, REPLY_TRAINS, TRUTH_ROWS = 1 << 28, 1 << 21, 1 << 19
@@ -28,7 +29,10 @@ COPY_BYTES = 1 << 19  # a size: what leaves in one go should still be in the cac
 def zeros(count: int, dtype: npt.DTypeLike, shared: bool = False) -> np.ndarray:
     """Pages are made as they are touched. Processes forked later see each other's writes if it is `shared`."""
     flags = mmap.MAP_SHARED if shared else mmap.MAP_PRIVATE
-    return np.frombuffer(mmap.mmap(-1, count * np.dtype(dtype).itemsize, flags), dtype)
+    memory = mmap.mmap(-1, count * np.dtype(dtype).itemsize, flags)
+    with contextlib.suppress(OSError):  # a kernel may have no huge pages
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return np.frombuffer(memory, dtype)
 
 
 def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, workers: int) -> list[t.Tables]:
@@ -37,8 +41,8 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
     nodes = _nodes(scenario, fabric, chance)
     node_at = np.full(int(nodes["address"].max()) + 1 - t.FIRST_ADDRESS, t.NONE, np.int32)
     node_at[nodes["address"] - t.FIRST_ADDRESS] = np.arange(len(nodes))
-    sessions = zeros(len(fabric) * SESSION_WORDS, np.int64, shared=True)
-    sessions[1::SESSION_WORDS] = chance.uniform(-1e-3, 1e-3, len(fabric)) * scenario.noise.clock_skew_ms * CLOCK_HZ
+    own_sessions, skew_s = np.zeros(len(fabric), t.OWN_SESSION), scenario.noise.clock_skew_ms / 1000
+    own_sessions["clock_error"] = chance.uniform(-skew_s, skew_s, len(fabric)) * CLOCK_HZ
     events = len(scenario.events) + LIVE_EVENTS
     most_leaving = COPY_BYTES // 64
     common = {
@@ -46,7 +50,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
         "nodes": nodes,
         "node_at": node_at,
         "links": _links(fabric, nodes),
-        "sessions": sessions,
+        "sessions": zeros(len(fabric) * SESSION_WORDS, np.int64, shared=True),
         "analyzer_of": zeros(len(fabric), np.uint8, shared=True),
         "delays": _delays(*scenario.noise.mirror_delay_ms),
         "events": zeros(events, t.EVENT, shared=True),
@@ -59,12 +63,16 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
         "held_probes": zeros(WAITING_REPLIES, t.TRUTH),
         "held_resets": zeros(WAITING_REPLIES * RESET_BYTES, np.uint8),
         "copies": zeros(WAITING_COPIES, t.COPY),
-        "unstamped": zeros(UNSTAMPED_ROWS, t.UNSTAMPED),
-        "leaving": zeros(2 * most_leaving, np.int32).reshape(-1, 2),
-        "train_of": np.zeros((scenario.cluster.analyzers, t.MAX_COPY_BYTES), np.int32),
+        "fresh_copies": zeros(FRESH_ROWS, t.COPY),
+        "fresh": zeros(FRESH_ROWS, t.FRESH),
+        "draws": zeros(FRESH_ROWS, np.int64),
+        "own_sessions": own_sessions,
+        "copying": zeros(FRESH_ROWS, np.uint32),
     }
     reply_wheel, copy_wheel = _wheel(WAITING_REPLIES, origin), _wheel(WAITING_COPIES, origin)
     to_probers, to_analyzers = _outbox(REPLY_BYTES, REPLY_TRAINS), _outbox(COPY_BYTES, most_leaving)
+    kinds = scenario.cluster.analyzers * t.MAX_COPY_BYTES
+    leaving = t.Leaving(*(zeros(count, np.uint32) for count in (*4 * [most_leaving], kinds)))
     return [
         t.Tables(
             **common,
@@ -75,6 +83,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
             lane=t.Lane(*np.zeros((len(t.Lane._fields), t.LANE_PACKETS), np.int64)),
             reply_wheel=reply_wheel,
             copy_wheel=copy_wheel,
+            leaving=leaving,
             to_probers=to_probers,
             to_analyzers=to_analyzers,
         )

@@ -3,18 +3,32 @@
 import math
 
 from hopsight.jit import inner
-from hopsight.wire.octets import mix
+from hopsight.wire.octets import mix, wrapping_product
 
 GOLDEN_STEP = 0x278DDE6E5FD29F05  # 2**62 over the golden ratio
 NEVER = 1 << 62
 
 
 @inner
+def later(dice, rolls):
+    return (dice + (wrapping_product(rolls, GOLDEN_STEP) & (NEVER - 1))) & (NEVER - 1)
+
+
+@inner
 def roll(net):
     """63 random bits."""
     current = net.current[0]
-    current.dice = (current.dice + GOLDEN_STEP) & (NEVER - 1)
+    current.dice = later(current.dice, 1)
     return mix(current.dice)
+
+
+@inner
+def roll_many(net, draws, count):
+    """As many rolls at once, which the processor works out side by side."""
+    dice = net.current[0].dice
+    for number in range(count):
+        draws[number] = mix(later(dice, number + 1))
+    net.current[0].dice = later(dice, count)
 
 
 @inner

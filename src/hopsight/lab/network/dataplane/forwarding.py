@@ -3,6 +3,7 @@
 import math
 
 from hopsight.jit import hot, inner
+from hopsight.lab.network.dataplane.delivery import send_copies
 from hopsight.lab.network.dataplane.dice import tries_until
 from hopsight.lab.network.dataplane.express import TIERS, clear_scouts
 from hopsight.lab.network.dataplane.faults import corrupt, strike
@@ -23,7 +24,7 @@ from hopsight.lab.network.dataplane.headers import (
     ttl,
 )
 from hopsight.lab.network.dataplane.hosts import RESET_BYTES, answer, become_reply, write_reset
-from hopsight.lab.network.dataplane.mirror import mirror, send_copies, stamp_copies
+from hopsight.lab.network.dataplane.mirror import dispatch_copies, mirror
 from hopsight.lab.network.dataplane.routing import addressee, next_hop
 from hopsight.lab.network.dataplane.tables import (
     ANSWERED,
@@ -41,11 +42,11 @@ from hopsight.lab.network.dataplane.tables import (
     SWITCH_DROPPED,
 )
 from hopsight.lab.network.dataplane.truth import blame, is_recorded, is_sampled, keep, settle
-from hopsight.lab.network.dataplane.waiting import TICK_S, let_go, next_time, schedule, take_due
+from hopsight.lab.network.dataplane.waiting import TICK_S, next_time, refer, schedule, take_due
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE
 from hopsight.wire.octets import copy_bytes, get64
 
-STAMP_EVERY = 256
+DISPATCH_EVERY = 2048
 LATE_AFTER_S, SLOW_WAIT_S = 1.0, 0.02
 
 
@@ -53,9 +54,8 @@ LATE_AFTER_S, SLOW_WAIT_S = 1.0, 0.02
 def _forget_stored(net):
     """The packet has changed or gone, so later copies cannot share the bytes of the earlier ones."""
     current = net.current[0]
-    if current.stored:
-        let_go(net, current.stored)
-        current.stored = 0
+    refer(net, current.stored, current.references)
+    current.stored = current.references = 0
 
 
 @inner
@@ -178,8 +178,8 @@ def _route_of(net, at):
 def _travel(net, sender, now):
     """Takes the packet in the frame from a prober or a NIC as far as it gets, and its reset too."""
     current, here, behind = net.current[0], sender, NONE
-    if current.unstamped >= STAMP_EVERY:
-        stamp_copies(net)
+    if current.fresh >= DISPATCH_EVERY:
+        dispatch_copies(net)
     goal, flow = _route_of(net, 0)
     while True:
         tier = net.nodes[here].tier
@@ -292,20 +292,22 @@ def carry(net, prober, data, trains, now):
         tally.recorded_probes += admitted * is_recorded(net, sent_at)
         tally.slow_probes += admitted * (now - sent_at > SLOW_WAIT_S)
         tally.worst_wait_ms = max(tally.worst_wait_ms, 1000 * (now - sent_at))
-    stamp_copies(net)
+    dispatch_copies(net)
 
 
 @hot
 def release_replies(net, now):
     """Stalled hosts send the resets whose time has come. Each crosses the fabric as it is at that time."""
-    entry = take_due(net.reply_wheel, now)
-    while entry:
-        net.probe[0] = net.held_probes[entry]
-        copy_bytes(net.frame, 0, net.held_resets, entry * RESET_BYTES, RESET_BYTES)
-        become_reply(net.current[0])
-        _travel(net, net.settings[0].first_nic + net.probe[0].nic, net.reply_wheel.state[0].tick * TICK_S)
-        entry = take_due(net.reply_wheel, now)
-    stamp_copies(net)
+    while True:
+        first, stop = take_due(net.reply_wheel, now)
+        if not first:
+            break
+        for entry in range(first, stop):
+            net.probe[0] = net.held_probes[entry]
+            copy_bytes(net.frame, 0, net.held_resets, entry * RESET_BYTES, RESET_BYTES)
+            become_reply(net.current[0])
+            _travel(net, net.settings[0].first_nic + net.probe[0].nic, net.reply_wheel.state[0].tick * TICK_S)
+    dispatch_copies(net)
 
 
 @hot

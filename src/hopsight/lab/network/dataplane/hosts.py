@@ -3,7 +3,7 @@
 import math
 
 from hopsight.jit import inner
-from hopsight.lab.network.dataplane.dice import GOLDEN_STEP, NEVER, between, fraction, happens
+from hopsight.lab.network.dataplane.dice import between, fraction, happens, later
 from hopsight.lab.network.dataplane.faults import event_in
 from hopsight.lab.network.dataplane.headers import (
     IP_BYTES,
@@ -53,7 +53,7 @@ def write_reset(out, to, frame, at, end):
 def _free_at(host, now):
     """Now, or the end of the stall that this host is in. Its stalls follow from its own dice alone."""
     while now >= host.busy_until:
-        host.dice = (host.dice + GOLDEN_STEP) & (NEVER - 1)
+        host.dice = later(host.dice, 1)
         bits = mix(host.dice)
         host.busy_from = host.busy_until - host.mean_gap * math.log1p(-fraction(bits))
         host.busy_until = host.busy_from + SHORTEST_STALL_S + (LONGEST_STALL_S - SHORTEST_STALL_S) * fraction(mix(bits))

@@ -32,10 +32,10 @@ expect, claim = _prefetcher(0), _prefetcher(1)
 
 
 @intrinsic
-def take_number(_, counters, index):
-    """Adds 1 to a counter that processes share, and returns what was there."""
+def take_numbers(_, counters, index, count):
+    """Adds to a counter that processes share, and returns what was there."""
 
     def build(context, builder, signature, args):
-        return builder.atomic_rmw("add", _element(context, builder, signature, args), args[1].type(1), "monotonic")
+        return builder.atomic_rmw("add", _element(context, builder, signature, args), args[2], "monotonic")
 
-    return types.int64(counters, types.int64), build
+    return types.int64(counters, types.int64, types.int64), build

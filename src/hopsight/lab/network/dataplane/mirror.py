@@ -1,177 +1,140 @@
-"""Mirror sessions and the management path.
+"""Mirror sessions, and the start of the management path.
 
-A copy waits as a small record that points at its packet's bytes, which all the copies of one packet share.
-It becomes ERSPAN only as it leaves, next to the others of its size for the same analyzer.
+A copy is a small record that points at its packet's bytes, which all the copies of one packet share. Copies are
+noted as they are made, and then numbered, lost, doubled and delayed some thousands at a time.
 """
+
+import math
 
 import numpy as np
 
 from hopsight.jit import inner
-from hopsight.lab.network.dataplane.dice import between, happens, roll
+from hopsight.lab.network.dataplane.dice import between, happens, roll, roll_many
 from hopsight.lab.network.dataplane.faults import event_in
-from hopsight.lab.network.dataplane.headers import GRE, IP_BYTES, write_ip
-from hopsight.lab.network.dataplane.memory import claim, expect, take_number
+from hopsight.lab.network.dataplane.memory import claim, expect, take_numbers
 from hopsight.lab.network.dataplane.routing import link_to
-from hopsight.lab.network.dataplane.tables import (
-    EVENTS_PER_NODE,
-    MAX_COPY_BYTES,
-    MIRROR_DELAY,
-    MIRROR_LOSS,
-    MIRROR_OFF,
-    NONE,
-)
+from hopsight.lab.network.dataplane.tables import EVENTS_PER_NODE, MIRROR_DELAY, MIRROR_LOSS, MIRROR_OFF, NONE
 from hopsight.lab.network.dataplane.truth import is_recorded
-from hopsight.lab.network.dataplane.waiting import RUN, expect_packet, let_go, refer, schedule, store, take_due
-from hopsight.wire.octets import copy_bytes, get32, put16, put32, put64
+from hopsight.lab.network.dataplane.waiting import let_go, refer, schedule, store
+from hopsight.wire.octets import get32
 
-ANYCAST_ADDRESS, SESSION, MAC_PREFIX = 0x0A0000FE, 1, 0x0200
-WRAPPING_BYTES = (0, 4, 8 + 8, 8 + 12 + 8)  # GRE and ERSPAN, by type
-ETHERNET_BYTES = 14
 CLOCK_HZ = 10_000  # ERSPAN's granularity 0
-PORT_SUBHEADER = 3  # the platform whose subheader holds the port and the clock's upper half
-QUANTILES, SESSION_WORDS = 4096, 8
-STAMP_AHEAD, WRITE_AHEAD = 16, 6
+SESSION_WORDS, CLAIM_AHEAD = 8, 16
+QUANTILE_BITS = 12
+QUANTILES = 1 << QUANTILE_BITS
+LUCK_BITS = 63 - 2 * QUANTILE_BITS  # what is left of a copy's one draw once its delay is taken
+STOPPED, LOST = -1.0, math.inf
 
 
 @inner
-def _usual_delay(net):
-    bits = roll(net)
-    quantile = bits % QUANTILES
-    return net.delays[quantile if quantile < QUANTILES - 1 else QUANTILES + (bits >> 32) % QUANTILES]
-
-
-@inner
-def mirror(net, here, neighbour, at_egress, now):
-    """The switch copies the packet at its port for that neighbour, and hands the copy to the management path."""
-    lost, held_s = False, 0.0
-    for slot in range(EVENTS_PER_NODE if net.nodes[here].events else 0):
+def _held_for(net, here):
+    """The seconds that the events at a switch add to a copy's way: LOST, or STOPPED if none is made."""
+    held_s = 0.0
+    for slot in range(EVENTS_PER_NODE):
         index = event_in(net, here, slot)
         if index == NONE:
             continue
         trouble = net.events[index]
         if trouble.kind == MIRROR_OFF:
-            return
-        if trouble.kind == MIRROR_LOSS:
-            lost |= happens(net, trouble.rate)
+            return STOPPED
+        if trouble.kind == MIRROR_LOSS and happens(net, trouble.rate):
+            held_s = LOST
         if trouble.kind == MIRROR_DELAY:
             held_s += between(net, trouble.least_delay, trouble.most_delay)
-    settings, current, tally = net.settings[0], net.current[0], net.tally[0]
-    tally.copies_sent += 1
-    tally.recorded_copies += is_recorded(net, now)
-    made = net.unstamped[current.unstamped]
-    made.made_at, made.switch, made.link, made.entry, made.twin = now, here, link_to(net, here, neighbour), 0, 0
-    current.unstamped += 1
-    if lost or happens(net, settings.mirror_loss):
+    return held_s
+
+
+@inner
+def mirror(net, here, neighbour, at_egress, now):
+    """The switch copies the packet at its port for that neighbour."""
+    current, switch = net.current[0], net.nodes[np.uint32(here)]
+    held_s = _held_for(net, here) if switch.events else 0.0
+    if held_s == STOPPED:
         return
     if not current.stored:
-        current.stored = store(net, current.end)
-    for _ in range(1 + happens(net, settings.mirror_duplicate)):
-        entry = schedule(net.copy_wheel, now + held_s + _usual_delay(net)) if current.stored else 0
-        if not entry:
-            tally.out_of_memory += 1
-            return
-        made.entry, made.twin = entry, made.entry
-        refer(net, current.stored)
+        current.stored, current.references = store(net, current.end), 0
+    made, copy = net.fresh[np.uint32(current.fresh)], net.fresh_copies[np.uint32(current.fresh)]
+    current.fresh += 1
+    current.references += 1
+    made.made_at, made.held_s, made.link = now, held_s, link_to(net, here, neighbour)
+    expect(net.links, made.link)
+    copy.bytes_at, copy.stored, copy.length = (
+        current.stored + current.start,
+        current.stored,
+        current.end - current.start,
+    )
+    copy.hop_word = get32(net.frame, current.start + 8)
+    copy.switch, copy.erspan, copy.at_egress = here, switch.erspan, at_egress
+    copy.address, copy.peer_address = switch.address, net.nodes[np.uint32(neighbour)].address
+
+
+@inner
+def _reserve_numbers(net, count):
+    """Takes a run of sequence numbers for each switch. All workers share the counters, so each visit is slow."""
+    switches = 0
+    for copy in net.fresh_copies[:count]:
+        session = net.own_sessions[copy.switch]
+        net.copying[np.uint32(switches)] = copy.switch
+        switches += session.wanted == 0
+        session.wanted += 1
+    for number in range(-CLAIM_AHEAD, switches):
+        claim(net.sessions, net.copying[min(number + CLAIM_AHEAD, switches - 1)] * SESSION_WORDS)
+        if number >= 0:
+            switch = net.copying[number]
+            session = net.own_sessions[switch]
+            session.sequence, session.wanted = take_numbers(net.sessions, switch * SESSION_WORDS, session.wanted), 0
+
+
+@inner
+def _stamp(net, count):
+    """Gives each copy its sequence number, clock and port."""
+    recorded = 0
+    for number in range(count):
+        made, copy = net.fresh[number], net.fresh_copies[number]
+        session, link = net.own_sessions[copy.switch], net.links[made.link]
+        copy.sequence, copy.clock = session.sequence, int(made.made_at * CLOCK_HZ) + session.clock_error
+        copy.port, copy.chip = link.port, link.chip
+        session.sequence += 1
+        recorded += is_recorded(net, made.made_at)
+    net.tally[0].copies_sent += count
+    net.tally[0].recorded_copies += recorded
+
+
+@inner
+def _usual_delay(net, bits):
+    quantile, finer = bits & (QUANTILES - 1), bits >> QUANTILE_BITS & (QUANTILES - 1)
+    return net.delays[np.uint32(quantile if quantile < QUANTILES - 1 else QUANTILES + finer)]
+
+
+@inner
+def _send_off(net, copy, due_at):
+    entry = schedule(net.copy_wheel, due_at) if copy.stored else 0
+    if entry:
         expect(net.copies, entry + 2)
-        copy = net.copies[entry]
-        copy.stored, copy.start, copy.end = current.stored, current.start, current.end
-        copy.hop_word = get32(net.frame, current.start + 8)
-        copy.switch, copy.erspan, copy.at_egress = here, net.nodes[here].erspan, at_egress
-        copy.address, copy.peer_address = net.nodes[here].address, net.nodes[neighbour].address
-
-
-@inner
-def stamp_copies(net):
-    """Gives the latest copies their sequence number, clock and port. In bulk, their cache misses overlap."""
-    count, net.current[0].unstamped = net.current[0].unstamped, 0
-    for number in range(-STAMP_AHEAD, count):
-        if number + STAMP_AHEAD < count:
-            coming = net.unstamped[number + STAMP_AHEAD]
-            claim(net.sessions, coming.switch * SESSION_WORDS)
-            expect(net.links, coming.link)
-        if number < 0:
-            continue
-        made = net.unstamped[number]
-        sequence, link = take_number(net.sessions, made.switch * SESSION_WORDS), net.links[made.link]
-        clock = int(made.made_at * CLOCK_HZ) + net.sessions[made.switch * SESSION_WORDS + 1]
-        for entry in (made.entry, made.twin):
-            copy = net.copies[entry]
-            copy.sequence, copy.clock, copy.port, copy.chip = sequence, clock, link.port, link.chip
-
-
-@inner
-def _write_wrapping(out, at, copy):
-    erspan = copy.erspan
-    if erspan == 1:
-        put32(out, at, 0x88BE)
-        return
-    put32(out, at, 0x1000_88BE if erspan == 2 else 0x1000_22EB)
-    put32(out, at + 4, copy.sequence)
-    put32(out, at + 8, (erspan - 1) << 28 | SESSION)
-    if erspan == 2:
-        put32(out, at + 12, copy.port)
-        return
-    put32(out, at + 12, copy.clock)
-    put32(out, at + 16, copy.chip << 4 | copy.at_egress << 3 | 1)
-    put32(out, at + 20, PORT_SUBHEADER << 26 | copy.port)
-    put32(out, at + 24, copy.clock >> 32)
-
-
-@inner
-def _write_copy(net, copy, at, size):
-    out, own, other = net.to_analyzers.data, np.int64(copy.address), np.int64(copy.peer_address)
-    write_ip(out, at, size, 0, GRE, own, ANYCAST_ADDRESS)
-    _write_wrapping(out, at + IP_BYTES, copy)
-    at += IP_BYTES + WRAPPING_BYTES[copy.erspan]
-    receiver, sender = (other, own) if copy.at_egress else (own, other)
-    put64(out, at, MAC_PREFIX << 48 | receiver << 16 | MAC_PREFIX)
-    put32(out, at + 8, sender)
-    put16(out, at + 12, 0x0800)
-    copy_bytes(out, at + ETHERNET_BYTES, net.heap, copy.stored + copy.start, copy.end - copy.start)
-    put32(out, at + ETHERNET_BYTES + 8, copy.hop_word)
-
-
-@inner
-def _choose_leaving(net, now):
-    """Takes due copies until the outbox would be full, and counts them into trains. Returns how many."""
-    outbox, chosen = net.to_analyzers, 0
-    while outbox.used[0] + MAX_COPY_BYTES <= len(outbox.data):
-        entry = take_due(net.copy_wheel, now)
-        if not entry:
-            break
-        copy = net.copies[entry]
-        if entry % RUN == 0:
-            for later in range(RUN):
-                expect(net.copies, net.copy_wheel.next_run[entry // RUN] + later)
-        size = IP_BYTES + WRAPPING_BYTES[copy.erspan] + ETHERNET_BYTES + copy.end - copy.start
-        analyzer = net.analyzer_of[copy.switch]
-        train = net.train_of[analyzer, size] - 1
-        if train == NONE:
-            train = outbox.used[1]
-            outbox.used[1] = net.train_of[analyzer, size] = train + 1
-            outbox.receivers[train], outbox.trains[train]["size"], outbox.trains[train]["count"] = analyzer, size, 0
-        outbox.trains[train]["count"] += 1
-        outbox.used[0] += size
-        net.leaving[chosen, 0], net.leaving[chosen, 1] = entry, train
-        chosen += 1
-    return chosen
-
-
-@inner
-def send_copies(net, now):
-    """Fills the empty outbox with copies whose time has come."""
-    outbox, offset = net.to_analyzers, 0
-    chosen = _choose_leaving(net, now)
-    for number in range(outbox.used[1]):
-        train = outbox.trains[number]
-        net.train_of[outbox.receivers[number], train["size"]] = 0
-        train.offset, train.arrived_at = offset, now
-        offset += train["size"] * train["count"]
-        train["count"] = 0
-    for number in range(chosen):
-        coming = net.copies[net.leaving[min(number + WRITE_AHEAD, chosen - 1), 0]]
-        expect_packet(net, coming.stored, coming.end)
-        copy, train = net.copies[net.leaving[number, 0]], outbox.trains[net.leaving[number, 1]]
-        _write_copy(net, copy, train.offset + train["size"] * train["count"], train["size"])
-        train["count"] += 1
+        net.copies[np.uint32(entry)] = copy
+    else:
+        net.tally[0].out_of_memory += 1
         let_go(net, copy.stored)
+
+
+@inner
+def dispatch_copies(net):
+    """Hands the fresh copies to the management path."""
+    count, net.current[0].fresh = net.current[0].fresh, 0
+    if not count:
+        return
+    _reserve_numbers(net, count)
+    _stamp(net, count)
+    roll_many(net, net.draws, count)
+    loss, duplicate = net.settings[0].mirror_loss, net.settings[0].mirror_duplicate
+    lost_below, doubled_below = int(loss * 2**LUCK_BITS), int((loss + (1 - loss) * duplicate) * 2**LUCK_BITS)
+    for number in range(count):
+        made, copy, bits = net.fresh[number], net.fresh_copies[number], net.draws[number]
+        luck = bits >> 2 * QUANTILE_BITS
+        if luck < lost_below or made.held_s == LOST:
+            let_go(net, copy.stored)
+            continue
+        if luck < doubled_below:
+            refer(net, copy.stored, 1)
+            _send_off(net, copy, made.made_at + made.held_s + _usual_delay(net, roll(net)))
+        _send_off(net, copy, made.made_at + made.held_s + _usual_delay(net, bits))

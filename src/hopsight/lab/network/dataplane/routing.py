@@ -1,5 +1,7 @@
 """Where a switch sends a packet: by a shortest path, and by its own hash where there are several."""
 
+import numpy as np
+
 from hopsight.jit import inner
 from hopsight.lab.network.dataplane.tables import BORDER, FIRST_ADDRESS, LEAF, NONE, PROBER, SPINE, TOR
 from hopsight.wire.octets import get32, wrapping_product
@@ -20,7 +22,7 @@ def addressee(net, data, at):
 @inner
 def _equal_choices(net, here, goal):
     """The neighbours that lead to `goal`, as the first of them and how many; they are numbered in a row."""
-    shape, node, target = net.settings[0], net.nodes[here], net.nodes[goal]
+    shape, node, target = net.settings[0], net.nodes[np.uint32(here)], net.nodes[np.uint32(goal)]
     in_a_plane = target.tier == SPINE or target.tier == LEAF
     if node.tier == PROBER:
         return (goal, 1) if target.tier == BORDER else (0, shape.borders)
@@ -65,6 +67,6 @@ def next_hop(net, here, goal, flow):
 @inner
 def link_to(net, here, neighbour):
     """The row of `links` for a switch's port."""
-    node, other = net.nodes[here], net.nodes[neighbour]
+    node, other = net.nodes[np.uint32(here)], net.nodes[np.uint32(neighbour)]
     place = other.place_above if other.tier < node.tier else node.uplinks + other.place_below
     return node.first_link + place

@@ -77,28 +77,28 @@ COPY = _record(
     sequence="u4",
     hop_word="u4",  # TTL, protocol and header checksum: the bytes that differ from the stored packet's
     stored="i4",
-    switch="i4",
+    bytes_at="i4",  # where in the heap its outermost header is, since a switch may have taken some off
+    switch="u4",
     address="u4",
     peer_address="u4",
-    start="i2",
-    end="i2",
+    length="i2",
     port="i2",
     chip="i1",
-    erspan="i1",
+    erspan="u1",
     at_egress="?",
 )
-UNSTAMPED = _record(
-    made_at="f8", switch="i4", link="i4", entry="i4", twin="i4"
-)  # the entries of a copy and its duplicate
+FRESH = _record(made_at="f8", held_s="f4", link="u4")
+OWN_SESSION = _record(sequence="u4", wanted="u4", clock_error="i8")  # the next of the numbers that a worker has taken
 CURRENT = _record(
     start="i8",  # of its outermost header in `frame`
     innermost="i8",
     end="i8",
     stored="i8",  # where the heap has it for its copies, or 0
+    references="i8",  # copies that point there
     leg="i8",
     dice="i8",
     hops_until_loss="i8",
-    unstamped="i8",
+    fresh="i8",
 )
 TALLY = _record(
     probes_sent="i8",
@@ -134,6 +134,16 @@ class Outbox(NamedTuple):
     used: np.ndarray  # int64; bytes and trains
 
 
+class Leaving(NamedTuple):
+    """Copies on their way out. Those of one kind, which is an analyzer and a size, make a train. All uint32."""
+
+    chosen: np.ndarray  # their entries
+    kinds: np.ndarray  # likewise
+    in_order: np.ndarray  # the same entries, train by train
+    train_kinds: np.ndarray
+    counts: np.ndarray  # by kind
+
+
 class Lane(NamedTuple):
     """What is known so far of each packet of a train on the express way. All int64."""
 
@@ -151,7 +161,7 @@ class Tables(NamedTuple):
     nodes: np.ndarray  # NODE
     node_at: np.ndarray  # int32; by address - FIRST_ADDRESS
     links: np.ndarray  # LINK
-    sessions: np.ndarray  # int64; a cache line for each switch: its next sequence number, and its clock's error
+    sessions: np.ndarray  # int64; a cache line for each switch, with its next sequence number
     analyzer_of: np.ndarray  # uint8; where the anycast address leads from each switch
     delays: np.ndarray  # float32; quantiles of the management path's delay, then those of the last quantile
     events: np.ndarray  # EVENT, by index
@@ -173,8 +183,11 @@ class Tables(NamedTuple):
     held_resets: np.ndarray  # uint8, likewise
     copy_wheel: Wheel
     copies: np.ndarray  # COPY, by entry of that wheel
-    unstamped: np.ndarray  # UNSTAMPED; the latest copies, in the order in which they were made
-    leaving: np.ndarray  # int32; the entry and the train of each copy that is on its way out
-    train_of: np.ndarray  # int32; 1 + the train for each analyzer and size, or 0
+    fresh_copies: np.ndarray  # COPY; those not yet on that wheel, in the order in which they were made
+    fresh: np.ndarray  # FRESH, likewise
+    draws: np.ndarray  # int64, likewise
+    own_sessions: np.ndarray  # OWN_SESSION, by switch
+    copying: np.ndarray  # uint32; the switches that made the fresh copies
+    leaving: Leaving
     to_probers: Outbox
     to_analyzers: Outbox

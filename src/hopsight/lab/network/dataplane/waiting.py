@@ -2,7 +2,7 @@
 
 import math
 
-from hopsight.jit import inner
+from hopsight.jit import inner, signed
 from hopsight.lab.network.dataplane.memory import expect
 from hopsight.wire.octets import copy_bytes, get32, put32
 
@@ -19,7 +19,7 @@ def expect_packet(net, place, length):
 
 @inner
 def store(net, length):
-    """Puts the start of the frame in the heap with one reference to it, and says where: 0 if it is full."""
+    """Puts the start of the frame in the heap with no reference to it yet, and says where: 0 if it is full."""
     blocks = (length + BLOCK_HEADER + BLOCK_BYTES - 1) // BLOCK_BYTES
     place = net.heap_free[blocks]
     if place:
@@ -30,19 +30,22 @@ def store(net, length):
         if place + blocks * BLOCK_BYTES > len(net.heap):
             return 0
         net.heap_free[0] += blocks * BLOCK_BYTES
-    put32(net.heap, place - 8, 1)
+    put32(net.heap, place - 8, 0)
     put32(net.heap, place - 4, blocks)
     copy_bytes(net.heap, place, net.frame, 0, length)
     return place
 
 
 @inner
-def refer(net, place):
-    put32(net.heap, place - 8, get32(net.heap, place - 8) + 1)
+def refer(net, place, more):
+    if place:
+        put32(net.heap, place - 8, get32(net.heap, place - 8) + more)
 
 
 @inner
 def let_go(net, place):
+    if not place:
+        return
     references = get32(net.heap, place - 8) - 1
     put32(net.heap, place - 8, references)
     if references == 0:
@@ -78,22 +81,22 @@ def schedule(wheel, due_at):
 
 @inner
 def take_due(wheel, now):
-    """The next entry whose time has come, or 0. Its rows stay as they are until the next `schedule`."""
+    """The next range of entries whose time has come, or 0 to 0. Their rows stay as they are until the next `schedule`."""
     state, last_tick = wheel.state[0], int(now * (1 / TICK_S) + 1e-4)
     bucket = wheel.buckets[state.tick & (WHEEL_TICKS - 1)]
     while not bucket.first:
         if state.tick >= last_tick or not state.waiting:
             state.tick = max(state.tick, last_tick)
-            return 0
+            return 0, 0
         state.tick += 1
         bucket = wheel.buckets[state.tick & (WHEEL_TICKS - 1)]
-    entry = bucket.first
-    bucket.first = entry + 1
-    if entry == bucket.last or (entry + 1) % RUN == 0:
-        bucket.first = 0 if entry == bucket.last else wheel.next_run[entry // RUN]
-        wheel.next_run[entry // RUN], state.free = state.free, entry - entry % RUN
-    state.waiting -= 1
-    return entry
+    first = signed(bucket.first)
+    is_last = bucket.last // RUN == first // RUN
+    stop = bucket.last + 1 if is_last else first + RUN
+    bucket.first = 0 if is_last else wheel.next_run[first // RUN]
+    wheel.next_run[first // RUN], state.free = state.free, first
+    state.waiting -= stop - first
+    return first, stop
 
 
 @inner
