@@ -52,6 +52,7 @@ class Events:
         if index in self._slots:
             nodes, slots = self._slots.pop(index)
             self._tables.nodes["events"][nodes] &= ~(1 << slots).astype(np.uint16)
+            self._flag_racks(nodes)
         self._add_up_garbage()
 
     def matched(self, index: int) -> int:
@@ -70,6 +71,13 @@ class Events:
         self._tables.node_events[nodes * t.EVENTS_PER_NODE + slots] = index
         self._tables.nodes["events"][nodes] = taken | 1 << slots
         self._slots[index] = nodes, slots
+        self._flag_racks(nodes)
+
+    def _flag_racks(self, changed: np.ndarray) -> None:
+        """The express way reads no NIC's row, so its ToR tells of its events."""
+        switches, others = np.split(self._tables.nodes, [len(self._fabric)])
+        if (changed >= len(switches)).any():
+            switches["troubled_nics"] = np.isin(np.arange(len(switches)), others["switch"][others["events"] > 0])
 
     def _fields(self, event: SwitchFault | HostTrouble | MirrorTrouble) -> dict[str, float]:
         if isinstance(event, SwitchFault):

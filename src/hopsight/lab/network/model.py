@@ -11,7 +11,7 @@ import numpy as np
 from hopsight.config import Probing
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.control import Counters
-from hopsight.lab.network.dataplane import forwarding
+from hopsight.lab.network.dataplane import loops
 from hopsight.lab.network.dataplane.tables import Outbox
 from hopsight.lab.network.events import Events
 from hopsight.lab.network.garbage import PERIOD_S, GarbageMaker
@@ -46,9 +46,9 @@ class Network:
         self._is_cut = zeros(len(self._number), bool, shared=True)
         self._liking = np.random.default_rng([scenario.seed, 0, 1]).random((len(fabric), len(self.analyzers)))
         self.become(0)
-        self._carry = _compiled(forwarding.carry, self._tables, 0, *pack([b"example"]), 0.0)
-        self._release_replies = _compiled(forwarding.release_replies, self._tables, 0.0)
-        self._release_copies = _compiled(forwarding.release_copies, self._tables, 0.0)
+        self._carry = _compiled(loops.carry, self._tables, 0, *pack([b"example"]), 0.0)
+        self._release_replies = _compiled(loops.release_replies, self._tables, 0.0)
+        self._release_copies = _compiled(loops.release_copies, self._tables, 0.0)
         self.steer(self.analyzers)
 
     def become(self, worker: int) -> None:

@@ -1,83 +1,117 @@
 """The quick way for a train of unmarked probes: all of them through one stage, and then all through the next.
 
-It only finds out which probes meet nothing but healthy switches and a host that answers at once. Every other one is
-left untouched for `forwarding`, which gives the same results for these too.
+It serves only those that meet nothing but healthy switches and a host that answers at once, and it leaves the rest
+untouched. `forwarding` is its reference: that takes any packet, and gives the same results for these.
+The stages without a branch or a table become vector instructions.
 """
 
 import numpy as np
 
 from hopsight.jit import inner, signed
 from hopsight.lab.network.dataplane.headers import (
+    DONT_FRAGMENT,
+    FIRST_TTL,
     IP_BYTES,
+    IP_IN_IP,
+    SMALLEST_PROBE_BYTES,
     TCP,
+    TCP_BYTES,
     dscp,
     five_tuple_hash,
     is_sound,
+    lower_ttl,
+    payload_start,
     protocol,
-    tcp_checksum_holds,
     ttl,
 )
-from hopsight.lab.network.dataplane.hosts import RST
+from hopsight.lab.network.dataplane.hosts import ACK, RESET_BYTES, RST, SYN, calm_ticks
 from hopsight.lab.network.dataplane.memory import expect
-from hopsight.lab.network.dataplane.routing import choose, destination
-from hopsight.lab.network.dataplane.tables import NONE
-from hopsight.wire.octets import get16, get32
+from hopsight.lab.network.dataplane.outbox import has_room, post
+from hopsight.lab.network.dataplane.routing import addressee, choose, is_only_way
+from hopsight.lab.network.dataplane.tables import ANSWERED, FIRST_ADDRESS, NONE
+from hopsight.lab.network.dataplane.truth import blame, is_recorded, is_sampled, keep
+from hopsight.wire.octets import copy_bytes, fold, get64, put64, word_sum
 
 TIERS = 4  # of switches between a prober and a host
+LOW = 0xFFFFFFFF
 READ_AHEAD_BYTES = 1024
 
 
 @inner
-def _read_headers(net, data, at, size, count, own_address):
-    """Notes the node that each packet is for, if it is an unmarked segment that a host would answer."""
-    lane, mark = net.lane, net.settings[0].dscp
+def _halves(word):
+    return (word >> 32 & LOW) + (word & LOW)
+
+
+@inner
+def _read_words(lane, data, start, size, count):
     for packet in range(count):
+        at = start + packet * size
         expect(data, at + READ_AHEAD_BYTES)
+        for word in range(SMALLEST_PROBE_BYTES // 8):
+            lane.words[word, packet] = get64(data, at + 8 * word)
+    for packet in range(count):
+        lane.payload_sums[packet] = 0
+    for packet in range(count if size > SMALLEST_PROBE_BYTES else 0):
+        at = start + packet * size + SMALLEST_PROBE_BYTES
+        lane.payload_sums[packet] = word_sum(data, at, size - SMALLEST_PROBE_BYTES)
+
+
+@inner
+def _check_headers(lane, size, count, source, mark, addresses):
+    """Notes the address of each sound, unmarked SYN from this prober. All others get one that no host has."""
+    for packet in range(count):
+        first, second, third = lane.words[0, packet], lane.words[1, packet], lane.words[2, packet]
+        target, flags = third >> 32 & LOW, lane.words[4, packet]
+        segment = _halves(third) + _halves(lane.words[3, packet]) + _halves(flags) + _halves(lane.words[5, packet])
         plain = (
-            is_sound(data, at, at + size)
-            and (protocol(data, at) == TCP)
-            & (dscp(data, at) != mark)
-            & (ttl(data, at) > TIERS)
-            & (get32(data, at + 12) == own_address)
-            & (get16(data, at + IP_BYTES + 12) & (0xF000 | RST) == 0x5000)
-            and tcp_checksum_holds(data, at, at + size)
+            (first >> 32 & 0xFF00FFFF == 0x45000000 | size)
+            & (first >> 50 & 0x3F != mark)
+            & (second >> 56 & 0xFF > TIERS)
+            & (second & 0x00FF0000FFFFFFFF == TCP << 48 | source)
+            & (fold(_halves(first) + _halves(second) + target) == 0xFFFF)
+            & (flags >> 48 == 0x5000 | SYN)
+            & (fold(source + TCP + size - IP_BYTES + segment + lane.payload_sums[packet]) == 0xFFFF)
+            & (target >= FIRST_ADDRESS)
+            & (target < FIRST_ADDRESS + addresses)
         )
-        lane.addresses[packet], lane.ports[packet] = get32(data, at + 16) * plain, get32(data, at + IP_BYTES)
-        at += size
+        lane.places[packet] = (target - FIRST_ADDRESS) * plain
 
 
 @inner
-def _find_hosts(net, count, now):
-    """Keeps the packets for NICs that are neither stalled nor in an event. In a loop this short, misses overlap."""
-    lane, first_nic, nics = net.lane, net.settings[0].first_nic, len(net.hosts)
+def _make_resets(lane, size, count, source):
+    """Each host's reset as it will reach the prober, and the hashes of the two flows."""
+    hop_word, control = (FIRST_TTL - TIERS << 8 | TCP) << 16, 0x5000 | RST | ACK
     for packet in range(count):
-        nic = destination(net, lane.addresses[packet]) - first_nic
-        is_nic = (nic >= 0) & (nic < nics)
-        row = np.uint32(nic * is_nic)
-        node = net.nodes[np.uint32(first_nic + row)]
-        ready = is_nic & (now < net.hosts[row].busy_from) & (node.events == 0)
-        lane.nics[packet], lane.tors[packet] = nic if ready else NONE, node.switch
+        target, ports = lane.words[2, packet] >> 32 & LOW, lane.words[2, packet] & LOW
+        first, swapped = lane.words[0, packet] >> 32 & 0xFFFC0000 | RESET_BYTES, (ports & 0xFFFF) << 16 | ports >> 16
+        acknowledged = (lane.words[3, packet] >> 32) + size - IP_BYTES - TCP_BYTES + 1 & LOW
+        ip_checksum = fold(first + DONT_FRAGMENT + hop_word + source + target) ^ 0xFFFF
+        tcp_checksum = fold(source + target + TCP + TCP_BYTES + ports + acknowledged + control) ^ 0xFFFF
+        lane.resets[0, packet] = first << 32 | DONT_FRAGMENT
+        lane.resets[1, packet] = (hop_word | ip_checksum) << 32 | target
+        lane.resets[2, packet] = source << 32 | swapped
+        lane.resets[3, packet] = acknowledged
+        lane.resets[4, packet] = control << 48 | tcp_checksum << 16
+        lane.flows_out[packet] = five_tuple_hash(source << 32 | target, ports, TCP)
+        lane.flows_back[packet] = five_tuple_hash(target << 32 | source, swapped, TCP)
 
 
 @inner
-def _hash_flows(lane, count, own_address):
+def _find_hosts(lane, calm_hosts, count, now):
+    """In a loop this short, the cache misses overlap."""
+    tick = calm_ticks(now)
     for packet in range(count):
-        address, ports = lane.addresses[packet], lane.ports[packet]
-        lane.flows_out[packet] = five_tuple_hash(own_address << 32 | address, ports, TCP)
-        lane.flows_back[packet] = five_tuple_hash(
-            address << 32 | own_address, (ports & 0xFFFF) << 16 | ports >> 16, TCP
-        )
+        host = calm_hosts[np.uint32(lane.places[packet])]
+        lane.places[packet], lane.clear[packet] = host.tor, tick < host.until
 
 
 @inner
-def _follow_paths(net, count, sender):
-    """Each switch chooses the next, down to the host and up again. Keeps the packets that meet no event."""
-    lane, nodes, shape = net.lane, net.nodes, net.settings[0]
+def _follow_paths(lane, nodes, shape, count, prober):
+    """Each switch chooses the next, down to the host and up again."""
     borders, planes, spines, first_leaf = shape.borders, shape.planes, shape.spines_per_plane, shape.first_leaf
-    prober = nodes[sender]
     for packet in range(count):
-        out, back, tor = lane.flows_out[packet], lane.flows_back[packet], nodes[np.uint32(lane.tors[packet])]
-        pod_leaves = first_leaf + tor.pod * planes
+        out, back, tor = lane.flows_out[packet], lane.flows_back[packet], nodes[np.uint32(lane.places[packet])]
+        pod_leaves = first_leaf + max(tor.pod, 0) * planes
         border = nodes[np.uint32(choose(prober, out, borders))]
         spine = nodes[np.uint32(borders + choose(border, out, planes * spines))]
         leaf = nodes[np.uint32(pod_leaves + spine.plane)]
@@ -85,16 +119,97 @@ def _follow_paths(net, count, sender):
         leaf_back = nodes[np.uint32(pod_leaves + plane_back)]
         spine_back = nodes[np.uint32(borders + plane_back * spines + choose(leaf_back, back, spines))]
         border_back = nodes[np.uint32(choose(spine_back, back, borders))]
-        on_the_way_out = border.events | spine.events | leaf.events | tor.events
-        if on_the_way_out | leaf_back.events | spine_back.events | border_back.events:
-            lane.nics[packet] = NONE
+        going = border.events | spine.events | leaf.events | tor.events | tor.troubled_nics
+        lane.clear[packet] &= going | leaf_back.events | spine_back.events | border_back.events == 0
 
 
 @inner
-def clear_scouts(net, sender, data, at, size, count, now):
-    """Leaves in `lane.nics` the NIC of each packet whose way there and back is clear, and NONE for the others."""
-    own_address = signed(net.nodes[sender].address)
-    _read_headers(net, data, at, size, count, own_address)
-    _find_hosts(net, count, now)
-    _hash_flows(net.lane, count, own_address)
-    _follow_paths(net, count, sender)
+def _expect_others(net, data, start, size, count):
+    """Starts fetching the rows that the general way will need for the packets that are left to it."""
+    for packet in range(count):
+        if not net.lane[0].clear[packet]:
+            nic = addressee(net, data, start + packet * size)
+            expect(net.nodes, nic)
+            expect(net.hosts, nic - net.settings[0].first_nic)
+
+
+@inner
+def _follow_layers(net, sender, data, start, size, count, layers):
+    """Each switch takes off a layer, and finds a neighbour's address on the next. The last one is the prober's."""
+    lane, mark, switches = net.lane[0], net.settings[0].dscp, net.settings[0].first_nic
+    for packet in range(count):
+        lane.places[packet], lane.clear[packet] = sender, True
+    for layer in range(layers + 1):
+        for packet in range(count):
+            at, end = start + packet * size + layer * IP_BYTES, start + (packet + 1) * size
+            goal = addressee(net, data, at)
+            if layer < layers:
+                fits = protocol(data, at) == IP_IN_IP and 0 <= goal < switches and not net.nodes[goal].events
+            else:
+                fits = protocol(data, at) == TCP and goal == sender and payload_start(data, at) == at + RESET_BYTES
+            fits = fits and is_sound(data, at, end) and dscp(data, at) != mark and ttl(data, at) > 1
+            if fits and is_only_way(net, lane.places[packet], goal):
+                lane.places[packet] = goal
+            else:
+                lane.clear[packet] = False
+
+
+@inner
+def look_over(net, sender, data, start, size, count, now):
+    """Notes in `lane.clear` which packets have a clear way, if they have as many layers as the first. Says how many."""
+    lane, shape, prober, layers = net.lane[0], net.settings[0], net.nodes[sender], 0
+    while (layers + 1) * IP_BYTES + SMALLEST_PROBE_BYTES <= size:
+        if protocol(data, start + layers * IP_BYTES) != IP_IN_IP:
+            break
+        layers += 1
+    if layers:
+        _follow_layers(net, sender, data, start, size, count, layers)
+    else:
+        _read_words(lane, data, start, size, count)
+        _check_headers(lane, size, count, signed(prober.address), shape.dscp, len(net.calm_hosts))
+        _make_resets(lane, size, count, signed(prober.address))
+        _find_hosts(lane, net.calm_hosts, count, now)
+        _follow_paths(lane, net.nodes, shape, count, prober)
+        _expect_others(net, data, start, size, count)
+    return layers
+
+
+@inner
+def _record(net, data, at, size, count, is_tour, sent_at):
+    """Adds answered probes to the ground truth. `at` is the first one's innermost header."""
+    probe = net.probe[0]
+    probe.sent_at, probe.marked = sent_at, False
+    blame(net, ANSWERED, NONE, NONE)
+    for header in range(at, at + count * size, size):
+        probe_id = get64(data, header + IP_BYTES + TCP_BYTES)
+        if is_sampled(net, probe_id):
+            probe.probe_id = probe_id
+            probe.nic = NONE if is_tour else addressee(net, data, header) - net.settings[0].first_nic
+            keep(net, probe)
+    net.tally[0].recorded_fates += count
+
+
+@inner
+def bring_home(net, prober, data, start, size, layers, first, count, sent_at, now):
+    """Delivers packets from `first` on. Returns the first that is not clear, or that background loss will hit."""
+    lane, current, outbox = net.lane[0], net.current[0], net.to_probers
+    hops, home_size = (layers, size - layers * IP_BYTES) if layers else (2 * TIERS, RESET_BYTES)
+    most, innermost = min(count - first, (current.hops_until_loss - 1) // hops), start + layers * IP_BYTES
+    done, to = 0, outbox.used[0]
+    while done < most and lane.clear[np.uint32(first + done)]:
+        done += 1
+    if not done or not has_room(outbox, done * home_size):
+        return first
+    for packet in range(first, first + done):
+        if layers:
+            copy_bytes(outbox.data, to, data, innermost + packet * size, home_size)
+            lower_ttl(outbox.data, to, 1)
+        else:
+            for word in range(RESET_BYTES // 8):
+                put64(outbox.data, to + 8 * word, lane.resets[word, np.uint32(packet)])
+        to += home_size
+    post(outbox, prober, home_size, done, now)
+    current.hops_until_loss -= hops * done
+    if is_recorded(net, sent_at):
+        _record(net, data, innermost + first * size, size, done, layers > 0, sent_at)
+    return first + done

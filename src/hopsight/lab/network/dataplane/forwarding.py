@@ -1,17 +1,14 @@
-"""A packet's way through the fabric, hop by hop, and the loops that the rest of the lab calls."""
+"""A packet's way through the fabric, hop by hop: any packet, whatever it meets."""
 
 import math
 
-from hopsight.jit import hot, inner
-from hopsight.lab.network.dataplane.delivery import send_copies
+from hopsight.jit import inner
 from hopsight.lab.network.dataplane.dice import tries_until
-from hopsight.lab.network.dataplane.express import TIERS, clear_scouts
 from hopsight.lab.network.dataplane.faults import corrupt, strike
 from hopsight.lab.network.dataplane.headers import (
     IP_BYTES,
     IP_IN_IP,
     PROBE_ID_BYTES,
-    SMALLEST_PROBE_BYTES,
     TCP,
     TCP_BYTES,
     dscp,
@@ -23,8 +20,9 @@ from hopsight.lab.network.dataplane.headers import (
     tcp_checksum_holds,
     ttl,
 )
-from hopsight.lab.network.dataplane.hosts import RESET_BYTES, answer, become_reply, write_reset
+from hopsight.lab.network.dataplane.hosts import RESET_BYTES, answer
 from hopsight.lab.network.dataplane.mirror import dispatch_copies, mirror
+from hopsight.lab.network.dataplane.outbox import has_room, post
 from hopsight.lab.network.dataplane.routing import addressee, next_hop
 from hopsight.lab.network.dataplane.tables import (
     ANSWERED,
@@ -32,22 +30,20 @@ from hopsight.lab.network.dataplane.tables import (
     CORRUPTED_DROPPED,
     CORRUPTION,
     HOST_DROPPED,
-    LANE_PACKETS,
     LATE,
-    MAX_PACKET_BYTES,
     NIC,
     NONE,
     PROBE_LEG,
     PROBER,
     SWITCH_DROPPED,
 )
-from hopsight.lab.network.dataplane.truth import blame, is_recorded, is_sampled, keep, settle
-from hopsight.lab.network.dataplane.waiting import TICK_S, next_time, refer, schedule, take_due
+from hopsight.lab.network.dataplane.truth import blame, settle
+from hopsight.lab.network.dataplane.waiting import refer, schedule
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE
 from hopsight.wire.octets import copy_bytes, get64
 
 DISPATCH_EVERY = 2048
-LATE_AFTER_S, SLOW_WAIT_S = 1.0, 0.02
+LATE_AFTER_S = 1.0
 
 
 @inner
@@ -121,36 +117,17 @@ def _coast(net, here, behind, goal, flow):
 
 
 @inner
-def _has_room(outbox, size):
-    return outbox.used[0] + size <= len(outbox.data) and outbox.used[1] < len(outbox.trains)
-
-
-@inner
-def _post(outbox, prober, size, count, now):
-    """Adds to the outbox's trains the packets that were just written at its end."""
-    filled, trains = outbox.used
-    last = outbox.trains[max(trains - 1, 0)]
-    if trains and last["size"] == size and last.arrived_at == now and outbox.receivers[trains - 1] == prober:
-        last["count"] += count
-    else:
-        train = outbox.trains[trains]
-        train.offset, train["size"], train["count"], train.arrived_at = filled, size, count, now
-        outbox.receivers[trains], outbox.used[1] = prober, trains + 1
-    outbox.used[0] = filled + size * count
-
-
-@inner
 def _hand_over(net, prober, now):
     """The packet has reached a prober's port."""
     current, probe, outbox = net.current[0], net.probe[0], net.to_probers
     size = current.end - current.start
     if probe.fate == ANSWERED and now - probe.sent_at >= LATE_AFTER_S:
         probe.fate = LATE
-    if not _has_room(outbox, size):
+    if not has_room(outbox, size):
         net.tally[0].out_of_memory += 1
         return
     copy_bytes(outbox.data, outbox.used[0], net.frame, current.start, size)
-    _post(outbox, prober, size, 1, now)
+    post(outbox, prober, size, 1, now)
 
 
 @inner
@@ -175,7 +152,7 @@ def _route_of(net, at):
 
 
 @inner
-def _travel(net, sender, now):
+def travel(net, sender, now):
     """Takes the packet in the frame from a prober or a NIC as far as it gets, and its reset too."""
     current, here, behind = net.current[0], sender, NONE
     if current.fresh >= DISPATCH_EVERY:
@@ -212,7 +189,7 @@ def _travel(net, sender, now):
 
 
 @inner
-def _admit(net, size, sent_at):
+def admit(net, size, sent_at):
     """Notes, for the ground truth alone, which probe is in the frame. False if it is none."""
     frame, current, probe, at = net.frame, net.current[0], net.probe[0], 0
     while at + IP_BYTES <= size and protocol(frame, at) == IP_IN_IP:
@@ -229,89 +206,3 @@ def _admit(net, size, sent_at):
     probe.nic = target - net.settings[0].first_nic if target != NONE and net.nodes[target].tier == NIC else NONE
     blame(net, ANSWERED, NONE, NONE)
     return True
-
-
-@inner
-def _answer_cleared(net, prober, data, at, size, first, count, sent_at, now):
-    """Hosts answer the lane's packets from `first` on, up to one that is not clear or that is due to be lost."""
-    current, probe, outbox, nics = net.current[0], net.probe[0], net.to_probers, net.lane.nics
-    if nics[first] == NONE or not _has_room(outbox, LANE_PACKETS * RESET_BYTES):
-        return 0
-    packet, stop, to = first, min(count, first + (current.hops_until_loss - 1) // (2 * TIERS)), outbox.used[0]
-    recorded = is_recorded(net, sent_at)
-    probe.sent_at, probe.marked = sent_at, False
-    blame(net, ANSWERED, NONE, NONE)
-    while packet < stop and nics[packet] != NONE:
-        write_reset(outbox.data, to, data, at, at + size)
-        lower_ttl(outbox.data, to, TIERS)
-        probe_id = get64(data, at + IP_BYTES + TCP_BYTES)
-        if recorded and is_sampled(net, probe_id):
-            probe.probe_id, probe.nic = probe_id, nics[packet]
-            keep(net, probe)
-        packet, at, to = packet + 1, at + size, to + RESET_BYTES
-    if packet > first:
-        _post(outbox, prober, RESET_BYTES, packet - first, now)
-    current.hops_until_loss -= 2 * TIERS * (packet - first)
-    net.tally[0].recorded_fates += recorded * (packet - first)
-    return packet - first
-
-
-@inner
-def _carry_some(net, prober, data, start, size, count, sent_at, now):
-    """Takes up to LANE_PACKETS through the fabric, in their order. Says how many were probes."""
-    sender, packet, admitted = net.settings[0].first_prober + prober, 0, count
-    express = count > 1 and size >= SMALLEST_PROBE_BYTES and now - sent_at < LATE_AFTER_S
-    if express:
-        clear_scouts(net, sender, data, start, size, count, now)
-    while packet < count:
-        if express:
-            packet += _answer_cleared(net, prober, data, start + packet * size, size, packet, count, sent_at, now)
-        if packet < count:
-            copy_bytes(net.frame, 0, data, start + packet * size, size)
-            if _admit(net, size, sent_at):
-                _travel(net, sender, now)
-            else:
-                admitted -= 1
-            packet += 1
-    return admitted
-
-
-@hot
-def carry(net, prober, data, trains, now):
-    """Takes a prober's packets through the fabric. What comes back is added to the probers' outbox."""
-    tally = net.tally[0]
-    if net.current[0].hops_until_loss == 0:
-        net.current[0].hops_until_loss = tries_until(net, net.settings[0].loss)
-    for train in trains:
-        size, sent_at, admitted = train["size"], train.arrived_at if train.arrived_at else now, 0
-        for first in range(0, train["count"] if IP_BYTES <= size <= MAX_PACKET_BYTES else 0, LANE_PACKETS):
-            count = min(LANE_PACKETS, train["count"] - first)
-            admitted += _carry_some(net, prober, data, train.offset + first * size, size, count, sent_at, now)
-        tally.probes_sent += admitted
-        tally.malformed += train["count"] - admitted
-        tally.recorded_probes += admitted * is_recorded(net, sent_at)
-        tally.slow_probes += admitted * (now - sent_at > SLOW_WAIT_S)
-        tally.worst_wait_ms = max(tally.worst_wait_ms, 1000 * (now - sent_at))
-    dispatch_copies(net)
-
-
-@hot
-def release_replies(net, now):
-    """Stalled hosts send the resets whose time has come. Each crosses the fabric as it is at that time."""
-    while True:
-        first, stop = take_due(net.reply_wheel, now)
-        if not first:
-            break
-        for entry in range(first, stop):
-            net.probe[0] = net.held_probes[entry]
-            copy_bytes(net.frame, 0, net.held_resets, entry * RESET_BYTES, RESET_BYTES)
-            become_reply(net.current[0])
-            _travel(net, net.settings[0].first_nic + net.probe[0].nic, net.reply_wheel.state[0].tick * TICK_S)
-    dispatch_copies(net)
-
-
-@hot
-def release_copies(net, now):
-    """Fills the analyzers' empty outbox, and says when there will next be anything to release."""
-    send_copies(net, now)
-    return min(next_time(net.reply_wheel), next_time(net.copy_wheel))

@@ -17,6 +17,7 @@ from hopsight.lab.network.dataplane.tables import (
     ANSWERED,
     CORRUPTED_DROPPED,
     EVENTS_PER_NODE,
+    FIRST_ADDRESS,
     HOST_DROPPED,
     NONE,
     REPLY_LEG,
@@ -27,11 +28,12 @@ from hopsight.wire.octets import fold, get8, get16, get32, mix, put32
 FIN, SYN, RST, ACK = 0x01, 0x02, 0x04, 0x10
 RESET_BYTES = IP_BYTES + TCP_BYTES
 SHORTEST_STALL_S, LONGEST_STALL_S = 0.1, 5.0
+CALM_TICKS_PER_S = 16
 
 
 @inner
-def write_reset(out, to, frame, at, end):
-    """Puts the answer to the segment at `at` in `out`, which may be the same place, as RFC 9293 and Linux have it."""
+def _write_reset(frame, at, end):
+    """Puts the answer to the segment at `at` at the start of the frame, as RFC 9293 and Linux have it."""
     tcp = at + IP_BYTES
     source, target, flags = get32(frame, at + 12), get32(frame, at + 16), get8(frame, tcp + 13)
     ports = get16(frame, tcp + 2) << 16 | get16(frame, tcp)
@@ -41,12 +43,12 @@ def write_reset(out, to, frame, at, end):
         taken = end - payload_start(frame, at) + (flags & SYN != 0) + (flags & FIN != 0)
         sequence, acknowledged, control = 0, (get32(frame, tcp + 4) + taken) & 0xFFFFFFFF, 0x5000 | RST | ACK
     checksum = fold(source + target + TCP + TCP_BYTES + ports + sequence + acknowledged + control) ^ 0xFFFF
-    write_ip(out, to, RESET_BYTES, get8(frame, at + 1) & 0xFC, TCP, target, source)
-    put32(out, to + 20, ports)
-    put32(out, to + 24, sequence)
-    put32(out, to + 28, acknowledged)
-    put32(out, to + 32, control << 16)
-    put32(out, to + 36, checksum << 16)
+    write_ip(frame, 0, RESET_BYTES, get8(frame, at + 1) & 0xFC, TCP, target, source)
+    put32(frame, 20, ports)
+    put32(frame, 24, sequence)
+    put32(frame, 28, acknowledged)
+    put32(frame, 32, control << 16)
+    put32(frame, 36, checksum << 16)
 
 
 @inner
@@ -58,6 +60,12 @@ def _free_at(host, now):
         host.busy_from = host.busy_until - host.mean_gap * math.log1p(-fraction(bits))
         host.busy_until = host.busy_from + SHORTEST_STALL_S + (LONGEST_STALL_S - SHORTEST_STALL_S) * fraction(mix(bits))
     return now if now < host.busy_from else host.busy_until
+
+
+@inner
+def calm_ticks(time):
+    """A time in 32 bits. Of two times, the one with fewer of these is the earlier."""
+    return int(min(max(time * CALM_TICKS_PER_S, 0.0), 2.0**32 - 1))
 
 
 @inner
@@ -73,8 +81,10 @@ def answer(net, nic, now):
         if probe.fate != CORRUPTED_DROPPED:
             blame(net, HOST_DROPPED, NONE, NONE)
         return math.inf
-    leaves_at = _free_at(net.hosts[nic - net.settings[0].first_nic], now)
-    for slot in range(EVENTS_PER_NODE if net.nodes[nic].events else 0):
+    node, host = net.nodes[nic], net.hosts[nic - net.settings[0].first_nic]
+    leaves_at, calm = _free_at(host, now), net.calm_hosts[node.address - FIRST_ADDRESS]
+    calm.tor, calm.until = node.switch, calm_ticks(host.busy_from)
+    for slot in range(EVENTS_PER_NODE if node.events else 0):
         index = event_in(net, nic, slot)
         if index == NONE:
             continue
@@ -86,7 +96,7 @@ def answer(net, nic, now):
         if delayed_to > leaves_at and probe.fate == ANSWERED:
             probe.event = index
         leaves_at = max(leaves_at, delayed_to)
-    write_reset(frame, 0, frame, at, current.end)
+    _write_reset(frame, at, current.end)
     become_reply(current)
     return leaves_at
 

@@ -8,15 +8,10 @@ from hopsight.wire.octets import get32, wrapping_product
 
 
 @inner
-def destination(net, address):
-    """The node that has this address, or NONE."""
-    offset = address - FIRST_ADDRESS
-    return net.node_at[offset] if 0 <= offset < len(net.node_at) else NONE
-
-
-@inner
 def addressee(net, data, at):
-    return destination(net, get32(data, at + 16))
+    """The node that the header at `at` is addressed to, or NONE."""
+    offset = get32(data, at + 16) - FIRST_ADDRESS
+    return net.node_at[offset] if 0 <= offset < len(net.node_at) else NONE
 
 
 @inner
@@ -48,6 +43,13 @@ def _equal_choices(net, here, goal):
         return goal, 1
     first_leaf = shape.first_leaf + node.pod * shape.planes
     return (first_leaf + target.plane, 1) if in_a_plane else (first_leaf, shape.planes)
+
+
+@inner
+def is_only_way(net, here, goal):
+    """Whether the goal is a neighbour, so that no hash has a say."""
+    first, count = _equal_choices(net, here, goal)
+    return count == 1 and first == goal and goal != here
 
 
 @inner

@@ -34,6 +34,7 @@ NODE = _record(
     tier="i1",
     erspan="i1",
     egress="i1",
+    troubled_nics="u1",  # whether a NIC below this ToR is in an event
 )
 LINK = _record(port="i2", chip="i2")
 SETTINGS = _record(
@@ -71,6 +72,16 @@ EVENT = _record(
     keeps_checksum="?",
 )
 HOST = _record(busy_from="f8", busy_until="f8", mean_gap="f8", dice="i8")  # its next or present stall
+CALM_HOST = _record(tor="u4", until="u4")  # all that the express way needs of a host, small enough to stay in the cache
+LANE = _record(
+    words=f"(6,{LANE_PACKETS})i8",  # the first 48 bytes of each packet
+    payload_sums=f"{LANE_PACKETS}i8",  # of the rest
+    resets=f"(5,{LANE_PACKETS})i8",
+    flows_out=f"{LANE_PACKETS}i8",
+    flows_back=f"{LANE_PACKETS}i8",
+    places=f"{LANE_PACKETS}i8",  # how far it has been followed: an address less FIRST_ADDRESS, and then a node
+    clear=f"{LANE_PACKETS}i8",
+)
 TRUTH = _record(probe_id="u8", sent_at="f8", nic="i4", switch="i4", event="i4", fate="i1", leg="i1", marked="?")
 COPY = _record(
     clock="i8",
@@ -144,17 +155,6 @@ class Leaving(NamedTuple):
     counts: np.ndarray  # by kind
 
 
-class Lane(NamedTuple):
-    """What is known so far of each packet of a train on the express way. All int64."""
-
-    addresses: np.ndarray
-    ports: np.ndarray
-    flows_out: np.ndarray
-    flows_back: np.ndarray
-    tors: np.ndarray
-    nics: np.ndarray
-
-
 class Tables(NamedTuple):
     # One for the whole lab, in memory that its workers share.
     settings: np.ndarray  # one SETTINGS
@@ -171,11 +171,12 @@ class Tables(NamedTuple):
     matched: np.ndarray  # int64, by event
     truth: np.ndarray  # TRUTH, a ring
     # The worker's own.
-    lane: Lane
+    lane: np.ndarray  # one LANE: the train on the express way
     current: np.ndarray  # one CURRENT: the packet being forwarded
     frame: np.ndarray  # uint8; its bytes
     probe: np.ndarray  # one TRUTH; what has become of it so far
     hosts: np.ndarray  # HOST, by NIC. Every worker works out the same stalls.
+    calm_hosts: np.ndarray  # CALM_HOST, like `node_at`; filled in whenever a host answers on the general way
     heap: np.ndarray  # uint8; the packets of the copies that wait
     heap_free: np.ndarray  # int64; the end of the used part, then the first free block of each size
     reply_wheel: Wheel

@@ -81,7 +81,7 @@ def schedule(wheel, due_at):
 
 @inner
 def take_due(wheel, now):
-    """The next range of entries whose time has come, or 0 to 0. Their rows stay as they are until the next `schedule`."""
+    """The next range of entries that are due, or 0 to 0. Their rows stay as they are until the next `schedule`."""
     state, last_tick = wheel.state[0], int(now * (1 / TICK_S) + 1e-4)
     bucket = wheel.buckets[state.tick & (WHEEL_TICKS - 1)]
     while not bucket.first:

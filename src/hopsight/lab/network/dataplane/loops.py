@@ -1,0 +1,77 @@
+"""The loops that the rest of the lab calls."""
+
+from hopsight.jit import hot, inner, signed
+from hopsight.lab.network.dataplane.delivery import send_copies
+from hopsight.lab.network.dataplane.dice import tries_until
+from hopsight.lab.network.dataplane.express import bring_home, look_over
+from hopsight.lab.network.dataplane.forwarding import LATE_AFTER_S, admit, travel
+from hopsight.lab.network.dataplane.headers import IP_BYTES, SMALLEST_PROBE_BYTES, dscp
+from hopsight.lab.network.dataplane.hosts import RESET_BYTES, become_reply
+from hopsight.lab.network.dataplane.mirror import dispatch_copies
+from hopsight.lab.network.dataplane.tables import LANE_PACKETS, MAX_PACKET_BYTES
+from hopsight.lab.network.dataplane.truth import is_recorded
+from hopsight.lab.network.dataplane.waiting import TICK_S, next_time, take_due
+from hopsight.wire.octets import copy_bytes
+
+SLOW_WAIT_S = 0.02
+
+
+@inner
+def _carry_some(net, prober, data, start, size, count, sent_at, now):
+    """Takes up to LANE_PACKETS through the fabric, in their order. Says how many were probes."""
+    sender, packet, admitted = net.settings[0].first_prober + prober, signed(0), count
+    express = count > 1 and size >= SMALLEST_PROBE_BYTES and now - sent_at < LATE_AFTER_S
+    express = express and dscp(data, start) != net.settings[0].dscp
+    layers = look_over(net, sender, data, start, size, count, now) if express else 0
+    while packet < count:
+        if express:
+            packet = bring_home(net, prober, data, start, size, layers, packet, count, sent_at, now)
+        if packet < count:
+            copy_bytes(net.frame, 0, data, start + packet * size, size)
+            if admit(net, size, sent_at):
+                travel(net, sender, now)
+            else:
+                admitted -= 1
+            packet += 1
+    return admitted
+
+
+@hot
+def carry(net, prober, data, trains, now):
+    """Takes a prober's packets through the fabric. What comes back is added to the probers' outbox."""
+    tally = net.tally[0]
+    if net.current[0].hops_until_loss == 0:
+        net.current[0].hops_until_loss = tries_until(net, net.settings[0].loss)
+    for train in trains:
+        size, sent_at, admitted = signed(train["size"]), train.arrived_at if train.arrived_at else now, 0
+        for first in range(0, train["count"] if IP_BYTES <= size <= MAX_PACKET_BYTES else 0, LANE_PACKETS):
+            count = min(LANE_PACKETS, train["count"] - first)
+            admitted += _carry_some(net, prober, data, train.offset + first * size, size, count, sent_at, now)
+        tally.probes_sent += admitted
+        tally.malformed += train["count"] - admitted
+        tally.recorded_probes += admitted * is_recorded(net, sent_at)
+        tally.slow_probes += admitted * (now - sent_at > SLOW_WAIT_S)
+        tally.worst_wait_ms = max(tally.worst_wait_ms, 1000 * (now - sent_at))
+    dispatch_copies(net)
+
+
+@hot
+def release_replies(net, now):
+    """Stalled hosts send the resets whose time has come. Each crosses the fabric as it is at that time."""
+    while True:
+        first, stop = take_due(net.reply_wheel, now)
+        if not first:
+            break
+        for entry in range(first, stop):
+            net.probe[0] = net.held_probes[entry]
+            copy_bytes(net.frame, 0, net.held_resets, entry * RESET_BYTES, RESET_BYTES)
+            become_reply(net.current[0])
+            travel(net, net.settings[0].first_nic + net.probe[0].nic, net.reply_wheel.state[0].tick * TICK_S)
+    dispatch_copies(net)
+
+
+@hot
+def release_copies(net, now):
+    """Fills the analyzers' empty outbox, and says when there will next be anything to release."""
+    send_copies(net, now)
+    return min(next_time(net.reply_wheel), next_time(net.copy_wheel))
