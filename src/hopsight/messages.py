@@ -36,6 +36,7 @@ class Expect(NamedTuple):
 
     first: int
     plan: bytes
+    looked_at_again: bool = False  # so its traces are kept beyond its seal
 
 
 class Sent(NamedTuple):
@@ -111,6 +112,8 @@ class Trail(NamedTuple):
     false_skips: int  # how many of those did say so
     # For each point, the answered probes whose copies on that leg ended there; the last entry is for no copy at all.
     ends: list[int] | None = None
+    burst_id: int = 0  # its first probe's, if it is looked at more than once
+    recounted: int = 0  # of the answered, those whose replies an earlier look has told of
 
 
 class Trails(NamedTuple):
@@ -144,7 +147,7 @@ class Order(NamedTuple):
     """Localizer to prober: send these."""
 
     bursts: list[Burst]
-    linger: bool = False  # their hosts are slow, so wait for the replies before summing up
+    looks_s: tuple[float, ...] = ()  # if replies or copies are late: how long after sending to sum up, each time
 
 
 class Advice(NamedTuple):

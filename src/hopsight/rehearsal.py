@@ -42,7 +42,7 @@ def rehearse_prober() -> None:
     for packets, _ in flights.write(sent):
         flights.hear(packets)
     lookout.look_over(sent, 0.0)
-    lookout.take_counts(range(1))
+    lookout.take_counts(range(1), smooth=True)
     unanswered(rows)
     tap.rehearse()
     uplinks.rehearse()

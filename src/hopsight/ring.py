@@ -39,6 +39,9 @@ class Ring:
     def offset(self, first: int) -> int:
         return self._spans[first][0]
 
+    def holds(self, first: int) -> bool:
+        return self._holder.get(self._slot_of[first]) == first
+
     def release(self, first: int) -> None:
         del self._spans[first]
         if self._holder.get(slot := self._slot_of.pop(first)) == first:  # or a restarted prober has the slot now

@@ -11,7 +11,7 @@ from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.join import Join
 from hopsight.analyzer.paths import MOST_PATHS, PATH, keep_paths
 from hopsight.analyzer.sealer import Sealer
-from hopsight.analyzer.trails import tracer_paths, trails_of
+from hopsight.analyzer.trails import replies_seen, tracer_paths, trails_of
 from hopsight.analyzer.verdict import judge, tally_mirrors, working_mirrors
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Post
 from hopsight.plan import Plan, flow_of
@@ -28,6 +28,7 @@ class Owned:
     plan: Plan
     traces: np.ndarray
     expires_at: float
+    told: np.ndarray | None  # if it is looked at again: for each probe, whether a look has told of its reply
     set_aside: np.ndarray | None = None  # the traces as they were when the prober said `Sent`
 
 
@@ -98,7 +99,8 @@ class Analyzer:
         plan = Plan.decode(message.plan)
         fits = plan.fits(self._site.fabric, self._site.tours.table) and message.first not in self._owned
         if fits and (traces := self._join.expect(message.first, plan)) is not None:
-            self._owned[message.first] = Owned(plan, traces, now + KEEP_S)
+            told = np.zeros(len(traces), bool) if message.looked_at_again else None
+            self._owned[message.first] = Owned(plan, traces, now + KEEP_S, told)
         else:
             self.counters["batches_not_traced"] += 1
 
@@ -120,8 +122,11 @@ class Analyzer:
         traces, owned.set_aside = owned.set_aside, None
         if traces is not None:
             self._unheard = max(0, self._unheard - 1)
-            trails = trails_of(self._site.fabric, first, owned.plan, traces, _mask(missing, len(traces)), smooth)
+            unanswered = _mask(missing, len(traces))
+            trails = trails_of(self._site.fabric, first, owned.plan, traces, unanswered, smooth, owned.told)
             self._tell_localizers(messages.Trails(trails))
+            if owned.told is not None:
+                owned.told = replies_seen(traces, unanswered)
 
     def _seal(self, prober: str, report: messages.Report, now: float) -> None:
         plans, exceptions, outcomes, paths = [], [np.zeros(0, np.uint32)], [np.zeros(0, np.uint8)], b""
@@ -131,7 +136,8 @@ class Analyzer:
             lost = np.full(len(part.missing), Outcome.insufficient_evidence, np.uint8)
             if owned:
                 paths += self._judge_marked(prober, owned, part, lost, offset)
-                self._disown(part.first)
+                if owned.told is None:
+                    self._disown(part.first)
             exceptions += [part.missing + offset, part.late + offset]
             outcomes += [lost, np.full(len(part.late), Outcome.host_timeout, np.uint8)]
         plan, indexes = Plan.joined(plans), np.concatenate(exceptions)

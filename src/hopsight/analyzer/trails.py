@@ -29,9 +29,21 @@ def tracer_paths(fabric: Fabric, plan: Plan, traces: np.ndarray) -> list[list[in
     return [path_of(traces[starts[at] : starts[at + 1]], plan.routes, fabric.levels) or [] for at in tracers]
 
 
+def replies_seen(traces: np.ndarray, unanswered: np.ndarray) -> np.ndarray:
+    """For each probe, whether its reply has been heard or copied."""
+    return ~unanswered | (traces["seen"] >> 2 * traces["outward_hops"] > 0)
+
+
 def trails_of(
-    fabric: Fabric, first_id: int, plan: Plan, traces: np.ndarray, unanswered: np.ndarray, smooth: bool
+    fabric: Fabric,
+    first_id: int,
+    plan: Plan,
+    traces: np.ndarray,
+    unanswered: np.ndarray,
+    smooth: bool,
+    told: np.ndarray | None = None,
 ) -> list[Trail]:
+    """For a round that is looked at more than once, `told` is `replies_seen` at the look before."""
     assert plan.routes is not None
     trails, routes = [], plan.routes
     for at, (kind, marked, payload, port, count, first, _, _, tag) in enumerate(plan.segments.tolist()):
@@ -43,10 +55,15 @@ def trails_of(
             if kind
             else Flow(port, payload, first)
         )
+        earlier = np.zeros(count, bool) if told is None else told[span]
+        if earlier.all() or (flow.nic < 0 and earlier.any()):
+            continue
         points, casualties = np.zeros((4, 2 * len(path) + 1), np.int64), np.empty(count, CASUALTY)
         tor = fabric.nic_switch[flow.nic]
         numbered = 1 + bool(fabric.egress[tor]) if flow.nic >= 0 and fabric.erspan[tor] >= 2 else 0
-        sent, found, pairs, false_skips = _tally(traces[span], unanswered[span], numbered, smooth, points, casualties)
+        sent, found, pairs, false_skips = _tally(
+            traces[span], unanswered[span], earlier, numbered, smooth, points, casualties
+        )
         breaks: dict[tuple[int, int, bool], list[int]] = {}
         for point, until, skipped, index in casualties[:found].tolist():
             breaks.setdefault((point, until, skipped), []).append(first_id + span.start + index)
@@ -56,6 +73,7 @@ def trails_of(
                 plan.prober, flow, tag, sent, count - int(np.count_nonzero(unanswered[span])), path,
                 int(traces[span.start]["outward_hops"]), copies, passed, missed,
                 [_break(*where, ids) for where, ids in breaks.items()], pairs, false_skips, ends,
+                0 if told is None else first_id + span.start, int(np.count_nonzero(earlier & ~unanswered[span])),
             )
         )  # fmt: skip
     return trails
@@ -88,7 +106,7 @@ def _no_room_between(before, after, tor_in, copies):
 
 
 @hot
-def _tally(traces, unanswered, numbered, smooth, points, casualties):
+def _tally(traces, unanswered, told, numbered, smooth, points, casualties):
     """Returns the probes that entered the fabric, the casualties among them, and a Trail's `numbered` and
     `false_skips`. The argument `numbered` is how many numbered copies the ToR makes of a probe that it passes on."""
     count, tor_in = len(traces), 2 * signed(traces[0]["outward_hops"]) - 2
@@ -100,7 +118,7 @@ def _tally(traces, unanswered, numbered, smooth, points, casualties):
     sent = found = pairs = false_skips = 0
     for i in range(count):
         trace, seen = traces[i], signed(traces[i]["seen"])
-        if unanswered[i] and not seen and not smooth:
+        if unanswered[i] and (told[i] or not (seen or smooth)):
             continue
         if unanswered[i] and not seen and traceless < count:
             # Neighbours with no trace at all were dropped together on our side, before any switch had them.

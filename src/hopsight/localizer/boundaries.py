@@ -117,7 +117,7 @@ class Path:
         for place in range(2 * len(self.hops)):
             if place - 1 in self.points:
                 left = self.trail.sent - self.lost_at[-1] - sum(self.lost_at[: place - 1])
-            counts.append(left)
+            counts.append(left if place < 2 * self._outward else max(0, left - self.trail.recounted))
         return counts
 
     def reach(self, last_seen: int, miss_chance: Callable[[int], float]) -> Reach:

@@ -18,6 +18,7 @@ LAST_HOP_LOSSES, DEAD_FLOW_LOSSES, MOST_NOTICES = 5.0, 2, 200
 class Surveyor:
     def __init__(self, site: Site, mirrors: Mirrors) -> None:
         fabric, self._site, self._mirrors = site.fabric, site, mirrors
+        self.promised_loss = site.promise.loss
         links = [(upper, lower, 1 / len(above)) for lower, above in enumerate(fabric.above) for upper in above]
         upper, lower, share = (np.array(column) for column in zip(*links, strict=True))
         levels = [fabric.level[upper] == level for level in reversed(range(fabric.levels - 1))]
@@ -102,6 +103,10 @@ class Surveyor:
         """The ToRs whose hosts answer too few probes in time to keep the promise."""
         starved = (self._troubled_for > 0) & (self._rate[self._tors] < self._site.rates.needed)
         return self._site.fabric.first_tor + np.flatnonzero(starved)
+
+    def blurred_racks(self, now: float) -> np.ndarray:
+        """The ToRs whose scouts would not show loss at their host ports: too few are answered, or hosts drop them."""
+        return np.union1d(self.starved_racks(), np.flatnonzero(now - self._last_hop_at < FRESH_S))
 
     def report(
         self, alerted: list[int], unseen_loss: list[int], in_maintenance: set[str], nodes: dict, now: float

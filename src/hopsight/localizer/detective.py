@@ -8,17 +8,19 @@ from hopsight.localizer.blame import Fault, Inquiry
 from hopsight.localizer.boundaries import UNKNOWN, Clue, Path, Symptom
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
-from hopsight.localizer.dossier import SURPRISE, Dossier
+from hopsight.localizer.dossier import Dossier
 from hopsight.localizer.experiments import cross_checks
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.verdict import LEAST_PROBES, SURE, Finding, Thresholds, decide, witnesses
+from hopsight.localizer.silence import Silence
 from hopsight.messages import Order, Trail
 from hopsight.plan import Burst, Flow
 from hopsight.topology.fabric import Fabric
 
 ROUND_DROPS, SHORTEST_ROUND, LONGEST_ROUND = 3, 32, 12_000
 ROUND_WAIT_S, LINGER_WAIT_S, QUICK_ROUNDS, SLOW_ROUND_S, COLD_S = 0.7, 2.5, 16, 1.0, 6.0
-MOST_LINGERING = 48
+MOST_LINGERING, SCARCE_ROUNDS = 48, 4
+LATE_COPY_LOOKS_S, SLOW_HOST_LOOKS_S = (1.7,), (0.25, 1.7, 4.0, 6.2)
 
 
 def is_worth_pursuing(gain: float, share: float, background: float, thresholds: Thresholds) -> bool:
@@ -56,6 +58,7 @@ class Detective:
         self._cases: dict[tuple[Symptom, int], Case] = {}
         self._due: dict[tuple[Symptom, int], None] = {}  # to be weighed, in order of arrival
         self._lingering: dict[Flow, float] = {}
+        self._silence = Silence(surveyor.promised_loss)
         self._random = Random(0)
 
     def read(self, trails: list[Trail], now: float) -> None:
@@ -71,40 +74,24 @@ class Detective:
 
     def _read(self, path: Path, tor_miss_chance: float, now: float) -> None:
         trail = path.trail
-        self._mirrors.watch(path, now)
-        self._note_last_hop(path, now)
-        self._wait_for_late_copies(path, now)
         crossed = [self.culprits[switch] for switch in path.by_switch.keys() & self.culprits.keys()]
-        for culprit in crossed:
-            if culprit.is_rechecked_by(path):
-                culprit.saw_recheck(path)
+        if first_look := not self._silence.has_seen(path):
+            self._mirrors.watch(path, now)
+            self._note_last_hop(path, now)
+            self._wait_for_late_copies(path, now)
+            for culprit in crossed:
+                if culprit.is_rechecked_by(path):
+                    culprit.saw_recheck(path)
         known = [culprit for culprit in crossed if culprit.explains(now)]
-        trusted_from = self._trusted_from(path, tor_miss_chance)
-        news = [
-            clue
-            for clue in self.dossier.clues_in(path, now)
-            if clue.found.point + 1 >= trusted_from or clue.found.skipped or clue.symptom is Symptom.CORRUPTION
-            if not explain_away(known, clue, self.dossier.background(), now)
-        ]
+        troubled = trail.flow.nic >= 0 and self._surveyor.is_troubled(path.tor)
+        clues, blind = self._silence.view(path, self.dossier.clues_in(path, now), troubled, tor_miss_chance, now)
+        news = [clue for clue in clues if not explain_away(known, clue, self.dossier.background(), now)]
         for clue in news:
             self._due |= dict.fromkeys((clue.symptom, switch) for switch in sorted(clue.switches() - {UNKNOWN}))
-        # Where the ToR numbers its copies, a drop on the way into it shows without any reply.
-        blind = {*range(trusted_from - 2 * (2 * trail.numbered > trail.sent)), *path.beside_host}
         self.dossier.file(path, news, blind.union(*(culprit.shadow(path) for culprit in known)), now)
-        for symptom in Symptom if trail.tag else ():
+        for symptom in Symptom if trail.tag and first_look else ():
             if (case := self._cases.get((symptom, trail.tag - 1))) and case.rounds <= QUICK_ROUNDS:
                 case.busy_until = now
-
-    def _trusted_from(self, path: Path, tor_miss_chance: float) -> int:
-        """The first place at which a drop is a clue. Without replies, a probe last seen short of its ToR may well
-        have reached its host while the ToR's copies stopped, and that stretch is left to the tours. Unless far
-        more of them vanished on the way in than the ToR lost copies of a tour at the same time."""
-        trail, tor_point = path.trail, 2 * path.trail.outward_hops - 2
-        vanished = sum(path.lost_at[tor_point - 2 : tor_point])
-        if trail.flow.nic < 0 or vanished > SURPRISE * tor_miss_chance * trail.sent:
-            return 0
-        silent_host = sum(path.lost_at[tor_point : tor_point + 2]) > trail.answered
-        return tor_point + 1 if silent_host or self._surveyor.is_troubled(path.tor) else 0
 
     def _wait_for_late_copies(self, path: Path, now: float) -> None:
         """A burst that mattered, and was summed up before some switch's copies were in, is sent again to linger."""
@@ -117,7 +104,9 @@ class Detective:
             if trail.flow not in self._lingering and len(self._lingering) < MOST_LINGERING:
                 self._lingering[trail.flow] = now
                 probes = min(2 * trail.sent, LONGEST_ROUND)
-                self._order(trail.prober, Order([Burst(trail.flow, probes, True, trail.tag or late[0] + 1)], True))
+                self._order(
+                    trail.prober, Order([Burst(trail.flow, probes, True, trail.tag or late[0] + 1)], LATE_COPY_LOOKS_S)
+                )
 
     def _note_last_hop(self, path: Path, now: float) -> None:
         trail = path.trail
@@ -135,6 +124,7 @@ class Detective:
 
     def work(self, now: float, most_inquiries: int = 40) -> bool:
         """Returns whether more is waiting to be weighed."""
+        self._silence.forget(now)
         for key, case in list(self._cases.items()):
             if now - case.ordered_at > COLD_S:
                 del self._cases[key]
@@ -190,6 +180,7 @@ class Detective:
         culprit.share, culprit.belief, culprit.losing_at, culprit.clean_probes = share, MOST_BELIEF, now, 0
         culprit.inherited = False
         self.dossier.close(switch, share)
+        self._surveyor.unlocated_at[[s for clue in finding.clues for s in clue.switches() - {UNKNOWN}]] = -np.inf
         for symptom in Symptom:
             self._cases.pop((symptom, switch), None)
         if shown:
@@ -214,16 +205,16 @@ class Detective:
         flows = [] if dead else [trail.flow]
         bursts = [Burst(flow, probes, True, theory.switch + 1) for flow in flows]
         bursts += [Burst(flow, max(SHORTEST_ROUND, probes // 2), True, theory.switch + 1) for flow in others]
-        hop = clue.path.hops[clue.places[0].hop]
-        linger = not hop.outward and clue.path.hops[trail.outward_hops].switch in self._surveyor.starved_racks()
-        case.rounds, case.ordered_at = case.rounds + 1, now
-        case.busy_until = now + (
-            LINGER_WAIT_S if linger else SLOW_ROUND_S if case.rounds > QUICK_ROUNDS else ROUND_WAIT_S
-        )
+        slow_hosts = trail.flow.nic >= 0 and self._surveyor.is_troubled(clue.path.tor)
+        # Where the evidence has to wait for scarce replies, several rounds go at once.
+        rounds = SCARCE_ROUNDS if slow_hosts and not clue.found.skipped and not dead else 1
+        bursts = [b._replace(probes=min(rounds * b.probes, LONGEST_ROUND)) if b.flow.nic >= 0 else b for b in bursts]
+        case.rounds, case.ordered_at = case.rounds + rounds, now
+        case.busy_until = now + (SLOW_ROUND_S if case.rounds > QUICK_ROUNDS else ROUND_WAIT_S)
         if case.rounds > QUICK_ROUNDS and fault.gain > self._thresholds.fault:
             self._surveyor.unlocated_at[list(clue.switches() - {UNKNOWN})] = now
         if bursts:
-            self._order(trail.prober, Order(bursts, linger))
+            self._order(trail.prober, Order(bursts, SLOW_HOST_LOOKS_S * slow_hosts))
 
     def _is_by_the_way(self, clue: Clue) -> bool:
         """Whether the burst was sent for another switch's sake. A lone drop there is nearly always background loss,

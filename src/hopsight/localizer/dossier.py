@@ -44,11 +44,11 @@ class Dossier:
         if (dead_at := path.dead_at) is not None:
             found = max((found for found in trail.breaks if found.point == dead_at), key=lambda found: found.probes)
             dead = Clue(Symptom.DEAD_FLOW, now, path, found, [], INNOCENT_DEAD_FLOW)
-            dead.places = path.reach(dead_at, lambda point: 0.0).places
+            dead.places, _, at_the_host = path.reach(dead_at, lambda point: 0.0)
             # Short of the host, a dead flow's other breaks are only its lost copies.
             # If few of its probes showed even at the furthest point, the next may simply have missed them all.
             seen_well = dead_at < 0 or 4 * trail.copies[dead_at] >= trail.sent
-            clues = [*clues] if not dead.places else [dead] * seen_well
+            clues = [*clues] if at_the_host or not dead.places else [dead] * seen_well
         return [clue for clue in clues if clue]
 
     def _loss(self, path: Path, found: Break, now: float) -> Clue | None:

@@ -12,7 +12,7 @@ from hopsight.localizer.alerts import AlertBook
 from hopsight.localizer.boundaries import Clue
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import CLEAN_DROPS, UNSEEN_MEMORY_S, Culprit
-from hopsight.localizer.detective import SHORTEST_ROUND, Detective
+from hopsight.localizer.detective import SHORTEST_ROUND, SLOW_HOST_LOOKS_S, Detective
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.publisher import Publisher
 from hopsight.localizer.verdict import Finding, Thresholds, firing
@@ -171,7 +171,7 @@ class Localizer:
         """Scouts say nothing about a rack whose hosts are slow, so its host ports are tested with marked probes.
         A tour that bounces off the ToR meanwhile shows whether its mirror is working."""
         fabric, orders = self._site.fabric, defaultdict[int, list[Burst]](list)
-        tors = [] if self._site.rates.capped else self._surveyor.starved_racks().tolist()
+        tors = [] if self._site.rates.capped else self._surveyor.blurred_racks(self._now).tolist()
         for tor in self._random.sample(tors, min(len(tors), MOST_STARVED_RACKS)):
             nic = self._random.randrange(*fabric.rack_start[tor - fabric.first_tor :][:2].tolist())
             flow = Flow(self._random.randrange(LOWEST_PORT, 65536), ID_BYTES, nic)
@@ -181,7 +181,7 @@ class Localizer:
                 Burst(control, CONTROL_PROBES),
             ]
         for prober, bursts in orders.items():
-            self._order(prober, Order(bursts, linger=True))
+            self._order(prober, Order(bursts, SLOW_HOST_LOOKS_S))
 
     # Coverage
 

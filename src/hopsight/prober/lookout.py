@@ -53,10 +53,13 @@ class Lookout:
             return Flow(port, payload, target)
         return Flow(port, payload, -1, waypoints_of(self._tours[-1 - target]))
 
-    def take_counts(self, racks: range) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-        """The `racks`, `sweeps` and `solos` of a Watch, as counts since the last call."""
+    def take_counts(self, racks: range, smooth: bool) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """The `racks`, `sweeps` and `solos` of a Watch, as counts since the last call. Prompt replies between slow
+        ones could have raised no lead, so they are left out if the wire was `smooth`, and so not the cause."""
         fabric, slow = self._fabric, self._flights.slow_replies
         by_rack = np.zeros((len(racks), 3), np.float32)
+        if smooth:
+            self._nics["prompt"][slow > 0] = 0
         _sum_racks(self._nics, slow, fabric.rack_start[racks.start : racks.stop + 1], by_rack)
         crossings = np.zeros((2, len(fabric), 3), np.float32)
         _count_crossings(self._tours, self._tours_home, len(fabric) * SOLO_VARIANTS, fabric.level, crossings)

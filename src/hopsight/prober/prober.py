@@ -15,6 +15,7 @@ from hopsight.prober.allowance import Allowance
 from hopsight.prober.batches import Batch, Batches
 from hopsight.prober.flight import MAX_SLICES, Flights, Round, unanswered
 from hopsight.prober.lookout import Lookout
+from hopsight.prober.looks import LaterLooks
 from hopsight.prober.pacer import Pacer
 from hopsight.prober.pursuit import GLANCE, Focus, Pursuit
 from hopsight.prober.watch import WATCH_S, WatchPlanner
@@ -30,7 +31,7 @@ FOCUS_GAP_S = 0.04  # new leads gather for this long; evidence does not wait
 COMMIT_AHEAD_S, SETTLE_S = 0.3, 0.7
 GIVE_UP_S = 0.5  # a probe is overdue after this long, even if nothing sent later has been answered
 MOST_SUSPECTS = 64  # from one slice
-TRACE_WAIT_S, LINGER_S = 0.1, 1.7
+TRACE_WAIT_S = 0.1
 
 
 class Wire(Protocol):
@@ -54,6 +55,7 @@ class Prober:
         fabric, tours = site.fabric, site.tours
         self._flights = Flights(fabric, tours.table, site.probing, site.tokens, number)
         self._lookout = Lookout(fabric, tours.table, self._flights)
+        self._later = LaterLooks(self._flights.ring)
         self._planner = WatchPlanner(fabric, tours, site.rates)
         self._pursuit = Pursuit(fabric, site.rates, site.promise.loss, site.tokens.seed(number))
         self.counters: Counter[str] = self._pursuit.counters
@@ -80,6 +82,8 @@ class Prober:
             self._read(sender, message, now)
         for sent in list(self._busy.values()):
             self._follow(sent, now)
+        for sent in self._later.due(now):
+            self._post.send(ANALYZER, sent.owner, messages.Sent(sent.first))
         self._plan(now)
         due = [self._send(sent, now) for sent in list(self._busy.values()) if sent.ended_at == np.inf]
         self._batches.report_finished(now, self._sum_up)
@@ -109,8 +113,7 @@ class Prober:
     def _read(self, sender: str, message: tuple, now: float) -> None:
         in_charge = [sender] == self._post.live(LOCALIZER)[:1]
         match message:
-            case messages.Traced(first, paths) if first in self._rounds:
-                sent = self._rounds[first]
+            case messages.Traced(first, paths) if sent := self._rounds.get(first) or self._later.get(first):
                 if sent.plan.has_evidence and self._was_sound(sent):
                     missing, _ = unanswered(sent.rows[: sent.plan.marked])
                     self._post.send(ANALYZER, sender, messages.Heard(first, missing, self._was_smooth(sent)))
@@ -173,12 +176,14 @@ class Prober:
         seconds, longest = plan.count / self._focus_rate, max(burst.probes for burst in focus.bursts)
         slices = min(MAX_SLICES, math.ceil(max(longest / BURST_SLICE, seconds / SLICE_S)))
         batch = self._batches.room_for(plan.count, now, newest=seconds > LONG_ROUND_S)
-        if batch and (sent := self._begin(batch, replace(plan, round=len(batch.rounds)), slices, now)):
+        if batch and (
+            sent := self._begin(batch, replace(plan, round=len(batch.rounds)), slices, now, len(focus.looks_s) > 1)
+        ):
             self._errands[sent.first] = Errand(focus)
         else:
             self._pursuit.shed(len(focus.leads))
 
-    def _begin(self, batch: Batch, plan: Plan, slices: int, starts_at: float) -> Round | None:
+    def _begin(self, batch: Batch, plan: Plan, slices: int, starts_at: float, again: bool = False) -> Round | None:
         first = batch.id + batch.used
         rows = self._flights.claim(first, plan) if plan.count else None
         if rows is None:
@@ -188,7 +193,7 @@ class Prober:
         batch.rounds.append(sent)
         batch.used += plan.count
         if plan.marked:
-            self._post.send(ANALYZER, sent.owner, messages.Expect(first, plan.encode()))
+            self._post.send(ANALYZER, sent.owner, messages.Expect(first, plan.encode(), again))
         return sent
 
     # While it is sent
@@ -229,9 +234,10 @@ class Prober:
                 self._look_over(sent, now)
             if sent.looked_over == sent.slices:
                 self._retire(sent)
-        elif now >= sent.ended_at + LINGER_S * (errand := self._errands[sent.first]).focus.linger:
+        elif now >= sent.ended_at + min((errand := self._errands[sent.first]).focus.looks_s, default=0.0):
             if errand.back_at == np.inf and self._had_time(sent, sent.slices - 1, now):
                 errand.back_at = now
+                self._later.keep(sent, errand.focus.looks_s[1:])
                 if sent.plan.marked:
                     self._post.send(ANALYZER, sent.owner, messages.Sent(sent.first))
             if now >= errand.back_at + TRACE_WAIT_S * bool(sent.plan.tracers):
@@ -266,7 +272,7 @@ class Prober:
     def _sum_up(self, sent: Round) -> messages.RoundReport:
         missing, late = unanswered(sent.rows)
         self._retire(sent)
-        self._flights.ring.release(sent.first)
+        self._later.release(sent.first)
         del self._rounds[sent.first]
         sound = self._was_sound(sent)
         return messages.RoundReport(sent.first, sent.plan.encode(), missing, late, sound, self._was_smooth(sent))
@@ -279,7 +285,7 @@ class Prober:
         if now - self._advised_at > 5:
             self._pursuit.losing = set()
         self.counters["replies_overflowed"] = self._wire.overflows()
-        counts = self._lookout.take_counts(self._planner.racks)
+        counts = self._lookout.take_counts(self._planner.racks, smooth=self._pacer.hiccup_at < now - 2 * WATCH_S)
         # Whole slices are counted, so their time is the truer measure unless some were never sent.
         seconds = np.float32(self._watched_s if abs(self._watched_s - elapsed) < 4 * SLICE_S else elapsed)
         racks, sweeps, solos = (count / seconds for count in counts)

@@ -52,7 +52,7 @@ class Focus:
 
     bursts: list[Burst] = field(default_factory=list)
     leads: dict[int, Lead] = field(default_factory=dict)
-    linger: bool = False
+    looks_s: tuple[float, ...] = ()
 
     def add(self, burst: Burst, lead: Lead | None = None) -> None:
         if lead:
@@ -60,7 +60,7 @@ class Focus:
         self.bursts.append(burst)
 
     def marked_first(self) -> "Focus":
-        ordered = Focus(linger=self.linger)
+        ordered = Focus(looks_s=self.looks_s)
         for at in sorted(range(len(self.bursts)), key=lambda at: not self.bursts[at].marked):
             ordered.add(self.bursts[at], self.leads.get(at))
         return ordered
@@ -128,13 +128,13 @@ class Pursuit:
         for allowance in (self.probes, self._marked, self._patience, *for_explained):
             allowance.refill(now, self._pace)
         self._flooded, self.urgent = self._flooded or len(self._waiting) > 4 * FLOOD, False
-        focus, quick, long, lingering = Focus(), Focus(), Focus(), Focus(linger=True)
+        focus, quick, long, lingering = Focus(), Focus(), Focus(), dict[tuple[float, ...], Focus]()
         while self._orders and len(focus.bursts) < MOST_BURSTS:
-            ordered_at, (bursts, linger) = self._orders.popleft()
-            reserve = SPARE if linger and not bursts[0].tag else URGENT
+            ordered_at, (bursts, looks_s) = self._orders.popleft()
+            reserve = SPARE if looks_s and not bursts[0].tag else URGENT
             if now - ordered_at < LEAD_LIFE_S and self._pay(bursts, reserve):
-                (lingering if linger else focus).bursts.extend(bursts)
-                purpose = "cross_checks" if bursts[0].tag else "starved_racks" if linger else "rechecks"
+                (lingering.setdefault(looks_s, Focus(looks_s=looks_s)) if looks_s else focus).bursts.extend(bursts)
+                purpose = "cross_checks" if bursts[0].tag else "starved_racks" if looks_s else "rechecks"
                 self.counters[f"marked_for_{purpose}"] += sum(burst.probes for burst in bursts)
         waiting, self._waiting = sorted(self._waiting, key=lambda lead: (not lead.loss, -lead.born_at)), []
         for lead in waiting:
@@ -144,7 +144,7 @@ class Pursuit:
                 self._waiting.append(lead)
         for at, burst in enumerate(focus.bursts):
             (quick if burst.probes <= QUICK_BURST else long).add(burst, focus.leads.get(at))
-        return [part.marked_first() for part in (quick, long, lingering) if part.bursts]
+        return [part.marked_first() for part in (quick, long, *lingering.values()) if part.bursts]
 
     def _advance(self, lead: Lead, focus: Focus, now: float) -> bool:
         """Takes the lead's next step. False if it has to wait for its turn."""

@@ -1,0 +1,96 @@
+"""What can be made of a burst whose host is slow or silent, so that few replies vouch for its probes or its copies.
+
+A probe with no reply that was last seen short of its host may have been dropped, or may have lost only its last
+copies. That is weighed once for each burst: at the first look at which lost copies would seldom explain it.
+"""
+
+from itertools import takewhile
+from typing import NamedTuple
+
+from hopsight.localizer.boundaries import Clue, Path, Symptom
+from hopsight.localizer.dossier import SURPRISE
+
+MEMORY_S = 10.0
+# Times that drops must outnumber lost copies, so that nine in ten of the probes that an alert lists were dropped.
+PURITY = 9
+LEAST_SPREAD, LEAST_RUNS = 0.1, 0.8  # of what independent drops would show
+
+
+class View(NamedTuple):
+    """What one look at a burst adds. Places are numbered as the mirror points that follow them."""
+
+    clues: list[Clue]
+    blind: set[int]  # the places where no drop would have been among those clues
+
+
+class Silence:
+    def __init__(self, promised_loss: float) -> None:
+        self._promised_loss = promised_loss
+        self._put_off: dict[int, tuple[float, set[int]]] = {}  # for each burst: since when, and which mirror points
+
+    def has_seen(self, path: Path) -> bool:
+        return path.trail.burst_id in self._put_off
+
+    def forget(self, now: float) -> None:
+        for burst in list(takewhile(lambda burst: now - self._put_off[burst][0] > MEMORY_S, self._put_off)):
+            del self._put_off[burst]
+
+    def view(self, path: Path, clues: list[Clue], troubled: bool, tor_miss_chance: float, now: float) -> View:
+        """`tor_miss_chance` is what the ToR lost of the copies of a tour that was sent side by side with it."""
+        trail, tor_point = path.trail, 2 * path.trail.outward_hops - 2
+        if trail.flow.nic < 0:
+            return View(clues, set())
+        before_tor = max((point for point in path.points if point < tor_point), default=-1)
+        again = self.has_seen(path)
+        doubted = again or _may_have_reached_the_host(path, troubled, tor_miss_chance)
+        since, waiting = self._put_off.get(trail.burst_id, (now, {tor_point, before_tor if doubted else tor_point}))
+
+        # Where the ToR numbers its copies, a drop there shows without any reply.
+        numbered = 2 * trail.numbered > trail.sent
+        weighed = {point for point in waiting if numbered or self._would_show(path, point)}
+        kept = []
+        for clue in clues:
+            point = clue.found.point
+            if point > tor_point:
+                kept.append(clue)
+            elif clue.found.skipped or clue.symptom is Symptom.CORRUPTION:
+                kept += [clue] * (not again)
+            elif point not in waiting:
+                kept += [clue] * (not doubted)
+            elif _stands_out(clue, point in weighed) and (point == tor_point or _is_scattered(clue, trail.sent)):
+                kept.append(clue)
+                weighed.add(point)
+        if trail.burst_id:
+            self._put_off[trail.burst_id] = since, waiting - weighed
+
+        blind = {*range(tor_point + 2)} if doubted else {tor_point + 1}
+        for point in weighed:
+            blind -= {*range(point + 1, tor_point + 1 + (point == tor_point))}
+        return View(kept, blind.union(path.beside_host))
+
+    def _would_show(self, path: Path, point: int) -> bool:
+        """Whether loss at the promised rate, just beyond a mirror point, would stand out from lost copies."""
+        reach = path.reach(point, path.miss_chance)
+        telling = max(1 / SURPRISE, self._promised_loss * path.trail.sent / PURITY)
+        return reach.end < 1 and path.spill(reach) <= telling
+
+
+def _may_have_reached_the_host(path: Path, troubled: bool, tor_miss_chance: float) -> bool:
+    """Without replies, a probe last seen short of its ToR may well have got there while the ToR's copies stopped.
+    Unless far more of them vanished on the way in than the ToR lost copies of a tour at the same time."""
+    trail, tor_point = path.trail, 2 * path.trail.outward_hops - 2
+    if sum(path.lost_at[tor_point - 2 : tor_point]) > SURPRISE * tor_miss_chance * trail.sent:
+        return False
+    return troubled or sum(path.lost_at[tor_point : tor_point + 2]) > trail.answered
+
+
+def _stands_out(clue: Clue, would_show: bool) -> bool:
+    return would_show or clue.found.probes >= PURITY * clue.innocent * clue.path.trail.sent
+
+
+def _is_scattered(clue: Clue, sent: int) -> bool:
+    """A mirror that stops or chokes for part of a burst loses its copies in a bunch, and the rest hides how many."""
+    found = clue.found
+    gaps, span = len(found.probe_ids) - 1, found.probe_ids[-1] - found.probe_ids[0]
+    spread = span >= LEAST_SPREAD * gaps * sent / (found.probes + 1)
+    return clue.symptom is Symptom.LOSS and spread and found.runs >= LEAST_RUNS * found.probes

@@ -1,0 +1,43 @@
+"""Loss at a ToR's host ports while its hosts are stalled, where no tour can reach and few replies come in time."""
+
+import pytest
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.findings import findings_of
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 3, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+STALL = {"at": 0, "kind": "host_stall", "rack": "tor-0-1"}
+UP = {"at": 2, "kind": "loss", "switch": "tor-0-1", "rate": 0.001, "direction": "up"}
+DOWN = UP | {"direction": "down", "stage": "egress"}
+EATEN = DOWN | {"eats_mirror": True}
+PLAIN = {"erspan": 1, "mirror_egress": False}
+
+
+def problems(events: list[dict], fabric: dict) -> list[str]:
+    fields = {"duration": 12, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
+    return findings_of(Simulation(Scenario.model_validate(fields)).run()).problems
+
+
+@pytest.mark.parametrize(
+    ("fault", "delay_ms", "drop", "fabric"),
+    [
+        pytest.param(UP, [2000, 4000], 0.2, {}, id="replies come seconds late"),
+        pytest.param(DOWN, [0, 50], 0.2, {}, id="hosts are only a little slow"),
+        pytest.param(DOWN, [0, 0], 0.1, {}, id="hosts drop without delay"),
+        pytest.param(EATEN, [100, 1500], 0.002, PLAIN, id="late replies vouch for the lost copies"),
+        pytest.param(EATEN, [0, 50], 0.2, {"erspan": 1}, id="two copies are seldom lost together"),
+        pytest.param(EATEN, [0, 0], 1, {"mirror_egress": False}, id="numbers need no reply at all"),
+    ],
+)
+def test_the_fault_is_found(fault: dict, delay_ms: list[int], drop: float, fabric: dict) -> None:
+    assert not problems([STALL | {"delay_ms": delay_ms, "drop": drop}, fault], fabric)
+
+
+@pytest.mark.parametrize("fabric", [{"erspan": 1}, PLAIN])
+@pytest.mark.parametrize("rate", [0.05, 0.9])
+def test_a_mirror_that_chokes_for_part_of_each_burst_is_no_fault(fabric: dict, rate: float) -> None:
+    moments = [{"at": tick / 20, "for": 0.02} for tick in range(20, 220)]
+    chokes = [moment | {"kind": "mirror_loss", "switch": "tor-0-1", "rate": rate} for moment in moments]
+    assert not problems([STALL | {"delay_ms": [100, 1500], "drop": 0.05}, *chokes], fabric)
