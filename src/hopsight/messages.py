@@ -92,6 +92,7 @@ class Break(NamedTuple):
     runs: int  # consecutive probes can share one mishap, so they are one piece of evidence
     probe_ids: list[int]  # a few of them
     skipped: bool = False  # their ToR's own numbering shows that it did not pass these on to the host
+    bunched: bool = False  # they are not spread over the whole burst, so things changed while it was sent
 
 
 class Trail(NamedTuple):

@@ -1,6 +1,6 @@
 """Sums up each marked burst: its one path, how well each mirror on it worked, and where its probes went missing."""
 
-from itertools import pairwise
+import math
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import MAX_HOPS, waypoints_of
 
 IDS_PER_BREAK = 8
+BUNCHED = 1.86  # independent drops are more uneven than this in one burst of forty
 COPIES, PASSED, MISSED, ENDS = range(4)
 CASUALTY = np.dtype([("point", "i2"), ("until", "i2"), ("skipped", "?"), ("index", "i4")], align=True)
 
@@ -64,24 +65,41 @@ def trails_of(
         sent, found, pairs, false_skips = _tally(
             traces[span], unanswered[span], earlier, numbered, smooth, points, casualties
         )
-        breaks: dict[tuple[int, int, bool], list[int]] = {}
-        for point, until, skipped, index in casualties[:found].tolist():
-            breaks.setdefault((point, until, skipped), []).append(first_id + span.start + index)
         copies, passed, missed, ends = points.tolist()
         trails.append(
             Trail(
                 plan.prober, flow, tag, sent, count - int(np.count_nonzero(unanswered[span])), path,
                 int(traces[span.start]["outward_hops"]), copies, passed, missed,
-                [_break(*where, ids) for where, ids in breaks.items()], pairs, false_skips, ends,
+                _breaks(casualties[:found], first_id + span.start, count), pairs, false_skips, ends,
                 0 if told is None else first_id + span.start, int(np.count_nonzero(earlier & ~unanswered[span])),
             )
         )  # fmt: skip
     return trails
 
 
-def _break(point: int, until: int, skipped: bool, ids: list[int]) -> Break:
-    runs = 1 + sum(following - previous > 1 for previous, following in pairwise(ids))
-    return Break(point, until, len(ids), runs, ids[:IDS_PER_BREAK], skipped)
+def _breaks(casualties: np.ndarray, first_id: int, probes: int) -> list[Break]:
+    if not len(casualties):
+        return []
+    kinds, breaks = (casualties["point"] * 64 + casualties["until"]) * 2 + casualties["skipped"], []
+    for kind in np.unique(kinds):
+        alike = casualties[kinds == kind]
+        (point, until, skipped, _), indexes = alike[0].tolist(), alike["index"]
+        runs, unevenness = _spacing(np.ascontiguousarray(indexes), probes)
+        ids = [first_id + index for index in indexes[:IDS_PER_BREAK].tolist()]
+        breaks.append(Break(point, until, len(indexes), runs, ids, skipped, unevenness > BUNCHED))
+    return breaks
+
+
+@hot
+def _spacing(indexes, probes):
+    """How many runs the rising indexes make, and Kuiper's measure of how unevenly they lie in the burst."""
+    count, runs, most, least = len(indexes), 0, -1.0, 1.0
+    for i in range(count):
+        runs += i == 0 or indexes[i] - indexes[i - 1] > 1
+        ahead = i / count - indexes[i] / probes
+        most, least = max(most, ahead), min(least, ahead)
+    root = math.sqrt(count)
+    return runs, (most - least + 1 / count) * (root + 0.155 + 0.24 / root)
 
 
 @hot

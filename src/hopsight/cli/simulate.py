@@ -12,7 +12,7 @@ app = typer.Typer()
 
 PROBLEMS_SHOWN = 20
 
-Campaign = StrEnum("Campaign", "quiet whisper rates stalled mixed innocent")
+Campaign = StrEnum("Campaign", "quiet whisper rates stalled mixed innocent flicker")
 
 
 @app.command(rich_help_panel=PANEL)

@@ -155,7 +155,7 @@ class Path:
         further = sum(self.trail.ends[point + 1 : leg_end])
         return sum(self.lost_at[point + 1 : -1]) * self.trail.ends[point] / (further + 1)
 
-    def spill(self, reach: Reach) -> float:
+    def spill(self, reach: Reach, miss_chance: Callable[[int], float]) -> float:
         """How many probes lost further on are expected to look as if they were lost here.
 
         The host and the prober are each charged one more lost probe than they showed, since a few may hide
@@ -163,7 +163,7 @@ class Path:
         """
         expected = reach.end / (1 - reach.end)
         for point, weight in reach.points:
-            expected += self.lost_at[point] * weight / max(1 - self.miss_chance(point), 0.02)
+            expected += self.lost_at[point] * weight / max(1 - miss_chance(point), 0.02)
         return expected
 
 

@@ -13,7 +13,6 @@ from hopsight.localizer.dossier import SURPRISE
 MEMORY_S = 10.0
 # Times that drops must outnumber lost copies, so that nine in ten of the probes that an alert lists were dropped.
 PURITY = 9
-LEAST_SPREAD, LEAST_RUNS = 0.1, 0.8  # of what independent drops would show
 
 
 class View(NamedTuple):
@@ -55,9 +54,11 @@ class Silence:
                 kept.append(clue)
             elif clue.found.skipped or clue.symptom is Symptom.CORRUPTION:
                 kept += [clue] * (not again)
+            elif clue.symptom is Symptom.LOSS and clue.found.bunched:
+                continue  # the mirror may have choked just as the host stalled; the rest of the burst hides how badly
             elif point not in waiting:
                 kept += [clue] * (not doubted)
-            elif _stands_out(clue, point in weighed) and (point == tor_point or _is_scattered(clue, trail.sent)):
+            elif _stands_out(clue, point in weighed) and (point == tor_point or clue.symptom is Symptom.LOSS):
                 kept.append(clue)
                 weighed.add(point)
         if trail.burst_id:
@@ -72,7 +73,7 @@ class Silence:
         """Whether loss at the promised rate, just beyond a mirror point, would stand out from lost copies."""
         reach = path.reach(point, path.miss_chance)
         telling = max(1 / SURPRISE, self._promised_loss * path.trail.sent / PURITY)
-        return reach.end < 1 and path.spill(reach) <= telling
+        return reach.end < 1 and path.spill(reach, path.miss_chance) <= telling
 
 
 def _may_have_reached_the_host(path: Path, troubled: bool, tor_miss_chance: float) -> bool:
@@ -86,11 +87,3 @@ def _may_have_reached_the_host(path: Path, troubled: bool, tor_miss_chance: floa
 
 def _stands_out(clue: Clue, would_show: bool) -> bool:
     return would_show or clue.found.probes >= PURITY * clue.innocent * clue.path.trail.sent
-
-
-def _is_scattered(clue: Clue, sent: int) -> bool:
-    """A mirror that stops or chokes for part of a burst loses its copies in a bunch, and the rest hides how many."""
-    found = clue.found
-    gaps, span = len(found.probe_ids) - 1, found.probe_ids[-1] - found.probe_ids[0]
-    spread = span >= LEAST_SPREAD * gaps * sent / (found.probes + 1)
-    return clue.symptom is Symptom.LOSS and spread and found.runs >= LEAST_RUNS * found.probes

@@ -6,12 +6,13 @@ from random import Random
 from typing import Any
 
 from hopsight.lab.drill.layout import Layout, tier_of
-from hopsight.lab.scenario import Event, Garbage, MirrorTrouble, Scenario, Shape, SwitchFault
+from hopsight.lab.scenario import Event, Garbage, HostTrouble, MirrorTrouble, Scenario, Shape, SwitchFault
 from hopsight.lab.sim import draws
 from hopsight.lab.sim.draws import draw_fault, draw_switches
 
 OTHER_RATES = (0.0002, 0.0005, 0.002, 0.005, 0.01, 0.05, 0.2, 1.0)
 PROMISED_RATE, PROMISED_S, WHISPER_S = 0.001, 10, 90
+FLICKER_S = 20
 SURGE_AT_FAULT = 0.1  # how often a faulty ToR's own rack is surging
 
 
@@ -136,6 +137,25 @@ def innocent(seed: int) -> Scenario:
     return _scenario("innocent", seed, random, shape, events)
 
 
+def flicker(seed: int) -> Scenario:
+    """No switch is at fault. Stalled racks' mirrors fail again and again, for as little as part of one burst, and
+    in half of them the hosts drop more at just those moments."""
+    random = Random(f"flicker {seed}")
+    layout, events = Layout(shape := draws.draw_shape(random, largest=3)), list[Event]()
+    for tor in random.sample(layout.tiers["tor"], 4):
+        events.append(draws.draw_host_trouble(random, tor, _moment(random, 0, 2), FLICKER_S))
+        troubles: list[Event] = [draws.draw_mirror_trouble(random, random.choice([tor, tor, tor, "leaf-*", "*"]), 0, 1)]
+        if random.random() < 0.5:
+            drop = random.choice([0.05, 0.3, 1])
+            troubles.append(HostTrouble(at=0, kind="host_stall", rack=tor, delay_ms=(0, 1), drop=drop))
+        at, usual_s = random.uniform(0, 3), random.choice([0.02, 0.05, 0.2, 1])
+        while at < FLICKER_S:
+            lasts = usual_s * random.uniform(0.5, 1.5)
+            events += [trouble.model_copy(update={"at": at, "lasts": lasts}) for trouble in troubles]
+            at += lasts + max(0.25, usual_s) * random.uniform(0.5, 2)
+    return _scenario("flicker", seed, random, shape, events)
+
+
 CAMPAIGNS: dict[str, Callable[[int], Scenario]] = {
     "quiet": partial(losses, "quiet", (PROMISED_RATE,), 24, 2.5),
     "whisper": partial(losses, "whisper", (0.0001,), 6, 1.0),
@@ -143,4 +163,5 @@ CAMPAIGNS: dict[str, Callable[[int], Scenario]] = {
     "stalled": stalled,
     "mixed": mixed,
     "innocent": innocent,
+    "flicker": flicker,
 }
