@@ -71,6 +71,8 @@ class Path:
         for point in self.points:
             passed, missed = self.by_switch.get(self.switch_at(point), (0, 0))
             self.by_switch[self.switch_at(point)] = passed + trail.passed[point], missed + trail.missed[point]
+        if self.is_numbered and not self.by_switch[self.tor][0]:  # no reply and no egress copy: the numbers vouch
+            self.by_switch[self.tor] = trail.sent, trail.sent - trail.copies[2 * self._outward - 2]
         self.lost_at = [0] * (2 * len(self.hops) + 1)  # the last entry, index -1, is for no point at all
         for found in trail.breaks:
             self.lost_at[found.point] += found.probes * (not found.until)
@@ -79,6 +81,11 @@ class Path:
     def tor(self) -> int:
         """For a flow to a host."""
         return self.hops[self._outward - 1].switch
+
+    @property
+    def is_numbered(self) -> bool:
+        """Whether its ToR numbered most copies, so that a drop there shows without any reply."""
+        return 2 * self.trail.numbered > self.trail.sent
 
     def switch_at(self, point: int) -> int:
         return self.hops[point // 2].switch

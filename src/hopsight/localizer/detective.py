@@ -1,5 +1,6 @@
 """From trails to findings: files the clues, weighs them, and asks for the probes that would settle the rest."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
@@ -11,8 +12,8 @@ from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
 from hopsight.localizer.dossier import Dossier
 from hopsight.localizer.experiments import cross_checks
 from hopsight.localizer.mirrors import Mirrors
-from hopsight.localizer.verdict import LEAST_PROBES, SURE, Finding, Thresholds, decide, witnesses
 from hopsight.localizer.silence import Silence
+from hopsight.localizer.verdict import LEAST_PROBES, SURE, Finding, Thresholds, decide, witnesses
 from hopsight.messages import Order, Trail
 from hopsight.plan import Burst, Flow
 from hopsight.topology.fabric import Fabric
@@ -180,7 +181,7 @@ class Detective:
         culprit.share, culprit.belief, culprit.losing_at, culprit.clean_probes = share, MOST_BELIEF, now, 0
         culprit.inherited = False
         self.dossier.close(switch, share)
-        self._surveyor.unlocated_at[[s for clue in finding.clues for s in clue.switches() - {UNKNOWN}]] = -np.inf
+        self._surveyor.unlocated_at[[s for clue in finding.clues for s in clue.switches() - {UNKNOWN}]] = -math.inf
         for symptom in Symptom:
             self._cases.pop((symptom, switch), None)
         if shown:

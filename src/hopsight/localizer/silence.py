@@ -44,9 +44,7 @@ class Silence:
         doubted = again or _may_have_reached_the_host(path, troubled, tor_miss_chance)
         since, waiting = self._put_off.get(trail.burst_id, (now, {tor_point, before_tor if doubted else tor_point}))
 
-        # Where the ToR numbers its copies, a drop there shows without any reply.
-        numbered = 2 * trail.numbered > trail.sent
-        weighed = {point for point in waiting if numbered or self._would_show(path, point)}
+        weighed = {point for point in waiting if path.is_numbered or self._would_show(path, point)}
         kept = []
         for clue in clues:
             point = clue.found.point

@@ -35,9 +35,15 @@ def test_the_fault_is_found(fault: dict, delay_ms: list[int], drop: float, fabri
     assert not problems([STALL | {"delay_ms": delay_ms, "drop": drop}, fault], fabric)
 
 
-@pytest.mark.parametrize("fabric", [{"erspan": 1}, PLAIN])
-@pytest.mark.parametrize("rate", [0.05, 0.9])
-def test_a_mirror_that_chokes_for_part_of_each_burst_is_no_fault(fabric: dict, rate: float) -> None:
-    moments = [{"at": tick / 20, "for": 0.02} for tick in range(20, 220)]
-    chokes = [moment | {"kind": "mirror_loss", "switch": "tor-0-1", "rate": rate} for moment in moments]
-    assert not problems([STALL | {"delay_ms": [100, 1500], "drop": 0.05}, *chokes], fabric)
+@pytest.mark.parametrize("fabric", [{}, {"erspan": 1}, PLAIN])
+@pytest.mark.parametrize(("rate", "drop"), [(0.3, 1), (0.9, 0.05)])
+def test_a_mirror_and_its_hosts_choking_together_is_no_fault(fabric: dict, rate: float, drop: float) -> None:
+    chokes = [
+        {"at": at / 100, "for": 0.03} | trouble
+        for at in range(100, 1100, 7)
+        for trouble in (
+            {"kind": "mirror_loss", "switch": "tor-0-1", "rate": rate},
+            {"kind": "host_stall", "rack": "tor-0-1", "delay_ms": [0, 0], "drop": drop},
+        )
+    ]
+    assert not problems([STALL | {"delay_ms": [0, 150]}, *chokes], fabric)
