@@ -1,5 +1,6 @@
 """The etcd process of one store, and its disk."""
 
+import ctypes
 import os
 import shutil
 import subprocess
@@ -11,6 +12,7 @@ from hopsight.inputs import BadInput
 from hopsight.ledger.disk import sync
 
 STOP_S = 1.0  # in which a leader can hand over
+PR_SET_TIMERSLACK, TIMER_SLACK_NS = 29, 3_000_000
 FLAGS = {
     "pre-vote": "true",
     "heartbeat-interval": 100,
@@ -105,6 +107,8 @@ class Node:
         flags |= _tls_flags(self._tls) if self._tls else {}
         # An etcd that outlived its guard would hold the disk and the ports with nobody to stop it.
         command = ["setpriv", "--pdeathsig", "KILL", self._program, *(f"--{k}={v}" for k, v in flags.items())]
+        # Go's monitor thread naps for 20 us at a time whenever there is work. The child inherits this slack.
+        ctypes.CDLL(None).prctl(PR_SET_TIMERSLACK, ctypes.c_ulong(TIMER_SLACK_NS))
         # Go would otherwise wake a spinning thread on an idle core for every message.
         self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, env={"GOMAXPROCS": "1"} | os.environ)
 
