@@ -29,7 +29,8 @@ from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.model import Network
 from hopsight.lab.scenario import Scenario, Shape
 from hopsight.plan import Burst, Flow, Plan
-from hopsight.prober.flight import Flights, Round
+from hopsight.prober.flight import Flights
+from hopsight.prober.rows import Round
 from hopsight.records import batch_id
 from hopsight.site import Site
 from hopsight.topology.load import build_fabric

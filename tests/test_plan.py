@@ -4,12 +4,15 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hopsight.plan import NICS, PROBE, RACKS, ROUTES, SEGMENT, Burst, Flow, Plan, expand, flow_of
+from hopsight.plan import DENSE, NICS, RACKS, ROUTES, RUN, SEGMENT, Burst, Flow, Plan, flow_of
+from hopsight.prober.rows import FLIGHT, Round
+from hopsight.prober.writer import Writer
+from hopsight.wire.trains import unpack
 
 segments = st.lists(
     st.tuples(
         st.sampled_from([NICS, RACKS, ROUTES]),
-        st.integers(1, 200),
+        st.integers(1, 2000),
         st.integers(0, 2),
         st.integers(1, 4),
         st.integers(0, 10**9),
@@ -26,30 +29,47 @@ def plan_of(rows) -> Plan:
 def plain_targets(site, rows):
     start = site.fabric.rack_start.tolist()
     for kind, count, first, span, cursor in rows:
-        for lap, step in (divmod(cursor + i, span) for i in range(count)):
-            item = first + step
+        run = RUN if kind == RACKS and count >= DENSE * span else 1
+        for turn, taken in (divmod(cursor + i, run) for i in range(count)):
+            lap, item = turn // span, first + turn % span
             if kind == RACKS:
-                yield start[item] + (lap + item) % (start[item + 1] - start[item]), -1
+                yield start[item] + (lap * run + taken + item) % (start[item + 1] - start[item]), -1
             else:
                 yield (item, -1) if kind == NICS else (-1, item)
 
 
 @settings(deadline=None)
-@given(rows=segments, slices=st.integers(1, 30))
-def test_the_slices_together_are_the_plain_expansion(site, rows, slices):
-    plan, parts = Plan.decode(plan_of(rows).encode()), []
-    for part in range(slices):
-        out = np.zeros(plan.count // slices + len(rows), PROBE)
-        filled = expand(plan.segments, 7, part, slices, 0, plan.count, site.fabric.rack_start, site.tours.table, out)
-        parts += out[:filled].tolist()
+@given(rows=segments)
+def test_the_expansion_is_the_plain_one(site, rows):
+    plan = Plan.decode(plan_of(rows).encode())
     whole = plan.probes(site.fabric, site.tours.table, 0, plan.count)
-    assert sorted(parts) == whole.tolist()
     assert whole[["nic", "route"]].tolist() == list(plain_targets(site, rows))
+    assert (
+        plan.probes(site.fabric, site.tours.table, plan.count // 3, plan.count).tolist()
+        == whole.tolist()[plan.count // 3 :]
+    )
+
+
+@settings(deadline=None, max_examples=30)
+@given(rows=segments, slices=st.integers(1, 30))
+def test_the_slices_sent_are_together_the_expansion(site, rows, slices):
+    plan, fabric, packets = plan_of(rows), site.fabric, []
+    writer, sent = (
+        Writer(fabric, site.tours.table, site.probing, site.tokens, 0),
+        Round(0, plan, slices, np.zeros(plan.count, FLIGHT)),
+    )
+    for sent.slices_sent in range(slices):
+        packets += [packet[-48:] for lot, _ in writer.next_slice(sent) for packet in unpack(lot)]
+    probes = plan.probes(fabric, site.tours.table, 0, plan.count)
+    addresses = np.where(probes["nic"] < 0, fabric.prober_address[0], fabric.nic_address[probes["nic"]])
+    on_wire = sorted((int.from_bytes(p[40:]), int.from_bytes(p[16:20]), int.from_bytes(p[20:22])) for p in packets)
+    assert on_wire == list(zip(range(plan.count), addresses.tolist(), probes["port"].tolist(), strict=True))
+    assert sent.rows["target"].tolist() == np.where(probes["nic"] < 0, -1 - probes["route"], probes["nic"]).tolist()
 
 
 def test_racks_get_equal_shares_whatever_their_size(site):
-    probes = plan_of([(RACKS, 6000, 0, 6, 0)]).probes(site.fabric, site.tours.table, 0, 6000)
-    assert set(Counter(site.fabric.nic_switch[probes["nic"]].tolist()).values()) == {1000}
+    probes = plan_of([(RACKS, 9600, 0, 6, 0)]).probes(site.fabric, site.tours.table, 0, 9600)
+    assert set(Counter(site.fabric.nic_switch[probes["nic"]].tolist()).values()) == {1600}
     assert len(set(probes["nic"].tolist())) == len(site.fabric.nic_address)
 
 

@@ -68,7 +68,7 @@ class Promise(Strict):
 class Probing(Strict):
     port: int = Field(47011, gt=0, lt=65536, description="a TCP port that is closed on every host")
     dscp: int = Field(46, gt=0, lt=64, description="the mark that switches mirror")
-    headroom: float = Field(2.0, ge=1, description="probe this many times faster than the promise needs")
+    headroom: float = Field(4.0, ge=1, description="probe this many times faster than the promise needs")
     census: float = Field(3, gt=0, description="marked probes a second for each NIC")
     longest_sweep: int = Field(8, ge=1, description="switches that one east-west probe may cross, hops permitting")
     budget: float | None = Field(None, gt=0, description="cap on probes a second for each NIC, fleet average")

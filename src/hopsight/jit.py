@@ -17,6 +17,8 @@ def _cache_folder() -> str:
     inlined = (
         "wire/*.py",
         "topology/*.py",
+        "plan.py",
+        "prober/rows.py",
         "ring.py",
         "shards.py",
         "analyzer/join.py",

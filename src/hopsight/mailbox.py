@@ -90,6 +90,7 @@ class Peer:
     echo: float = -np.inf  # our clock, as it last heard it
     written_at: float = 0.0
     stranded: bool = False
+    refusing: bool = False  # a killed process's connections close at once, long before its silence would show
 
 
 class Mailbox:
@@ -153,8 +154,10 @@ class Mailbox:
         header = msgpack.packb([self.label, peer.written_at, peer.stamp, self._topology, stranded])
         try:
             peer.socket.send(b"".join((self._sign(header), bytes([len(header)]), header, body)), zmq.NOBLOCK)
+            peer.refusing = False
         except zmq.Again:
             self.counters["letters_dropped"] += bool(body)
+            self._beat_at, peer.refusing = self._beat_at * peer.refusing, True
 
     def _sign(self, header: bytes) -> bytes:
         return hashlib.blake2b(header, key=self._key, digest_size=SEAL_BYTES).digest()
@@ -205,7 +208,7 @@ class Mailbox:
             peer = self._peers.get(label)
             if peer and now - peer.written_at >= HEARTBEAT_S:
                 self._write(peer, b"")
-            if not peer or (now - peer.echo <= LIVE_S and not self._passed_over(peer, now)):
+            if not peer or (now - peer.echo <= LIVE_S and not peer.refusing and not self._passed_over(peer, now)):
                 role, _, name = label.partition("/")
                 self._live.setdefault(role, []).append(name)
 

@@ -8,14 +8,14 @@ from typing import NamedTuple
 import msgpack
 import numpy as np
 
-from hopsight.jit import hot, signed
+from hopsight.jit import hot, signed, step
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import LENGTH, MAX_HOPS, NIC, WAYPOINTS, route_table, waypoints_of
-from hopsight.wire.octets import mix
 from hopsight.wire.probe import IP_BYTES, MAX_PAYLOAD
 
 NICS, RACKS, ROUTES = range(3)  # what a segment's items are
 LOWEST_PORT = 16384
+RUN, DENSE = 16, 400  # where each rack has DENSE probes or more, they take turns a RUN at a time, which suits caches
 
 # Probe i of a segment goes to item `first + (cursor + i) % span`, from `port`, or from a port drawn from
 # the seed if that is 0. `tag` comes back with the result, and says who asked for it.
@@ -131,7 +131,7 @@ class Plan:
 
     def probes(self, fabric: Fabric, tours: np.ndarray, start: int, stop: int) -> np.ndarray:
         out = np.empty(stop - start, PROBE)
-        expand(self.segments, self.seed, 0, 1, start, stop, fabric.rack_start, self.route_table(tours), out)
+        expand(self.segments, self.seed, start, stop, fabric.rack_start, self.route_table(tours), out)
         return out
 
     def encode(self) -> bytes:
@@ -164,30 +164,61 @@ def flow_of(probe: np.void, routes: np.ndarray) -> Flow:
     return Flow(int(probe["port"]), int(probe["payload"]), int(probe["nic"]), waypoints)
 
 
+@step
+def share(segment, base, part, parts):
+    """The indexes in one of `parts` equal shares of a segment whose first index is `base`."""
+    count = signed(segment["count"])
+    return base + (count * part + parts - 1) // parts, base + (count * (part + 1) + parts - 1) // parts
+
+
+@step
+def aim(segment, offset, rack_start, targets):
+    """Fills in the NIC or the route of each of a segment's probes from `offset` on."""
+    span, first, by_rack = signed(segment["span"]), signed(segment["first"]), segment["kind"] == RACKS
+    run = RUN if by_rack and segment["count"] >= DENSE * span else 1
+    turn, taken = divmod(segment["cursor"] + offset, run)
+    lap, item = divmod(turn, span)
+    done = 0
+    while done < len(targets):
+        lowest, size, place = first + item, 1, 0
+        if by_rack:
+            lowest, size = signed(rack_start[first + item]), signed(rack_start[first + item + 1])
+            size -= lowest
+            place = signed(np.uint32(lap * run + taken + first + item) % np.uint32(size))
+        for at in range(done, min(done + run - taken, len(targets))):
+            targets[np.uint64(at)] = lowest + place
+            place = 0 if place + 1 == size else place + 1
+        done, taken, item = done + run - taken, 0, item + 1
+        if item == span:
+            lap, item = lap + 1, 0
+
+
+@step
+def port_of(fixed_port, seed, index):
+    """In 32-bit steps, so that it runs on vectors."""
+    bits = np.uint32(np.uint32(seed + index) * np.uint32(0x9E3779B1))
+    bits = np.uint32(np.uint32(bits ^ bits >> np.uint32(15)) * np.uint32(0x85EBCA6B))
+    return signed(fixed_port) if fixed_port else LOWEST_PORT + (signed(bits >> np.uint32(16)) * 3 >> 2)
+
+
+@step
+def fitted_payload(payload, layers):
+    return min(signed(payload), MAX_PAYLOAD - IP_BYTES * layers)
+
+
 @hot
-def expand(segments, seed, part, parts, start, stop, rack_start, routes, out):
-    """Writes the probes with indexes from `start` to `stop` that lie in one of `parts` equal shares of each
-    segment. Returns how many."""
-    filled, base = 0, 0
+def expand(segments, seed, start, stop, rack_start, routes, out):
+    """Writes the probes with indexes from `start` to `stop`."""
+    base = 0
     for segment in segments:
-        count, span, kind = signed(segment["count"]), signed(segment["span"]), segment["kind"]
-        low = max(base + (count * part + parts - 1) // parts, start)
-        high = min(base + (count * (part + 1) + parts - 1) // parts, stop)
-        lap, step = divmod(segment["cursor"] + low - base, span)
+        low, high = max(base, start), min(base + segment["count"], stop)
+        if low < high:
+            aim(segment, low - base, rack_start, out[low - start : high - start]["nic"])
         for index in range(low, high):
-            item, probe = segment["first"] + step, out[filled]
-            nic, route, payload = item, -1, signed(segment["payload"])
-            if kind == RACKS:
-                size = np.uint32(rack_start[item + 1] - rack_start[item])
-                nic = rack_start[item] + signed(np.uint32(lap + item) % size)
-            elif kind == ROUTES:
-                nic, route = signed(routes[item, NIC]), item
-                payload = min(payload, MAX_PAYLOAD - IP_BYTES * routes[item, LENGTH])
-            probe["index"], probe["nic"], probe["route"] = index, nic, route
-            probe["port"] = segment["port"] or LOWEST_PORT + ((mix(seed + index) & 0xFFFF) * 3 >> 2)
-            probe["payload"], probe["marked"] = payload, segment["marked"]
-            filled, step = filled + 1, step + 1
-            if step == span:
-                lap, step = lap + 1, 0
-        base += count
-    return filled
+            probe = out[index - start]
+            probe["index"], probe["route"], probe["marked"] = index, -1, segment["marked"]
+            probe["port"], probe["payload"] = port_of(segment["port"], seed, index), segment["payload"]
+            if segment["kind"] == ROUTES:
+                probe["route"], probe["nic"] = probe["nic"], routes[probe["nic"], NIC]
+                probe["payload"] = fitted_payload(segment["payload"], routes[probe["route"], LENGTH])
+        base += segment["count"]

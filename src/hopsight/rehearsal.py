@@ -14,8 +14,9 @@ from hopsight.localizer import blame
 from hopsight.localizer.crossings import PROBES, Crossings
 from hopsight.messages import COPY
 from hopsight.plan import Burst, Flow, Plan
-from hopsight.prober.flight import Flights, Round, unanswered
+from hopsight.prober.flight import Flights
 from hopsight.prober.lookout import Lookout
+from hopsight.prober.rows import Round, unanswered
 from hopsight.site import Site
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import Switch, TopologyFile
@@ -42,7 +43,8 @@ def rehearse_prober() -> None:
     for packets, _ in flights.write(sent):
         flights.hear(packets)
     lookout.look_over(sent, 0.0)
-    lookout.take_counts(range(1), smooth=True)
+    lookout.take_counts(range(1), 0.0)
+    sent.lacks_a_train(0, 1)
     unanswered(rows)
     tap.rehearse()
     uplinks.rehearse()

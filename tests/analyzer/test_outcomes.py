@@ -12,7 +12,8 @@ from hopsight.analyzer.trails import trails_of
 from hopsight.analyzer.verdict import judge, tally_mirrors, working_mirrors
 from hopsight.lab.network.model import Network
 from hopsight.plan import Burst, Flow, Plan
-from hopsight.prober.flight import Flights, Round
+from hopsight.prober.flight import Flights
+from hopsight.prober.rows import Round
 from hopsight.records import Outcome, batch_id
 from hopsight.wire.trains import pack, unpack
 

@@ -8,8 +8,10 @@ import pytest
 from scapy.layers.inet import IP, TCP
 
 from hopsight.plan import NICS, SEGMENT, Burst, Flow, Plan
-from hopsight.prober.flight import Flights, Round, packet_as_sent, unanswered
+from hopsight.prober.flight import Flights
 from hopsight.prober.lookout import Lookout
+from hopsight.prober.rows import Round, unanswered
+from hopsight.prober.writer import Writer
 from hopsight.records import batch_id
 from hopsight.wire.tokens import slot_of
 from hopsight.wire.trains import pack, unpack
@@ -76,7 +78,8 @@ def test_a_probe_is_rebuilt_byte_for_byte_from_its_batchs_sealed_plan(site):
         for packets, _ in flights.write(Round(first, plan, 1, flights.claim(first, plan))):
             sent += unpack(packets)
     sealed = Plan.decode(Plan.joined(rounds).encode())
-    assert [packet_as_sent(site.fabric, site.probing, site.tokens, sealed, BATCH + at) for at in range(15)] == sent
+    writer = Writer(site.fabric, site.tours.table, site.probing, site.tokens, 0)
+    assert [writer.packet_as_sent(sealed, BATCH + at) for at in range(15)] == sent
 
 
 def test_a_tour_that_comes_home_changed_is_answered_but_suspect(site):

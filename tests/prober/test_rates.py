@@ -28,12 +28,32 @@ def test_a_budget_holds_with_all_of_the_focus_spent(site, budget):
     assert rates.focus > 0 and (costs.tor_floor > site.promise.loss) == (budget < 2000)
 
 
-def test_a_lagging_wire_sheds_scouts_until_it_recovers():
-    pacer, paces = Pacer(headroom=2), []
-    for second, lag_s in enumerate([0, 0.3, 0, 0.3, 0.3, 0.3, *[0] * 20]):
-        pacer.review(horizon=second - lag_s, now=second)
+def paces_under(pacer: Pacer, round_trips_s: list[float]) -> list[float]:
+    paces = []
+    for round_trip_s in round_trips_s:
+        pacer.review(round_trip_s)
         paces.append(pacer.pace)
-    assert paces[:4] == [1.0] * 4 and min(paces) == pytest.approx(0.64) and paces[-1] == 1.0
+    return paces
+
+
+def test_a_lagging_wire_sheds_scouts_until_it_recovers():
+    pacer = Pacer(headroom=4)
+    assert paces_under(pacer, [0] * 5)[-1] == 1.0
+    paces = paces_under(pacer, [0, 0.3, 0, 0.3, 0.3, 0.3, *[0] * 20])
+    assert paces[:4] == [1.0] * 4 and min(paces) == pytest.approx(0.49) and paces[-1] == 1.0
+
+
+def test_only_a_choked_wire_takes_the_pace_below_what_the_promise_needs():
+    pacer = Pacer(headroom=4)
+    assert min(paces_under(pacer, [0.2] * 20)) > 1 / 4 > paces_under(pacer, [0.5] * 4)[-1]
+
+
+def test_a_prober_that_takes_over_racks_keeps_its_rate_at_first():
+    pacer = Pacer(headroom=4)
+    pacer.share_out(probers=4)
+    paces_under(pacer, [0] * 5)
+    pacer.share_out(probers=2)
+    assert pacer.pace == 0.5 and paces_under(pacer, [0] * 4)[-1] == 1.0
 
 
 def test_late_tours_make_the_prober_wait_longer_before_suspecting():

@@ -1,8 +1,9 @@
 """An analyzer: captures its share of the copies, and owns its share of the batches. It has no socket or clock."""
 
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from heapq import heappop, heappush
 
 import numpy as np
 
@@ -20,6 +21,7 @@ from hopsight.site import Site
 from hopsight.wire.trains import Packets
 
 SHUFFLE_S, HEALTH_S, KEEP_S, LONGEST_WAIT_S = 0.015, 0.5, 7.0, 0.8
+TRACER_WAIT_S, EVIDENCE_WAIT_S = 0.012, 0.027  # for copies, once the replies are in; later ones count as lost
 READS_PER_TICK, MOST_HINTS = 256, 32
 
 
@@ -43,7 +45,7 @@ class Analyzer:
         self._shuffle_at = self._health_at = 0.0
         self._usual_miss_share = 1.0  # of copies, fleet-wide; 1 until it has been measured
         self._backlog_s = 0.0  # the longest that copies have lately waited at any capture
-        self._sent: deque[tuple[float, str, int]] = deque()  # rounds to set aside once their copies can be in
+        self._sent: list[tuple[float, str, int]] = []  # rounds to set aside once their copies can be in
         self._unheard = 0  # rounds set aside lately whose prober has not yet said what it heard
 
     def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
@@ -60,13 +62,16 @@ class Analyzer:
         for sender, message in letters:
             match message:
                 case messages.Sent(first) if first in self._owned:
-                    self._sent.append((now + self._backlog_s * (self._backlog_s > 2 * SHUFFLE_S), sender, first))
+                    wait_s = EVIDENCE_WAIT_S if self._owned[first].plan.has_evidence else TRACER_WAIT_S
+                    heappush(
+                        self._sent, (now + wait_s + self._backlog_s * (self._backlog_s > 2 * SHUFFLE_S), sender, first)
+                    )
                 case messages.Heard(first, missing, smooth) if first in self._owned:
                     self._tell_trails(first, missing, smooth)
                 case messages.Report():
                     self._seal(sender, message, now)
         while self._sent and self._sent[0][0] <= now:
-            self._set_aside(*self._sent.popleft()[1:])
+            self._set_aside(*heappop(self._sent)[1:])
         self._sealer.tick(now)
         if now >= self._health_at:
             self._health_at, self._unheard = now + HEALTH_S, 0

@@ -50,4 +50,4 @@ class Targets:
 @hot
 def _expand_each(segments, seed, indexes, rack_start, routes, out):
     for at in range(len(indexes)):
-        expand(segments, seed, 0, 1, indexes[at], indexes[at] + 1, rack_start, routes, out[at:])
+        expand(segments, seed, indexes[at], indexes[at] + 1, rack_start, routes, out[at:])

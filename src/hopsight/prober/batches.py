@@ -12,7 +12,7 @@ from functools import partial
 from hopsight.deadlines import OPEN_S, REPORT_AFTER_S, SEND_WITHIN_S
 from hopsight.messages import ANALYZER, Clerk, Post, Report, RoundReport
 from hopsight.plan import Plan
-from hopsight.prober.flight import Round
+from hopsight.prober.rows import Round
 from hopsight.records import MAX_BATCH, NUMBER_BITS, Intent, batch_id
 from hopsight.shards import owners
 from hopsight.wire.tokens import ROUNDS_PER_BATCH

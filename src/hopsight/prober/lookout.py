@@ -5,19 +5,20 @@ A busy host makes a run of late replies. A bad switch makes one missing reply be
 
 import numpy as np
 
-from hopsight.jit import hot, signed
-from hopsight.plan import Flow
-from hopsight.prober.flight import ANSWERED, CHANGED, OUT, OVERDUE, Flights, Round
+from hopsight.jit import hot
+from hopsight.plan import Flow, share
+from hopsight.prober.flight import Flights
+from hopsight.prober.rows import ANSWERED, CHANGED, OUT, OVERDUE, SHORTEST_TRAIN, Round
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import LENGTH, SOLO_VARIANTS, WAYPOINTS, waypoints_of
 
 DISTRUST_S = 0.5  # after a slow reply, a NIC's silences mean nothing for this long
 MOST_SUSPECTS = 4096  # from one slice
-SHORTEST_TRAIN = 16
 DOWN, UP, ACROSS = range(3)
 
-# `gap` is the ring row of a missing reply that followed a prompt one, or -1. The next probe settles it.
-NIC_STATE = np.dtype([("gap", "i4"), ("prompt", "i4"), ("sent", "i4"), ("gap_payload", "u2"), ("was_prompt", "u2")])
+# `gap` is the ring row of a missing reply that followed a prompt one, which the next probe settles; or one of these.
+AFTER_PROMPT, AFTER_SILENCE = -1, -2
+NIC_STATE = np.dtype([("gap", "i4"), ("sent", "i4"), ("missing", "i4"), ("gap_payload", "u2")], align=True)
 SUSPECT = np.dtype([("row", "i4"), ("target", "i4"), ("port", "u2"), ("payload", "u2")])
 
 
@@ -32,7 +33,7 @@ class Lookout:
 
     def forget(self) -> None:
         """After a break in probing, the rows that open gaps point at may belong to other rounds."""
-        self._nics["gap"], self._nics["was_prompt"] = -1, False
+        self._nics["gap"] = AFTER_SILENCE
 
     def look_over(self, sent: Round, now: float) -> tuple[np.ndarray, int]:
         """The suspects in the round's next slice, and how many more did not fit."""
@@ -53,13 +54,13 @@ class Lookout:
             return Flow(port, payload, target)
         return Flow(port, payload, -1, waypoints_of(self._tours[-1 - target]))
 
-    def take_counts(self, racks: range, smooth: bool) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    def take_counts(self, racks: range, now: float) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """The `racks`, `sweeps` and `solos` of a Watch, as counts since the last call. Prompt replies between slow
-        ones could have raised no lead, so they are left out if the wire was `smooth`, and so not the cause."""
+        ones could have raised no lead, so they are left out."""
         fabric, slow = self._fabric, self._flights.slow_replies
         by_rack = np.zeros((len(racks), 3), np.float32)
-        if smooth:
-            self._nics["prompt"][slow > 0] = 0
+        distrusted = np.flatnonzero(self._flights.slow_at > now - DISTRUST_S)
+        self._nics["missing"][distrusted] = self._nics["sent"][distrusted]
         _sum_racks(self._nics, slow, fabric.rack_start[racks.start : racks.stop + 1], by_rack)
         crossings = np.zeros((2, len(fabric), 3), np.float32)
         _count_crossings(self._tours, self._tours_home, len(fabric) * SOLO_VARIANTS, fabric.level, crossings)
@@ -70,31 +71,32 @@ class Lookout:
 def _look_over(segments, part, parts, base, rows, slow_at, trusted_before, nics, tours_home, suspects):
     found = 0
     for segment in segments:
-        count = signed(segment["count"])
-        for at in range(base + (count * part + parts - 1) // parts, base + (count * (part + 1) + parts - 1) // parts):
-            row, suspect, payload = rows[at], -1, segment["payload"]
+        low, high = share(segment, base, part, parts)
+        for at in range(low, high):
+            row = rows[np.uint64(at)]
             target, prompt = row["target"], row["state"] >= ANSWERED
+            if target >= 0:
+                nic = nics[np.uint32(target)]
+                nic["sent"] += 1
+                if prompt and nic["gap"] == AFTER_PROMPT:
+                    continue
+                gap, suspect, payload = nic["gap"], -1, nic["gap_payload"]
+                if prompt and gap >= 0 and rows[gap]["state"] == OVERDUE and rows[gap]["target"] == target:
+                    suspect = gap if slow_at[target] < trusted_before else -1
+                nic["gap"] = AFTER_PROMPT if prompt else at if gap == AFTER_PROMPT else AFTER_SILENCE
+                nic["gap_payload"], nic["missing"] = segment["payload"], nic["missing"] + (not prompt)
+            else:
+                tours_home[-1 - target] += prompt
+                suspect, payload = -1 if prompt and row["state"] != CHANGED else at, segment["payload"]
             if row["state"] == OUT:
                 row["state"] = OVERDUE
-            if target < 0:
-                tours_home[-1 - target] += prompt
-                suspect = -1 if prompt and row["state"] != CHANGED else at
-            else:
-                nic = nics[target]
-                gap = nic["gap"]
-                if prompt and gap >= 0 and rows[gap]["state"] == OVERDUE and rows[gap]["target"] == target:
-                    suspect, payload = gap if slow_at[target] < trusted_before else -1, nic["gap_payload"]
-                nic["gap"] = at if nic["was_prompt"] and not prompt else -1
-                nic["gap_payload"], nic["was_prompt"] = segment["payload"], prompt
-                nic["sent"] += 1
-                nic["prompt"] += prompt
             if suspect >= 0:
                 if found < len(suspects):
                     entry = suspects[found]
                     entry["row"], entry["target"] = suspect, target
                     entry["port"], entry["payload"] = rows[suspect]["port"], payload
                 found += 1
-        base += count
+        base += segment["count"]
     return found
 
 
@@ -103,10 +105,10 @@ def _sum_racks(nics, slow, rack_start, by_rack):
     for rack in range(len(by_rack)):
         for nic in range(rack_start[rack], rack_start[rack + 1]):
             by_rack[rack, 0] += nics[nic]["sent"]
-            by_rack[rack, 1] += nics[nic]["prompt"]
+            by_rack[rack, 1] += nics[nic]["sent"] - nics[nic]["missing"]
             by_rack[rack, 2] += slow[nic]
     for nic in range(len(nics)):
-        nics[nic]["sent"], nics[nic]["prompt"], slow[nic] = 0, 0, 0
+        nics[nic]["sent"], nics[nic]["missing"], slow[nic] = 0, 0, 0
 
 
 @hot

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from hopsight.prober.flight import Round
+from hopsight.prober.rows import Round
 from hopsight.ring import Ring
 
 ANSWER_WAIT_S = 0.5  # for the owner's answer to the last look

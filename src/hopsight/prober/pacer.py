@@ -2,41 +2,54 @@
 
 import numpy as np
 
-NOTICE_S, LONGEST_NOTICE_S = 0.04, 0.25
-LAGGING_S, BEHIND_S = 0.15, 0.25
-CHOKED_S, SLOWEST_PACE = 0.4, 0.1
+NOTICE_S, LONGEST_NOTICE_S = 0.03, 0.25
+LAGGING_S, DEAF_S = 0.15, 0.4
+# A pursuit meets the delay about five times, so a tenth of the scouts is worth some 20 ms of it.
+EASY_DELAY_S, CONGESTED_DELAY_S, CHOKED_DELAY_S = 0.025, 0.1, 0.25
+SLOWEST_PACE, QUICK_RISE, SLOW_RISE, STEEPEST_FALL = 0.05, 0.15, 0.03, 0.7
 
 
 class Pacer:
     def __init__(self, headroom: float) -> None:
         self._promised_pace = min(1.0, 1.15 / headroom)  # only a wire that chokes takes the pace below this
-        self.pace = 1.0  # the share of the planned scouts and tours to send
-        self.notice_s = NOTICE_S  # a probe is overdue once one sent this much later has been answered
+        # Memory that has never been touched is slow, here and on the wire. So it starts slowly.
+        self.pace = self._promised_pace  # the share of the planned scouts and tours to send
+        self._safe_pace = 1.0  # up to here it rises quickly
+        self.notice_s = NOTICE_S  # the longest that a train is waited for once later ones have been answered
         self.hiccup_at = -np.inf  # the last sign that probes were held up or dropped before the first switch
         self.deaf_at = -np.inf  # when nothing at all had come back for a while, as when the prober is cut off
         self.congested = False
-        self._hiccups, self._behind, self._was_slow = 0, False, False
+        self._hiccups, self._probers, self._behind_s, self._last_delay_s = 0, 0, 0.0, 0.0
 
     def observe(self, hiccups: int, horizon: float, now: float) -> None:
         """`hiccups` counts tours that came home overdue, which no host can have delayed, and trains that vanished."""
         if hiccups > self._hiccups and now - self.hiccup_at > self.notice_s:
-            self.notice_s = min(1.3 * self.notice_s, LONGEST_NOTICE_S)
+            self.notice_s = min(1.5 * self.notice_s, LONGEST_NOTICE_S)
         if hiccups > self._hiccups or now - horizon > LAGGING_S:
             self._hiccups, self.hiccup_at = hiccups, now
-        if now - horizon > CHOKED_S:
+        if now - horizon > DEAF_S:
             self.deaf_at = now
 
-    def finished_round(self, behind_s: float) -> None:
-        self._behind = behind_s > BEHIND_S
+    def share_out(self, probers: int) -> None:
+        """A prober that takes over others' racks keeps its rate at first, as far as the promise allows."""
+        if self._probers and probers != self._probers:
+            least = min(self.pace, self._promised_pace)
+            self.pace, self._safe_pace = min(1.0, max(least, self.pace * probers / self._probers)), 1.0
+        self._probers = probers
 
-    def review(self, horizon: float, now: float) -> None:
-        """Twice a second. One slow moment is not congestion, nor is a wire that answers nothing at all."""
-        slow = self.notice_s > 3 * NOTICE_S or LAGGING_S < now - horizon < 3.0 or self._behind
-        choked = self.notice_s >= LONGEST_NOTICE_S or now - horizon > CHOKED_S or self._behind
-        self.congested, self._was_slow, self._behind = slow and self._was_slow, slow, False
-        if self.congested:
-            spare = self.pace > self._promised_pace or not choked
-            self.pace = max(min(self.pace, self._promised_pace) if spare else SLOWEST_PACE, 0.8 * self.pace)
-        elif not slow:
-            self.pace = min(1.0, self.pace + (0.02 if self.pace >= self._promised_pace else 0.1))
-        self.notice_s = max(NOTICE_S, 0.7 * self.notice_s)
+    def finished_round(self, behind_s: float) -> None:
+        self._behind_s = behind_s
+
+    def review(self, round_trip_s: float) -> None:
+        """Twice a second, with the tours' mean round trip since. One slow moment is not congestion."""
+        latest_s, self._behind_s = round_trip_s + self._behind_s, 0.0
+        delay_s, self._last_delay_s = min(latest_s, self._last_delay_s), latest_s
+        self.congested = delay_s > CONGESTED_DELAY_S
+        if delay_s > EASY_DELAY_S:
+            spare = self.pace > self._promised_pace or delay_s < CHOKED_DELAY_S
+            least = min(self.pace, self._promised_pace) if spare else SLOWEST_PACE
+            self.pace = max(least, self.pace * max(STEEPEST_FALL, (EASY_DELAY_S / delay_s) ** 0.15))
+            self._safe_pace = max(self.pace, self._promised_pace)
+        if latest_s <= EASY_DELAY_S or (self.pace < self._promised_pace and not self.congested):
+            self.pace = min(1.0, self.pace + (QUICK_RISE if self.pace < self._safe_pace else SLOW_RISE))
+        self.notice_s = max(NOTICE_S, 0.8 * self.notice_s)

@@ -13,25 +13,27 @@ from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Post
 from hopsight.plan import TRACER_TAG, Plan
 from hopsight.prober.allowance import Allowance
 from hopsight.prober.batches import Batch, Batches
-from hopsight.prober.flight import MAX_SLICES, Flights, Round, unanswered
+from hopsight.prober.flight import MAX_SLICES, Flights
 from hopsight.prober.lookout import Lookout
 from hopsight.prober.looks import LaterLooks
-from hopsight.prober.pacer import Pacer
+from hopsight.prober.pacer import NOTICE_S, Pacer
 from hopsight.prober.pursuit import GLANCE, Focus, Pursuit
+from hopsight.prober.rows import Round, unanswered
 from hopsight.prober.watch import WATCH_S, WatchPlanner
 from hopsight.records import MAX_BATCH
 from hopsight.site import Site
 from hopsight.wire.tokens import slot_of
 from hopsight.wire.trains import Packets
 
-SLICE_S = 0.02
-BURST_SLICE = 1400  # probes of one flow in a slice
+SLICE_S, QUICK_SLICE_S = 0.02, 0.01  # waking is most of a small prober's cost, so only focus and large rounds are quick
+BURST_SLICE, WATCH_SLICE = 2000, 40_000  # probes of one flow in a slice; probes that make a watch round's slices quick
 FOCUS_SHARE, LONG_ROUND_S = 0.6, 0.15  # of `max_rate`, for one round; what is long at that rate
 FOCUS_GAP_S = 0.04  # new leads gather for this long; evidence does not wait
 COMMIT_AHEAD_S, SETTLE_S = 0.3, 0.7
 GIVE_UP_S = 0.5  # a probe is overdue after this long, even if nothing sent later has been answered
 MOST_SUSPECTS = 64  # from one slice
-TRACE_WAIT_S = 0.1
+TRACE_WAIT_S = 0.15
+EARLY_S = 0.004  # what is nearly due is done now, to save waking again
 
 
 class Wire(Protocol):
@@ -46,6 +48,7 @@ class Errand:
     """A focus round whose leads are waiting for it."""
 
     focus: Focus
+    due_at: float = np.inf  # when it should be back, if the network is prompt
     back_at: float = np.inf
 
 
@@ -68,6 +71,7 @@ class Prober:
         self._errands: dict[int, Errand] = {}
         self._ready_at = self._watch_ends_at = self._focused_at = self._reported_at = self._advised_at = 0.0
         self._watched_s, self._pacer = 0.0, Pacer(site.probing.headroom)
+        self._last_sent_at = self._clear_until = 0.0  # the network has had time for all that was sent before the latter
         self.winding_down = False  # it begins nothing new
 
     def has_reported_all(self) -> bool:
@@ -76,8 +80,9 @@ class Prober:
     def tick(self, letters: list[tuple[str, tuple]]) -> float:
         """Returns when it next has something to do. Replies are read before letters: see messages.Heard."""
         self._hear()
-        now = self._wire.now()
-        self._pacer.observe(self._flights.slow_tours + self._lookout.vanished_trains, self._flights.horizon, now)
+        now, horizon = self._wire.now(), self._flights.horizon
+        self._clear_until = now if horizon >= self._last_sent_at else horizon
+        self._pacer.observe(self._flights.slow_tours + self._lookout.vanished_trains, horizon, now)
         for sender, message in letters:
             self._read(sender, message, now)
         for sent in list(self._busy.values()):
@@ -89,6 +94,7 @@ class Prober:
         self._batches.report_finished(now, self._sum_up)
         if now - self._reported_at >= WATCH_S:
             self._report_watch(now)
+        due += [back for errand in self._errands.values() if (back := errand.due_at) > now]
         return min([now + SLICE_S, *due])
 
     def expecting(self) -> bool:
@@ -138,7 +144,7 @@ class Prober:
             self._batches.commit(plan, plan.count, now, partial(self._begin_watch, plan))
         elif self._batches.ready(now):
             self._batches.keep_focus_room(now)
-        gathered = now >= self._focused_at + FOCUS_GAP_S - SLICE_S / 4
+        gathered = now >= self._focused_at + FOCUS_GAP_S - EARLY_S
         wanted = self._pursuit.urgent or (gathered and not self._pursuit.idle)
         if wanted and self._batches.room_for(1, now) and not self._backed_up():
             self._focused_at = now
@@ -153,6 +159,7 @@ class Prober:
 
     def _watch_plan(self, now: float) -> Plan:
         probers, top_up = self._post.live(PROBER), self._top_up * (not self._pacer.congested)
+        self._pacer.share_out(len(probers))
         if self._site.rates.capped:
             cost = float(top_up.sum()) * WATCH_S / len(probers)
             self._pursuit.probes.refill(now)
@@ -169,26 +176,28 @@ class Prober:
             self._lookout.forget()
         starts_at = max(now, self._watch_ends_at)
         self._watch_ends_at = starts_at + WATCH_S
-        self._begin(batch, plan, round(WATCH_S / SLICE_S), starts_at)
+        slice_s = QUICK_SLICE_S if plan.count * SLICE_S / WATCH_S > WATCH_SLICE else SLICE_S
+        self._begin(batch, plan, round(WATCH_S / slice_s), slice_s, starts_at)
 
     def _begin_focus(self, focus: Focus, now: float) -> None:
         plan = replace(Plan.of_bursts(self._number, focus.bursts), topology=self._site.fabric.fingerprint)
         seconds, longest = plan.count / self._focus_rate, max(burst.probes for burst in focus.bursts)
-        slices = min(MAX_SLICES, math.ceil(max(longest / BURST_SLICE, seconds / SLICE_S)))
+        slices = min(MAX_SLICES, math.ceil(max(longest / BURST_SLICE, seconds / QUICK_SLICE_S)))
         batch = self._batches.room_for(plan.count, now, newest=seconds > LONG_ROUND_S)
-        if batch and (
-            sent := self._begin(batch, replace(plan, round=len(batch.rounds)), slices, now, len(focus.looks_s) > 1)
-        ):
+        slice_s, again = max(QUICK_SLICE_S, seconds / slices), len(focus.looks_s) > 1
+        if batch and (sent := self._begin(batch, replace(plan, round=len(batch.rounds)), slices, slice_s, now, again)):
             self._errands[sent.first] = Errand(focus)
         else:
             self._pursuit.shed(len(focus.leads))
 
-    def _begin(self, batch: Batch, plan: Plan, slices: int, starts_at: float, again: bool = False) -> Round | None:
+    def _begin(
+        self, batch: Batch, plan: Plan, slices: int, slice_s: float, starts_at: float, again: bool = False
+    ) -> Round | None:
         first = batch.id + batch.used
         rows = self._flights.claim(first, plan) if plan.count else None
         if rows is None:
             return None
-        sent = Round(first, plan, slices, rows, batch.deadline, starts_at, batch.owners[0], self._own_drops())
+        sent = Round(first, plan, slices, rows, slice_s, batch.deadline, starts_at, batch.owners[0], self._own_drops())
         self._rounds[first] = self._busy[first] = sent
         batch.rounds.append(sent)
         batch.used += plan.count
@@ -200,9 +209,9 @@ class Prober:
 
     def _send(self, sent: Round, now: float) -> float:
         """Sends the next slice if it is due. Returns when the one after that is."""
-        due = sent.starts_at + sent.slices_sent * SLICE_S
+        due = sent.starts_at + sent.slices_sent * sent.slice_s
         self._cap.refill(now)
-        if now < due - SLICE_S / 4 or (now < sent.deadline and not self._cap.spend(sent.plan.count / sent.slices)):
+        if now < due - EARLY_S or (now < sent.deadline and not self._cap.spend(sent.plan.count / sent.slices)):
             return max(due, now + 0.001)
         for packets, probes in self._flights.write(sent):
             if self._wire.now() > sent.deadline:
@@ -217,40 +226,50 @@ class Prober:
             self.counters["probes_sent"] += probes
         # Read after sending, so that a pause in the middle cannot make a prompt reply look late.
         self._flights.sent_at[slot_of(sent.first, sent.plan.round), sent.slices_sent] = sent_at = self._wire.now()
-        sent.slices_sent += 1
+        sent.slices_sent, self._last_sent_at = sent.slices_sent + 1, sent_at
         if sent.slices_sent < sent.slices:
-            return due + SLICE_S
+            return due + sent.slice_s
         sent.ended_at = sent_at
         if not sent.plan.is_focus:
             self._pacer.finished_round(behind_s=sent_at - due)
             self._watch_ends_at += max(0.0, sent_at - due - WATCH_S)
+        elif not (errand := self._errands[sent.first]).focus.looks_s:
+            errand.due_at = sent_at + QUICK_SLICE_S
         return np.inf
 
     # Afterwards
 
     def _follow(self, sent: Round, now: float) -> None:
         if not sent.plan.is_focus:
-            while sent.looked_over < sent.slices_sent and self._had_time(sent, sent.looked_over, now):
+            while sent.looked_over < sent.slices_sent and self._is_back(
+                sent, sent.looked_over, sent.slices, NOTICE_S, now
+            ):
                 self._look_over(sent, now)
             if sent.looked_over == sent.slices:
                 self._retire(sent)
         elif now >= sent.ended_at + min((errand := self._errands[sent.first]).focus.looks_s, default=0.0):
-            if errand.back_at == np.inf and self._had_time(sent, sent.slices - 1, now):
+            if errand.back_at == np.inf and self._is_back(sent, 0, 1, QUICK_SLICE_S, now):
                 errand.back_at = now
                 self._later.keep(sent, errand.focus.looks_s[1:])
                 if sent.plan.marked:
                     self._post.send(ANALYZER, sent.owner, messages.Sent(sent.first))
-            if now >= errand.back_at + TRACE_WAIT_S * bool(sent.plan.tracers):
+            if sent.plan.marked and sent.owner not in self._post.live(ANALYZER):
+                self._pursuit.repeat(errand.focus, now)
+                self._conclude(sent, [])
+            elif now >= errand.back_at + TRACE_WAIT_S * bool(sent.plan.marked):
                 self._conclude(sent, [])
 
-    def _had_time(self, sent: Round, part: int, now: float) -> bool:
-        """Measured against later probes' replies, so that a slow network or a slow prober raises no suspicion."""
-        sent_at = self._flights.sent_at[slot_of(sent.first, sent.plan.round), part]
-        return self._flights.horizon >= sent_at + self._pacer.notice_s - SLICE_S / 4 or now >= sent_at + GIVE_UP_S
+    def _is_back(self, sent: Round, part: int, parts: int, least_s: float, now: float) -> bool:
+        """Whether that share of a round has had its time. That is measured against later probes' replies, so that a
+        slow network or a slow prober raises no suspicion."""
+        sent_at = self._flights.sent_at[slot_of(sent.first, sent.plan.round), sent.slices * (part + 1) // parts - 1]
+        if self._clear_until >= sent_at + self._pacer.notice_s - EARLY_S or now >= sent_at + GIVE_UP_S:
+            return True
+        return now >= sent_at + least_s - EARLY_S and not sent.lacks_a_train(part, parts)
 
     def _look_over(self, sent: Round, now: float) -> None:
         suspects, overflow = self._lookout.look_over(sent, now)
-        sent.looked_over, self._watched_s = sent.looked_over + 1, self._watched_s + SLICE_S
+        sent.looked_over, self._watched_s = sent.looked_over + 1, self._watched_s + sent.slice_s
         taken = suspects[:: len(suspects) // MOST_SUSPECTS + 1]
         self._pursuit.shed(overflow + len(suspects) - len(taken))
         for _, target, port, payload in taken.tolist():
@@ -279,13 +298,13 @@ class Prober:
 
     def _report_watch(self, now: float) -> None:
         elapsed, self._reported_at = now - self._reported_at, now
-        self._pacer.review(self._flights.horizon, now)
+        self._pacer.review(self._flights.take_round_trip_s())
         self._pursuit.age(elapsed, self._pacer.congested)
         self.counters["pace_percent"] = round(100 * self._pacer.pace)
         if now - self._advised_at > 5:
             self._pursuit.losing = set()
         self.counters["replies_overflowed"] = self._wire.overflows()
-        counts = self._lookout.take_counts(self._planner.racks, smooth=self._pacer.hiccup_at < now - 2 * WATCH_S)
+        counts = self._lookout.take_counts(self._planner.racks, now)
         # Whole slices are counted, so their time is the truer measure unless some were never sent.
         seconds = np.float32(self._watched_s if abs(self._watched_s - elapsed) < 4 * SLICE_S else elapsed)
         racks, sweeps, solos = (count / seconds for count in counts)

@@ -104,6 +104,12 @@ class Pursuit:
         self._orders.append((now, order))
         self.urgent |= bool(order.bursts[0].tag)
 
+    def repeat(self, focus: Focus, now: float) -> None:
+        """The analyzer that was to trace this round is gone."""
+        if evidence := [burst for burst in focus.bursts if burst.marked and burst.tag != TRACER_TAG]:
+            self._orders.append((now, Order(evidence, focus.looks_s)))
+            self.urgent = True
+
     def suspect(self, flow: Flow, now: float, loss: float = 0.0) -> None:
         """With a `loss`, the flow is already known to lose probes in the network."""
         place = int(self._fabric.nic_switch[flow.nic]) if flow.nic >= 0 else flow.waypoints[len(flow.waypoints) // 2]

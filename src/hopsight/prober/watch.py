@@ -13,7 +13,7 @@ from hopsight.wire.probe import ID_BYTES, MAX_PAYLOAD
 
 WATCH_S = 0.5
 CENSUS_PAYLOAD = 512
-LARGE_SHARE = 1 / 64  # of scouts fill the MTU, for faults that spare small packets
+LARGE_SHARE = 1 / 128  # of scouts fill the MTU, for faults that spare small packets
 
 
 def share_of(items: range, position: int, probers: int) -> range:

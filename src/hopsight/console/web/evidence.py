@@ -8,7 +8,7 @@ from hopsight.config import Probing
 from hopsight.console.web import pcapng
 from hopsight.console.wording import describe_fault
 from hopsight.plan import Plan
-from hopsight.prober.flight import packet_as_sent
+from hopsight.prober.writer import Writer
 from hopsight.records import AlertEvent, Evidence, Seal, batch_of
 from hopsight.topology.fabric import Fabric
 from hopsight.wire.erspan import IPV4
@@ -33,7 +33,7 @@ def capture_of(
         seal = seals[batch_of(probe_id)]
         plan = seal and Plan.decode(seal.intent.plan)
         if seal and plan and plan.routes is not None and plan.fits(fabric, plan.routes) and _is_in(plan, probe_id):
-            packet = packet_as_sent(fabric, probing, tokens, plan, probe_id)
+            packet = Writer(fabric, plan.routes, probing, tokens, plan.prober).packet_as_sent(plan, probe_id)
             frames += _frames(probe, packet, describe_probe(fabric, seal, probe_id)["hops"], fabric)
             rebuilt += 1
     summary = f"{describe_fault(firing)}. This file has {rebuilt} of the alert's {len(firing.evidence)} probes."
