@@ -27,7 +27,7 @@ from hopsight.site import Site
 from hopsight.topology.load import build_fabric
 
 USUAL, TENFOLD = 2e-6, 2e-5
-REAL, LOOSE = Thresholds(), (0.0, 2.0, 4.0)
+REAL, LOOSE = Thresholds(), (0.0, 1.0, 2.0, 3.0)
 STRETCH_S, MONTH_S = 900, 30 * 86_400
 
 
@@ -51,7 +51,11 @@ def run(job: tuple[Trial, float, int]) -> tuple[Trial, Counter[str]]:
 
 
 def main(
-    hours: float = 24, tenfold_hours: float = 1, loose_hours: float = 4, loose_tenfold_hours: float = 0.5, seed: int = 0
+    hours: float = 24,
+    tenfold_hours: float = 1,
+    loose_hours: float = 2,
+    loose_tenfold_hours: float = 0.5,
+    seed: int = 1000,
 ) -> None:
     """Hours of the fleet: at the real thresholds and at each loose one, with the usual loss and with ten times that."""
     lengths = {}

@@ -90,23 +90,27 @@ class _Cases:
         self._visit_chance = 1 / (1 + suspect.peers / (visits * MEMORY_S))
 
     def alarms_per_drop(self, first: Round, by_the_way: bool) -> float:
-        suspect, alarms, drops = self._suspect, 0.0, 0.0
         states = {state: chance / state.drops for state, chance in self._after(State(1, 0, 0, False), first)}
-        needs_more = suspect.has_rival  # one round's drops on one link name neither end
+        alarms, needs_more = 0.0, self._suspect.has_rival  # one round's drops on one link name neither end
         while states:
             later = defaultdict[State, float](float)
             for state, chance in states.items():
                 gain, share = _best_fit(state.drops, state.crossings, self._background)
-                going_on = 0.0
                 if self._is_alarm(state.drops, gain, share) and (state.alone or not needs_more):
-                    alarms += chance * (1 if state.alone else 0 if suspect.both_ways else 1 / (1 + suspect.has_rival))
+                    alarms += chance * self._own_part(state, share)
                 elif gain > 0 and chance * math.exp(gain) > HOPELESS:
                     going_on, following = self._next_round(state, by_the_way)
                     for outcome, likelihood in self._after(state, following):
                         later[outcome] += chance * going_on * likelihood
-                drops += chance * (1 - going_on) * state.drops
             states, needs_more = later, False
-        return alarms / drops  # a case's later drops open none of their own
+        return alarms
+
+    def _own_part(self, state: State, share: float) -> float:
+        """The same alarm is also counted for another suspect if its drops all fit that, and from an earlier drop
+        if one came near enough to add to the gain."""
+        suspect, near = self._suspect, math.log1p(share / self._background) / share
+        part = 1 if state.alone else 0 if suspect.both_ways else 1 / (1 + suspect.has_rival)
+        return part * math.exp(-self._loss * near)
 
     def _is_alarm(self, drops: int, gain: float, share: float) -> bool:
         """However low the threshold, a theory that does not pay its penalty is in no explanation."""
