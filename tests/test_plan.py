@@ -22,8 +22,10 @@ segments = st.lists(
 )
 
 
-def plan_of(rows) -> Plan:
-    return Plan(0, 7, np.array([(kind, 1, 8, 0, *rest, 0) for kind, *rest in rows], SEGMENT))
+def plan_of(rows, sticky_round: int = 0) -> Plan:
+    return Plan(
+        0, 7, np.array([(kind, 1, 8, sticky_round * (kind == RACKS), *rest, 0) for kind, *rest in rows], SEGMENT)
+    )
 
 
 def plain_targets(site, rows):
@@ -51,9 +53,9 @@ def test_the_expansion_is_the_plain_one(site, rows):
 
 
 @settings(deadline=None, max_examples=30)
-@given(rows=segments, slices=st.integers(1, 30))
-def test_the_slices_sent_are_together_the_expansion(site, rows, slices):
-    plan, fabric, packets = plan_of(rows), site.fabric, []
+@given(rows=segments, slices=st.integers(1, 30), sticky_round=st.sampled_from([0, 1, 65535]))
+def test_the_slices_sent_are_together_the_expansion(site, rows, slices, sticky_round):
+    plan, fabric, packets = plan_of(rows, sticky_round), site.fabric, []
     writer, sent = (
         Writer(fabric, site.tours.table, site.probing, site.tokens, 0),
         Round(0, plan, slices, np.zeros(plan.count, FLIGHT)),

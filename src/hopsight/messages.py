@@ -151,10 +151,13 @@ class Order(NamedTuple):
     looks_s: tuple[float, ...] = ()  # if replies or copies are late: how long after sending to sum up, each time
 
 
+KILLING_SHARE = 0.3  # a fault that was measured at less than this is not why a flow loses every probe
+
+
 class Advice(NamedTuple):
     """Localizer to probers."""
 
-    losing: list[int]  # switches already known to be dropping packets
+    losing: list[tuple[int, float]]  # switches known to be dropping packets, each with its Culprit.share
     top_up: np.ndarray  # for each switch, solo tours a second
 
 

@@ -14,11 +14,12 @@ from hopsight.topology.routes import LENGTH, MAX_HOPS, NIC, WAYPOINTS, route_tab
 from hopsight.wire.probe import IP_BYTES, MAX_PAYLOAD
 
 NICS, RACKS, ROUTES = range(3)  # what a segment's items are
-LOWEST_PORT = 16384
+LOWEST_PORT, STICKY_ROUNDS = 16384, 6
 RUN, DENSE = 16, 400  # where each rack has DENSE probes or more, they take turns a RUN at a time, which suits caches
 
 # Probe i of a segment goes to item `first + (cursor + i) % span`, from `port`, or from a port drawn from
-# the seed if that is 0. `tag` comes back with the result, and says who asked for it.
+# the seed if that is 0. For RACKS, `port` counts rounds instead, and each NIC keeps a port for STICKY_ROUNDS of them.
+# `tag` comes back with the result, and says who asked for it.
 SEGMENT = np.dtype(
     [
         ("kind", "u1"),
@@ -202,6 +203,12 @@ def port_of(fixed_port, seed, index):
 
 
 @step
+def sticky_port(rounds, nic):
+    """NICs change theirs in turns."""
+    return port_of(0, signed(nic) * 12289, (signed(rounds) + signed(nic) % STICKY_ROUNDS) // STICKY_ROUNDS)
+
+
+@step
 def fitted_payload(payload, layers):
     return min(signed(payload), MAX_PAYLOAD - IP_BYTES * layers)
 
@@ -218,7 +225,9 @@ def expand(segments, seed, start, stop, rack_start, routes, out):
             probe = out[index - start]
             probe["index"], probe["route"], probe["marked"] = index, -1, segment["marked"]
             probe["port"], probe["payload"] = port_of(segment["port"], seed, index), segment["payload"]
-            if segment["kind"] == ROUTES:
+            if segment["kind"] == RACKS and segment["port"]:
+                probe["port"] = sticky_port(segment["port"], probe["nic"])
+            elif segment["kind"] == ROUTES:
                 probe["route"], probe["nic"] = probe["nic"], routes[probe["nic"], NIC]
                 probe["payload"] = fitted_payload(segment["payload"], routes[probe["route"], LENGTH])
         base += segment["count"]

@@ -85,11 +85,14 @@ class Loss(BaseModel):
         return cls(estimate=estimate, low=low, high=high, lost=round(lost), of=round(of))
 
 
+Kind = Literal["loss", "blackhole", "corruption", "down"]
+
+
 class AlertEvent(BaseModel):
     switch: str
     seq: int
     state: Literal["firing", "acknowledged", "resolved"]
-    kind: Literal["loss", "blackhole", "corruption", "down"]
+    kind: Kind
     at: float  # the writer's wall clock: for people, never for ordering
     peer: str | None = None
     chip: int | None = None

@@ -22,7 +22,7 @@ def lose_on_the_way_to_the_leaf(dossier: Dossier, spine: int, drops: int, now: f
     breaks, copies = [Break(AT_THE_SPINE, 0, drops, drops, list(range(drops)))], [answered, 0] * 8
     trail = Trail(0, Flow(20000, 8, 0), 0, SENT, answered, switches, 4, copies, [answered] * 16, [0] * 16, breaks, 0, 0)
     path = Path(FABRIC, trail, lambda switch: False)
-    dossier.file(path, dossier.clues_in(path, now), set(), now)
+    dossier.file(path, dossier.clues_in(path, now), set(), set(), now)
 
 
 def test_an_inquiry_takes_in_a_neighbour_only_once_it_could_be_blamed() -> None:

@@ -25,9 +25,13 @@ def path_of(traces: np.ndarray, routes: np.ndarray, levels: int) -> list[int] | 
 
 
 def tracer_paths(fabric: Fabric, plan: Plan, traces: np.ndarray) -> list[list[int]]:
+    """Beyond a flow's last copy they are -1, even where the plan says which switch is next."""
     assert plan.routes is not None
-    tracers, starts = plan.tracers, plan.starts
-    return [path_of(traces[starts[at] : starts[at + 1]], plan.routes, fabric.levels) or [] for at in tracers]
+    paths = []
+    for own in (traces[plan.starts[at] : plan.starts[at + 1]] for at in plan.tracers):
+        path, reached = path_of(own, plan.routes, fabric.levels) or [], (int(own["seen"].max()).bit_length() + 1) // 2
+        paths.append(path[:reached] + [-1] * (len(path) - reached))
+    return paths
 
 
 def replies_seen(traces: np.ndarray, unanswered: np.ndarray) -> np.ndarray:

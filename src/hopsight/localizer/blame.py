@@ -117,6 +117,12 @@ class Inquiry:
         """The one theory with the most gain, however far from certain; ties go to the commoner kind of fault."""
         return next(iter(self.explain(allowed, self.penalty / 100, most=1)[1]), None)
 
+    def best_beside(self, fault: Fault, allowed: np.ndarray) -> tuple[float, float]:
+        """The most that one allowed theory gains over that fault alone, before any penalty, and at what share."""
+        rates, penalty = self.innocent + self.rates(fault), np.where(allowed, 0.0, np.inf)
+        gain, chosen = best_explanation(self.weights, self.exposures, self._counts, rates, penalty, self._shares, 1)
+        return gain, chosen[:, 1].sum()
+
     def about(self, switch: int) -> np.ndarray:
         return self.switch == switch
 
@@ -126,11 +132,15 @@ class Inquiry:
     def caused_by(self, fault: Fault) -> list[Clue]:
         """The clues that it is likely to have left."""
         likely = np.flatnonzero(self.weights[fault.theory] >= LIKELY)
-        return [self.clues[at] for at in likely[likely >= fault.since].tolist()]
+        return [self.clues[at] for at in likely[likely >= fault.since].tolist() if not self.clues[at].is_closed]
+
+    def rates(self, fault: Fault) -> np.ndarray:
+        """At which it leaves each clue."""
+        return fault.share * self.weights[fault.theory] * (np.arange(len(self.clues)) >= fault.since)
 
     def certainty(self, fault: Fault) -> np.ndarray:
         """For each clue, the chance that this fault, rather than no fault, caused it."""
-        rate = fault.share * self.weights[fault.theory] * (np.arange(len(self.clues)) >= fault.since)
+        rate = self.rates(fault)
         return rate / (rate + self.innocent)
 
 

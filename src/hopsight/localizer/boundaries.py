@@ -22,6 +22,7 @@ BEFORE, AFTER = range(2)
 UNKNOWN, PROBER_END, FIRST_NIC = -1, -2, -3  # neighbours that are not switches; NIC n is FIRST_NIC - n
 LIKELY, NEGLIGIBLE = 0.2, 0.004  # chances that the copies in between were lost
 DEAD_FLOW_PROBES = 16
+SURPRISE = 4  # lost probes are a clue only if they are this many times what loss further on would leave here
 
 
 class Symptom(Enum):
@@ -117,14 +118,19 @@ class Path:
             return None
         return max(found.point for found in trail.breaks)
 
-    def entered(self) -> list[int]:
+    def entered(self, clues: list["Clue"]) -> list[int]:
         """For each place, the probes that got as far as the last mirror point before it. Both ends of a link must
-        get the same count, or under heavy loss the difference alone would seem to tell them apart."""
+        get the same count, or under heavy loss the difference alone would seem to tell them apart. Lost probes count
+        too where they may have got unseen, or a fault there would explain them all at the cost of the few survivors."""
         left, counts = self.trail.sent, []
         for place in range(2 * len(self.hops)):
             if place - 1 in self.points:
                 left = self.trail.sent - self.lost_at[-1] - sum(self.lost_at[: place - 1])
             counts.append(left if place < 2 * self._outward else max(0, left - self.trail.recounted))
+        for clue in (clue for clue in clues if clue.symptom is Symptom.LOSS):
+            unseen_at = min((point for point in self.points if point > clue.found.point), default=len(counts))
+            for hop, side, weight in clue.places:
+                counts[2 * hop + side] += round(weight * clue.found.probes) * (2 * hop + side > unseen_at)
         return counts
 
     def reach(self, last_seen: int, miss_chance: Callable[[int], float]) -> Reach:
@@ -143,12 +149,12 @@ class Path:
                     break
         return reach
 
-    def confused_with(self, hop: int, side: int) -> range:
-        """The places, numbered as the mirror points that follow them, whose drops often look like this one's."""
+    def confused_with(self, hop: int, side: int, least_weight: float) -> range:
+        """The places, numbered as the mirror points that follow them, whose drops this one's that often look like."""
         place, weight = 2 * hop + side, 1.0
         first = 2 * self._outward if self.trail.flow.nic >= 0 and hop >= self._outward else 0
         for point in reversed([point for point in self.points if first <= point < place]):
-            if (weight := weight * self.miss_chance(point)) < LIKELY:
+            if (weight := weight * self.miss_chance(point)) < least_weight:
                 first = point + 1
                 break
         return range(first, place + 1 + (place not in self.points))
@@ -183,11 +189,18 @@ class Clue:
     places: list[Place]  # may be narrowed until it is filed; the cached properties are for after that
     innocent: float  # the rate, for each probe or flow, at which it would happen with no fault
     is_background: bool = False  # whether it is counted as what healthy switches lose
+    is_closed: bool = False  # put down to a known fault, after it was filed
     support: tuple[np.ndarray, np.ndarray] | None = field(default=None, init=False)  # blame keeps its reading here
 
     @property
     def count(self) -> int:
         return 1 if self.symptom is Symptom.DEAD_FLOW else self.found.runs
+
+    @property
+    def is_drowned(self) -> bool:
+        """Whether loss further on may well have left as much here. Then the burst says nothing of these places, for
+        or against: with its crossings counted and its drops not, it would speak for a switch that is at fault."""
+        return self.symptom is Symptom.LOSS and self.found.probes < SURPRISE * self.innocent * self.path.trail.sent
 
     def switches(self, least_weight: float = LIKELY) -> set[int]:
         return {self.path.hops[place.hop].switch for place in self.places if place.weight >= least_weight}

@@ -6,6 +6,7 @@ from itertools import product
 
 from hopsight.localizer.boundaries import AFTER, BEFORE, LIKELY, Clue, Hop, Path, Symptom
 from hopsight.localizer.rechecks import rechecks_of
+from hopsight.messages import KILLING_SHARE
 from hopsight.plan import Flow
 from hopsight.records import AlertEvent
 from hopsight.topology.fabric import Fabric
@@ -14,6 +15,7 @@ from hopsight.topology.fabric import Fabric
 # would have harmed this many.
 CLEAN_S, CLEAN_DROPS = 40.0, 10
 IN_FLIGHT_S, LOSING_S, UNSEEN_MEMORY_S = 2.5, 6.0, 10.0
+DROWNING_SPILL = 2e-4  # of a burst's probes; beside so many, 0.1% of loss is no surprise
 STILL_LOSING, MOST_BELIEF = 7.0, 12.0  # log odds; one background drop is not enough
 
 
@@ -39,18 +41,25 @@ class Culprit:
         harms = set(product(sides, (False, True), (False, True)))
         return cls(fabric.number[alert.switch], share, now, harms, fabric.number.get(alert.peer or ""), flows)
 
+    @property
+    def kills(self) -> bool:
+        return self.share >= KILLING_SHARE
+
     def strikes(self, hop: Hop, side: int) -> bool:
         far_end = hop.switch == self.peer and self.switch == (hop.following if side == AFTER else hop.source)
         return far_end or (hop.switch == self.switch and (side, hop.from_below, hop.to_below) in self.harms)
 
     def weight_in(self, clue: Clue) -> float:
         """The chance that a probe which this fault dropped would leave that clue."""
+        if clue.symptom is Symptom.DEAD_FLOW and not self.kills:
+            return 0.0
         return max((chance for at, side, chance in clue.places if self.strikes(clue.path.hops[at], side)), default=0.0)
 
     def shadow(self, path: Path) -> set[int]:
-        """The places on a path at which any other fault's drops would be put down to this one."""
+        """The places on a path at which any other fault's drops would be put down to this one, or drowned by it."""
         struck = [(at, side) for at, hop in enumerate(path.hops) for side in (BEFORE, AFTER) if self.strikes(hop, side)]
-        return {place for at, side in struck for place in path.confused_with(at, side)}
+        least_weight = min(LIKELY, DROWNING_SPILL / self.share)
+        return {place for at, side in struck for place in path.confused_with(at, side, least_weight)}
 
     def is_rechecked_by(self, path: Path) -> bool:
         return any(flow == path.trail.flow for _, flow in self.recheck)

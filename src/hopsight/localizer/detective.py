@@ -6,16 +6,18 @@ from dataclasses import dataclass
 from random import Random
 
 from hopsight.localizer.blame import Fault, Inquiry
-from hopsight.localizer.boundaries import UNKNOWN, Clue, Path, Symptom
+from hopsight.localizer.boundaries import LIKELY, UNKNOWN, Clue, Path, Symptom
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
 from hopsight.localizer.dossier import Dossier
 from hopsight.localizer.experiments import cross_checks
+from hopsight.localizer.kinds import kind_of
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.silence import Silence
-from hopsight.localizer.verdict import LEAST_PROBES, SURE, Finding, Thresholds, decide, witnesses
+from hopsight.localizer.verdict import LEAST_PROBES, SURE, Finding, Thresholds, decide
 from hopsight.messages import Order, Trail
 from hopsight.plan import Burst, Flow
+from hopsight.records import Kind
 from hopsight.topology.fabric import Fabric
 
 ROUND_DROPS, SHORTEST_ROUND, LONGEST_ROUND = 3, 32, 12_000
@@ -50,7 +52,7 @@ class Detective:
         mirrors: Mirrors,
         surveyor: Surveyor,
         order: Callable[[int, Order], None],
-        accuse: Callable[[Finding, list[Clue], bool], None],
+        accuse: Callable[[Finding, list[Clue], Kind], None],
         thresholds: Thresholds,
     ) -> None:
         self._fabric, self._mirrors, self._surveyor = fabric, mirrors, surveyor
@@ -85,11 +87,16 @@ class Detective:
                     culprit.saw_recheck(path)
         known = [culprit for culprit in crossed if culprit.explains(now)]
         troubled = trail.flow.nic >= 0 and self._surveyor.is_troubled(path.tor)
-        clues, blind = self._silence.view(path, self.dossier.clues_in(path, now), troubled, tor_miss_chance, now)
+        every = self.dossier.clues_in(path, now)
+        clues, blind = self._silence.view(path, [c for c in every if not c.is_drowned], troubled, tor_miss_chance, now)
         news = [clue for clue in clues if not explain_away(known, clue, self.dossier.background(), now)]
+        news = [clue for clue in news if not clue.is_drowned]  # by what known faults may spill there
         for clue in news:
             self._due |= dict.fromkeys((clue.symptom, switch) for switch in sorted(clue.switches() - {UNKNOWN}))
-        self.dossier.file(path, news, blind.union(*(culprit.shadow(path) for culprit in known)), now)
+        murky = {2 * p.hop + p.side for clue in every if clue.is_drowned for p in clue.places if p.weight >= LIKELY}
+        for culprit in known:
+            (blind if culprit.kills else murky).update(culprit.shadow(path))
+        self.dossier.file(path, news, blind, murky, now)
         for symptom in Symptom if trail.tag and first_look else ():
             if (case := self._cases.get((symptom, trail.tag - 1))) and case.rounds <= QUICK_ROUNDS:
                 case.busy_until = now
@@ -136,30 +143,32 @@ class Detective:
                 break
             symptom, switch = key = next(iter(self._due))
             del self._due[key]
-            if inquiry := self.dossier.inquiry(symptom, switch, set(self.culprits), now):
+            if inquiry := self.dossier.inquiry(
+                symptom, switch, {c.switch for c in self.culprits.values() if c.kills}, now
+            ):
                 self._weigh(inquiry, symptom, switch, now)
         return bool(self._due)
 
     def _weigh(self, inquiry: Inquiry, symptom: Symptom, switch: int, now: float) -> None:
         near = {switch}.union(*(clue.likely for clue in inquiry.clues if switch in clue.likely))
         score, faults = inquiry.explain()
-        rivals = {inquiry.theory(fault).switch for fault in faults} | self.culprits.keys()
         faults = [fault for fault in faults if inquiry.theory(fault).switch in near]
         for fault in faults:
             self.dossier.set_aside(inquiry.caused_by(fault))
-            if (finding := decide(inquiry, score, fault, self._thresholds)) and self._settle(finding, rivals, now):
+            finding = decide(self._fabric, inquiry, score, fault, self._thresholds)
+            if finding and self._settle(finding, now):
                 self._due[symptom, switch] = None  # what is left is weighed afresh
                 return
         for fault in [*faults, *filter(None, [inquiry.strongest(inquiry.about(switch))] if not faults else [])]:
             self._pursue(inquiry, fault, now)
             self._due.pop((symptom, inquiry.theory(fault).switch), None)
 
-    def _settle(self, finding: Finding, rivals: set[int], now: float) -> bool:
+    def _settle(self, finding: Finding, now: float) -> bool:
         """Names the switch if it was in view, and otherwise only remembers that the loss is there."""
         switch, since, mirrors = finding.switch, finding.clues[0].at, self._mirrors
         if finding.rests_on_clean_probes and not finding.is_still_happening(now):
             return False
-        shown, down = witnesses(finding, rivals), False
+        shown = finding.in_view
         if finding.symptom is Symptom.DEAD_FLOW and not mirrors.heard(switch, since):
             # Dead, or only unmirrored? A dead switch also stops carrying the probes that bounce off it.
             down = not self._surveyor.carrying[switch] and not mirrors.bypassed[switch]
@@ -175,6 +184,8 @@ class Detective:
             return False
         if not shown and any(c.path.by_switch[switch][1] < 0.9 * c.path.by_switch[switch][0] for c in finding.clues):
             return False  # it is in view, and more evidence will come
+        if not (kind := kind_of(finding, mirrors, self._surveyor.carrying[switch], now)):
+            return False
         share = 1.0 if finding.symptom is Symptom.DEAD_FLOW else finding.share
         culprit = self.culprits.setdefault(switch, Culprit(switch, share, now, set(), finding.peer))
         culprit.harms |= finding.harms
@@ -185,7 +196,7 @@ class Detective:
         for symptom in Symptom:
             self._cases.pop((symptom, switch), None)
         if shown:
-            self._accuse(finding, shown, down)
+            self._accuse(finding, shown, kind)
         return True
 
     def _pursue(self, inquiry: Inquiry, fault: Fault, now: float) -> None:
@@ -202,7 +213,8 @@ class Detective:
         case = self._cases.setdefault((clue.symptom, theory.switch), Case())
         dead = clue.symptom is Symptom.DEAD_FLOW
         probes = SHORTEST_ROUND if dead else round_length(fault.share)
-        others = cross_checks(self._fabric, clue, self._random) if dead or sum(c.count for c in clues) > 1 else []
+        repeated = dead or sum(c.count for c in clues) > 1
+        others = cross_checks(self._fabric, clue, theory.switch, self._random) if repeated else []
         flows = [] if dead else [trail.flow]
         bursts = [Burst(flow, probes, True, theory.switch + 1) for flow in flows]
         bursts += [Burst(flow, max(SHORTEST_ROUND, probes // 2), True, theory.switch + 1) for flow in others]

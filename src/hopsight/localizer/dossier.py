@@ -20,7 +20,6 @@ PRIOR_LOSS, PRIOR_CROSSINGS, BACKGROUND_MARGIN, BACKGROUND_S = 2e-6, 2e6, 1.5, 3
 INNOCENT_CORRUPTION, INNOCENT_DEAD_FLOW, INNOCENT_DEAD_END, DEAD_END_WAIT_S = 1e-6, 1e-4, 0.02, 3.0
 BACKGROUND_SLACK = 0.9  # a switch is cleared against a lower background, so that it stays so while that wavers
 LEAST_SHARE = 5  # times the background; a switch that loses less is not at fault
-SURPRISE = 4  # lost probes are a clue only if they are this many times what loss further on would leave here
 
 
 class Dossier:
@@ -64,22 +63,26 @@ class Dossier:
             spill *= min(1.0, (2 * self._false_skips[path.tor] + 3) / (self._numbered[path.tor] + 1))
         places = [place for place in reach.places if place.weight >= NEGLIGIBLE]
         clue = Clue(Symptom.LOSS, now, path, found, places, spill / path.trail.sent)
-        return clue if found.probes >= SURPRISE * spill and UNKNOWN not in clue.switches() else None
+        return clue if UNKNOWN not in clue.switches() else None
 
-    def file(self, path: Path, clues: list[Clue], shadow: set[int], now: float) -> None:
-        """No drop at the places in `shadow` could have become a clue, so passing them counts for nothing."""
+    def file(self, path: Path, clues: list[Clue], shadow: set[int], murky: set[int], now: float) -> None:
+        """No drop at the places in `shadow` could have become a clue, so passing them counts for nothing.
+        At those in `murky` only a dead flow could have."""
         trail, dead = path.trail, next((clue for clue in clues if clue.symptom is Symptom.DEAD_FLOW), None)
         if dead and any(_same_flow(dead, old) for switch in dead.switches() for old in self._clues.get(switch, ())):
             return
         # A clue without the probes that it came from would look like loss at a very high rate.
-        shadow = shadow - {2 * place.hop + place.side for clue in clues for place in clue.places if place.weight == 1}
+        sure = {2 * place.hop + place.side for clue in clues for place in clue.places if place.weight == 1}
+        shadow = shadow - sure
         if dead:  # how far it could have got is not known yet, so beyond its end each inquiry counts it afresh
             shadow |= set(range(dead.found.point + 1, 2 * len(path.hops)))
-        entered = [0 if place in shadow else probes for place, probes in enumerate(path.entered())]
+        entered = [0 if place in shadow else probes for place, probes in enumerate(path.entered(clues))]
+        shadow |= murky - sure
+        counted = [0 if dead or place in shadow else probes for place, probes in enumerate(entered)]
         rows, large = [], is_large(trail.flow.payload)
-        for hop, before, after in zip(path.hops, entered[::2], entered[1::2], strict=True):
+        for at, (hop, before, after) in enumerate(zip(path.hops, entered[::2], entered[1::2], strict=True)):
             if hop.switch >= 0 and (before or after):
-                counts = (0, 0, before > 0, after > 0) if dead else (before, after, before > 0, after > 0)
+                counts = *counted[2 * at : 2 * at + 2], before > 0, after > 0
                 rows.append((hop.switch, *counts, hop.outward, large and hop.outward, *self.traits(hop)))
         self._crossings.add(rows, now)
         for clue in clues:
@@ -111,6 +114,11 @@ class Dossier:
                 clue.innocent += share * sum(p.weight for p in clue.places if clue.path.hops[p.hop].switch == switch)
                 continue
             self.set_aside([clue])
+            if clue.symptom is Symptom.LOSS:
+                # Its burst's crossings stay on file. Without it they would clear a neighbour that is at fault too.
+                # At a rate no less than its own it can accuse nobody.
+                clue.innocent, clue.is_closed = max(clue.innocent, clue.found.probes / clue.path.trail.sent), True
+                continue
             for other in clue.switches(NEGLIGIBLE) & self._clues.keys():
                 self._clues[other] = [kept for kept in self._clues[other] if kept is not clue]
 

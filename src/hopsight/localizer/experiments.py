@@ -7,10 +7,10 @@ from hopsight.plan import LOWEST_PORT, Flow
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import climb
 
-VARIANTS = 3
+VARIANTS, FRESH_FLOWS = 3, 8
 
 
-def cross_checks(fabric: Fabric, clue: Clue, random: Random) -> list[Flow]:
+def cross_checks(fabric: Fabric, clue: Clue, accused: int, random: Random) -> list[Flow]:
     flow, hops = clue.path.trail.flow, clue.path.hops
     suspects = sorted({place.hop for place in clue.places if place.weight >= 0.2 and hops[place.hop].switch >= 0})
     flows = []
@@ -22,9 +22,13 @@ def cross_checks(fabric: Fabric, clue: Clue, random: Random) -> list[Flow]:
             source = sources[variant % len(sources)] if sources else hop.source
             following = followers[variant % len(followers)] if followers else hop.following
             flows.append(_through(fabric, hop._replace(source=source, following=following), flow, random))
-    if clue.symptom is Symptom.DEAD_FLOW:  # is it the link that is dead, or only this 5-tuple?
-        port = random.randrange(LOWEST_PORT, 65536)
-        flows += [_through(fabric, hops[at], flow._replace(port=port), random) for at in suspects[:2]]
+    if clue.symptom is Symptom.DEAD_FLOW and suspects:  # is it the link that is dead, or only this 5-tuple?
+        hop = next((hops[at] for at in suspects if hops[at].switch == accused), hops[suspects[0]])
+        for port in random.sample(range(LOWEST_PORT, 65536), FRESH_FLOWS):
+            flows.append(_through(fabric, hop, flow._replace(port=port), random))
+        # Or the whole ToR? No tour tries the way to its hosts.
+        tors = {hops[at].switch for at in suspects if hops[at].switch >= fabric.first_tor}
+        flows += [flow._replace(nic=int(fabric.rack_start[tor - fabric.first_tor]), waypoints=()) for tor in tors]
     return list(dict.fromkeys(flows))
 
 

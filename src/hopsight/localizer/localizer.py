@@ -15,10 +15,12 @@ from hopsight.localizer.culprits import CLEAN_DROPS, UNSEEN_MEMORY_S, Culprit
 from hopsight.localizer.detective import SHORTEST_ROUND, SLOW_HOST_LOOKS_S, Detective
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.publisher import Publisher
-from hopsight.localizer.verdict import Finding, Thresholds, firing
+from hopsight.localizer.statement import firing
+from hopsight.localizer.verdict import Finding, Thresholds
+from hopsight.localizer.witnesses import witnesses
 from hopsight.messages import LOCALIZER, PROBER, Clerk, Order, Post
 from hopsight.plan import LOWEST_PORT, Burst, Flow
-from hopsight.records import AlertEvent, Coverage, Tally
+from hopsight.records import AlertEvent, Coverage, Kind, Tally
 from hopsight.site import Site
 from hopsight.topology.routes import tour_through
 from hopsight.wire.probe import ID_BYTES
@@ -111,8 +113,8 @@ class Localizer:
 
     # Alerts
 
-    def _accuse(self, finding: Finding, shown: list[Clue], down: bool) -> None:
-        event = firing(self._site.fabric, finding, shown, down, 0, time.time())
+    def _accuse(self, finding: Finding, shown: list[Clue], kind: Kind) -> None:
+        event = firing(self._site.fabric, finding, witnesses(finding, shown), kind, time.time())
         culprit = self._detective.culprits[finding.switch]
         culprit.recheck = [*Culprit.of_alert(self._site.fabric, event, self._now).recheck, *culprit.recheck][:12]
         self._book.append(event)
@@ -209,6 +211,8 @@ class Localizer:
 
     def _advise(self, now: float) -> None:
         culprits = self._detective.culprits.values()
-        losing = [c.switch for c in culprits if c.is_losing(now) and (c.recheck or self._mirrors.is_dark(c.switch))]
+        losing = [
+            (c.switch, c.share) for c in culprits if c.is_losing(now) and (c.recheck or self._mirrors.is_dark(c.switch))
+        ]
         for prober in self._post.live(PROBER) if self._in_charge else ():
             self._post.send(PROBER, prober, messages.Advice(losing, self._surveyor.top_up))

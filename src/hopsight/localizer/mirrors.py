@@ -52,5 +52,9 @@ class Mirrors:
         """Whether bursts since then have shown its copies arriving, and none has shown otherwise."""
         return switch >= 0 and self._clear_at[switch] >= since > self._murky_at[switch]
 
+    def shown(self, switch: int, since: float) -> bool:
+        """Whether a burst has had copies from it since then. `heard` also counts stragglers sent long before."""
+        return self._clear_at[switch] >= since
+
     def heard(self, switch: int, since: float) -> bool:
         return self._declared[switch] and max(self._heard_at[switch], self._clear_at[switch]) >= since

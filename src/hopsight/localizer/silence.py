@@ -7,8 +7,7 @@ copies. That is weighed once for each burst: at the first look at which lost cop
 from itertools import takewhile
 from typing import NamedTuple
 
-from hopsight.localizer.boundaries import Clue, Path, Symptom
-from hopsight.localizer.dossier import SURPRISE
+from hopsight.localizer.boundaries import SURPRISE, Clue, Path, Symptom
 
 MEMORY_S = 10.0
 # Times that drops must outnumber lost copies, so that nine in ten of the probes that an alert lists were dropped.

@@ -18,7 +18,8 @@ DOWN, UP, ACROSS = range(3)
 
 # `gap` is the ring row of a missing reply that followed a prompt one, which the next probe settles; or one of these.
 AFTER_PROMPT, AFTER_SILENCE = -1, -2
-NIC_STATE = np.dtype([("gap", "i4"), ("sent", "i4"), ("missing", "i4"), ("gap_payload", "u2")], align=True)
+# `raised` is the port of the NIC's last lead. That flow is being followed up, so its scouts count for nothing more.
+NIC_STATE = np.dtype([("gap", "i4"), ("sent", "i4"), ("missing", "i4"), ("gap_payload", "u2"), ("raised", "u2")])
 SUSPECT = np.dtype([("row", "i4"), ("target", "i4"), ("port", "u2"), ("payload", "u2")])
 
 
@@ -77,12 +78,14 @@ def _look_over(segments, part, parts, base, rows, slow_at, trusted_before, nics,
             target, prompt = row["target"], row["state"] >= ANSWERED
             if target >= 0:
                 nic = nics[np.uint32(target)]
+                if row["port"] == nic["raised"]:
+                    continue
                 nic["sent"] += 1
                 if prompt and nic["gap"] == AFTER_PROMPT:
                     continue
                 gap, suspect, payload = nic["gap"], -1, nic["gap_payload"]
                 if prompt and gap >= 0 and rows[gap]["state"] == OVERDUE and rows[gap]["target"] == target:
-                    suspect = gap if slow_at[target] < trusted_before else -1
+                    suspect, nic["raised"] = gap if slow_at[target] < trusted_before else -1, rows[gap]["port"]
                 nic["gap"] = AFTER_PROMPT if prompt else at if gap == AFTER_PROMPT else AFTER_SILENCE
                 nic["gap_payload"], nic["missing"] = segment["payload"], nic["missing"] + (not prompt)
             else:

@@ -14,6 +14,7 @@ from hopsight.plan import TRACER_TAG, Plan
 from hopsight.prober.allowance import Allowance
 from hopsight.prober.batches import Batch, Batches
 from hopsight.prober.flight import MAX_SLICES, Flights
+from hopsight.prober.known import KnownFaults
 from hopsight.prober.lookout import Lookout
 from hopsight.prober.looks import LaterLooks
 from hopsight.prober.pacer import NOTICE_S, Pacer
@@ -130,7 +131,11 @@ class Prober:
             case messages.Order(bursts) if Plan.of_bursts(0, bursts).fits(self._site.fabric, self._site.tours.table):
                 self._pursuit.order(message, now)
             case messages.Advice(losing, top_up) if in_charge and len(top_up) == len(self._top_up):
-                self._pursuit.losing, self._top_up, self._advised_at = set(losing), top_up, now
+                self._pursuit.known, self._top_up, self._advised_at = (
+                    KnownFaults(self._site.fabric, losing),
+                    top_up,
+                    now,
+                )
 
     # Before a round is sent
 
@@ -165,6 +170,7 @@ class Prober:
             self._pursuit.probes.refill(now)
             top_up = top_up * self._pursuit.probes.spend(cost, reserve=0.8)
         most = min(MAX_BATCH - 4096, 0.9 * self._site.probing.max_rate * WATCH_S)
+        self._planner.sticky = self._pursuit.swamped
         segments = self._planner.segments(probers.index(self._post.name), len(probers), top_up, most, self._pacer.pace)
         return Plan(
             self._number, self._pursuit.random.getrandbits(56), segments, topology=self._site.fabric.fingerprint
@@ -302,7 +308,7 @@ class Prober:
         self._pursuit.age(elapsed, self._pacer.congested)
         self.counters["pace_percent"] = round(100 * self._pacer.pace)
         if now - self._advised_at > 5:
-            self._pursuit.losing = set()
+            self._pursuit.known = KnownFaults(self._site.fabric)
         self.counters["replies_overflowed"] = self._wire.overflows()
         counts = self._lookout.take_counts(self._planner.racks, now)
         # Whole slices are counted, so their time is the truer measure unless some were never sent.

@@ -15,6 +15,7 @@ from hopsight.messages import Order
 from hopsight.plan import LOWEST_PORT, TRACER_TAG, Burst, Flow
 from hopsight.prober.allowance import Allowance
 from hopsight.prober.detours import detour
+from hopsight.prober.known import KnownFaults
 from hopsight.rates import Rates
 from hopsight.records import MAX_BATCH
 from hopsight.topology.fabric import EGRESS_NONE, Fabric
@@ -75,7 +76,8 @@ class Pursuit:
         self._admissions, self._patience = Allowance(LEADS_PER_S, 0.1), Allowance(PATIENT_PER_S, 1.0)
         self._explained_racks, self._explained_tours = Allowance(4, 1.0), Allowance(0.5, 4.0)  # leads
         self._detours = Allowance(4, 1.0)
-        self.losing: set[int] = set()
+        self.known = KnownFaults(fabric)
+        self.swamped = False  # loud known faults have raised more leads than can be followed
         self.counters: Counter[str] = Counter()
         self._orders: deque[tuple[float, Order]] = deque(maxlen=MOST_BURSTS)
         self._waiting: list[Lead] = []
@@ -114,7 +116,7 @@ class Pursuit:
         """With a `loss`, the flow is already known to lose probes in the network."""
         place = int(self._fabric.nic_switch[flow.nic]) if flow.nic >= 0 else flow.waypoints[len(flow.waypoints) // 2]
         self.counters["suspects"] += 1
-        if (flow.nic >= 0 and place in self.losing) or now < self._admitted_at[place] + LEAD_GAP_S:
+        if (flow.nic >= 0 and place in self.known.losing) or now < self._admitted_at[place] + LEAD_GAP_S:
             return
         self._admissions.refill(now, self._pace)
         if len(self._waiting) >= MOST_WAITING or not self._admissions.spend(1):
@@ -174,16 +176,15 @@ class Pursuit:
         return True
 
     def _explained(self, lead: Lead) -> bool:
-        path = lead.path or []
-        if lead.loss == 1 and -1 in path[1:] and (last := path[path.index(-1, 1) - 1]) >= 0:
-            path = [*path, *self._fabric.above[last], *self._fabric.below[last]]  # it may have died at any of them
-        return not self.losing.isdisjoint(path)
+        if lead.loss == 1:
+            return self.known.explains_death(lead.path or [], lead.place if lead.flow.nic >= 0 else None)
+        return self.known.explains_loss(lead.path or [])
 
     def _insist(self, lead: Lead, now: float) -> bool:
         """A known fault on the path may hide another. Try the same NIC or tour by other paths; where there are none,
         follow the lead all the same as far as a small allowance goes. Returns whether to go on with this one."""
         self.counters["leads_explained"] += 1
-        if lead.flow.nic >= 0 and lead.place in self.losing:
+        if lead.flow.nic >= 0 and lead.place in self.known.losing:
             return False
         if lead.flow.nic >= 0 and lead.reroutes < MOST_REROUTES:
             if lead.reroutes or now >= self._rerouted_at[lead.place] + REROUTE_GAP_S:
@@ -191,10 +192,10 @@ class Pursuit:
                 self._waiting.append(Lead(flow, lead.place, lead.born_at, reroutes=lead.reroutes + 1))
             return False
         # Racks take turns, and so do known faults, or a loud one's leads would take the whole allowance.
-        turn = lead.place if lead.flow.nic >= 0 else frozenset(self.losing.intersection(lead.flow.waypoints))
+        turn = lead.place if lead.flow.nic >= 0 else frozenset(self.known.losing.intersection(lead.flow.waypoints))
         if lead.loss == 1 or turn in self._insisted_at:
             return False
-        if lead.flow.nic < 0 and (way := detour(self._fabric, lead.flow.waypoints, self.losing, self.random)):
+        if lead.flow.nic < 0 and (way := detour(self._fabric, lead.flow.waypoints, self.known.losing, self.random)):
             if self._detours.spend(1):
                 self._insisted_at[turn], flow = now, lead.flow._replace(waypoints=way)
                 self._waiting.append(Lead(flow, lead.place, now, list(way), reroutes=1))
@@ -257,12 +258,12 @@ class Pursuit:
     def learn(self, lead: Lead, answered: np.ndarray, path: list[int] | None) -> None:
         """Takes in one unmarked burst. Silence that runs to its end is a host stalling, unless it is total."""
         if not lead.tried and not lead.reroutes and (seen := path or lead.path):
-            self._heat[[switch for switch in seen if switch >= 0]] += self.losing.isdisjoint(seen)
+            self._heat[[switch for switch in seen if switch >= 0]] += self.known.losing.isdisjoint(seen)
         lead.path = path or lead.path or []
         lead.tried += len(answered)
         replies = int(np.count_nonzero(answered))
         lost = len(answered) - replies - int(answered[::-1].argmax())
-        self._tested += replies * self.losing.isdisjoint(lead.path)
+        self._tested += replies * self.known.losing.isdisjoint(lead.path)
         # One drop in a long burst says nothing: background loss is as likely to cause that as a fault is.
         lead.lost += lost
         enough = 1 if len(answered) <= GLANCE or (lead.patient and not self._hot.isdisjoint(lead.path)) else 2
@@ -285,6 +286,7 @@ class Pursuit:
         worth = (self._taken + 4) / (self._taken + self._shed + 4) + self._tested / (self._watch_rate * seconds)
         self.followed += (min(2.0 if self._flooded else 1.0, worth) - self.followed) * min(1.0, seconds / 1.5)
         self._flooded = self._taken + self._shed > seconds * (FLOOD + FLOOD_SHARE * self._watch_rate)
+        self.swamped = self.known.any_loud and (self.swamped or self._shed > seconds * FLOOD)
         self._taken = self._shed = self._tested = 0
         level, warm = self._fabric.level, self._heat > 0.1
         usual = (np.bincount(level, self._heat) / np.maximum(np.bincount(level, warm), 1))[level]

@@ -25,11 +25,15 @@ class WatchPlanner:
         self._fabric, self._tours, self._rates = fabric, tours, rates
         self._due: defaultdict[tuple, float] = defaultdict(float)  # each stream's probes so far, with the fraction
         self._rows: list[tuple] = []
-        self.racks = range(0)
+        self.racks, self._rounds = range(0), 0
+        # Whether each NIC's scouts keep to one flow for a while. A known fault then raises one lead, or none, for
+        # each flow that it harms, and the other flows watch their racks as well as ever.
+        self.sticky = False
 
     def segments(self, position: int, probers: int, top_up: np.ndarray, most_probes: float, pace: float) -> np.ndarray:
         """`pace`, from 0 to 1, and `most_probes` hold back everything but the census."""
         fabric, rates, self._rows = self._fabric, self._rates, []
+        self._rounds = self._rounds % 0xFFFF + 1
         self.racks = share_of(range(len(fabric) - fabric.first_tor), position, probers)
         nics = range(fabric.rack_start[self.racks.start], fabric.rack_start[self.racks.stop])
         upper = share_of(range(fabric.first_tor), position, probers)
@@ -57,7 +61,8 @@ class WatchPlanner:
         cursor = int(self._due[name, payload])
         self._due[name, payload] += max(rate, 0.0) * WATCH_S
         if items and (count := int(self._due[name, payload]) - cursor):
-            self._rows.append((kind, marked, payload, 0, count, items.start, len(items), cursor, 0))
+            port = self._rounds if self.sticky and kind == RACKS else 0
+            self._rows.append((kind, marked, payload, port, count, items.start, len(items), cursor, 0))
 
 
 def _solo_rows(switches: range) -> range:

@@ -6,7 +6,7 @@ import numpy as np
 
 from hopsight.config import Probing
 from hopsight.jit import hot, signed, step
-from hopsight.plan import ROUTES, Plan, aim, fitted_payload, port_of, share
+from hopsight.plan import RACKS, ROUTES, Plan, aim, fitted_payload, port_of, share, sticky_port
 from hopsight.prober.rows import FLIGHT, Round, row_out
 from hopsight.records import INDEX_BITS, batch_of
 from hopsight.topology.fabric import Fabric
@@ -71,6 +71,9 @@ def _write_share(
             targets, ports, tokens = columns[TARGETS, :count], columns[PORTS, :count], columns[TOKENS, :count]
             aim(segment, low - base, rack_start, targets)
             _take_off(segment["port"], seed, low, origin, stamp, part, targets, ports, tokens, rows[low : low + count])
+            for i in range(count if segment["kind"] == RACKS and segment["port"] else 0):
+                ports[i] = sticky_port(segment["port"], targets[i])
+                rows[low + i] = row_out(signed(targets[i]), signed(ports[i]), part)
             encipher(keys, tokens)
             if routed:
                 for i in range(count):

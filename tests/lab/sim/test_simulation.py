@@ -64,6 +64,12 @@ def test_a_very_bad_link_is_not_pinned_on_its_sound_end_alone() -> None:
     assert not simulate(scenario_of(link, duration=6, erspan=1)).problems
 
 
+def test_loss_of_nearly_everything_is_not_pinned_on_the_switches_that_few_probes_reach() -> None:
+    heavy = {"at": 1, "kind": "loss", "switch": "leaf-1-1", "rate": 0.96, "direction": "down", "min_bytes": 1000}
+    record = Simulation(scenario_of(heavy, duration=4, leaves_per_pod=4)).run()
+    assert [alert.switch for alert in record.firing] == ["leaf-1-1"]
+
+
 def test_a_dead_tor_with_more_clues_than_its_file_holds_is_named_once_and_resolves() -> None:
     down = {"at": 2, "for": 6, "kind": "switch_down", "switch": "tor-1-3"}
     fabric = FABRIC | {"tors_per_pod": 6, "leaves_per_pod": 4, "hosts_per_tor": 20, "spine_chips": 4}

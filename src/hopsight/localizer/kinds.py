@@ -1,0 +1,31 @@
+"""What to call a fault. Flows that lose every probe may be a black hole, a dead link or a dead switch."""
+
+from collections import Counter
+
+from hopsight.localizer.boundaries import Symptom
+from hopsight.localizer.experiments import FRESH_FLOWS
+from hopsight.localizer.mirrors import Mirrors
+from hopsight.localizer.verdict import Finding
+from hopsight.records import Kind
+
+PATIENCE_S = 1.5  # by then the probers' counts are all from after the fault began
+LEAST_SPARED = 2
+
+
+def kind_of(finding: Finding, mirrors: Mirrors, carrying: bool, now: float) -> Kind | None:
+    """None while the probes that would tell are still to come."""
+    if finding.symptom is not Symptom.DEAD_FLOW:
+        return "corruption" if finding.symptom is Symptom.CORRUPTION else "loss"
+    patient = now - finding.clues[0].at < PATIENCE_S
+    # A burst that was summed up after the first clue may have been sent before the fault. A cross-check was not.
+    checked_at = next((clue.at for clue in reversed(finding.clues) if clue.path.trail.tag), finding.clues[-1].at)
+    if not mirrors.shown(finding.switch, checked_at):
+        if not carrying:
+            return "down"
+        if patient:
+            return None
+    # A lead was chosen for being lost, so only flows with fresh ports say whether every flow is.
+    firsts = {clue.path.trail.flow.port: clue for clue in reversed(finding.clues)}.values()
+    if max(Counter(clue.at for clue in firsts if clue.path.trail.tag).values(), default=0) >= FRESH_FLOWS - 1:
+        return "loss"
+    return None if patient and finding.spared < LEAST_SPARED else "blackhole"

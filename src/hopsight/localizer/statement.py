@@ -1,0 +1,75 @@
+"""What an alert says of its finding."""
+
+import math
+
+from hopsight.localizer.boundaries import BEFORE, LIKELY, Clue, Symptom
+from hopsight.localizer.rechecks import recheck_rows
+from hopsight.localizer.verdict import Finding
+from hopsight.localizer.witnesses import Witness
+from hopsight.records import AlertEvent, Evidence, Kind, Loss
+from hopsight.topology.fabric import Fabric
+
+MOST_RECHECKS = 6
+
+
+def firing(fabric: Fabric, finding: Finding, listed: list[Witness], kind: Kind, at: float) -> AlertEvent:
+    def name(switch: int | None) -> str | None:
+        return fabric.names[switch] if switch is not None and switch >= 0 else None
+
+    evidence = [
+        Evidence(
+            probe_id=str(probe_id),
+            leg="probe" if clue.path.hops[clue.places[0].hop].outward else "reply",
+            last_seen=name(clue.boundary()[0]),
+            next=name(clue.boundary()[1]),
+            path=[name(hop.switch) for hop in clue.path.hops],
+            last_point=clue.found.point,
+        )
+        for clue, probe_id in listed
+    ]
+    shown = finding.in_view
+    flows = dict.fromkeys(clue.path.trail[:2] for clue in reversed(shown))
+    return AlertEvent(
+        switch=fabric.names[finding.switch],
+        seq=0,
+        state="firing",
+        kind=kind,
+        at=at,
+        peer=name(finding.peer),
+        chip=finding.chip,
+        direction=_direction(finding, shown),
+        loss=Loss.measured(finding.harmed, finding.crossed),
+        evidence=evidence,
+        eats_copies=finding.sides == {BEFORE} if len(finding.sides) == 1 else None,
+        ruled_out=_ruled_out(fabric, finding, shown),
+        recheck=recheck_rows(fabric, list(flows)[:MOST_RECHECKS]),
+    )
+
+
+def _direction(finding: Finding, shown: list[Clue]):
+    """What all the harmed probes had in common. A direction that no probe has tested is not claimed to be clean."""
+    places = [(clue.path.hops[place.hop], place) for clue in shown for place in clue.places]
+    ways = {
+        (hop.from_below, hop.to_below)
+        for hop, place in places
+        if hop.switch == finding.switch and place.weight >= LIKELY
+    }
+    if ways == {(True, True)}:
+        return "across"
+    if not any(from_below for from_below, _ in ways) or all(to_below for _, to_below in ways):
+        return "down"
+    return "up" if all(from_below for from_below, _ in ways) or not any(to_below for _, to_below in ways) else "any"
+
+
+def _ruled_out(fabric: Fabric, finding: Finding, shown: list[Clue]) -> list[str]:
+    mirror = [clue.path.by_switch[finding.switch] for clue in shown]
+    passed, missed = (sum(counts) for counts in zip(*mirror, strict=True))
+    reasons = ["busy or silent hosts: these probes were harmed at a hop boundary, not at a host"]
+    if finding.symptom is Symptom.LOSS:
+        reasons.append(f"lost mirror copies: {missed / passed:.1%} of its copies were missing, too few to explain this")
+        reasons.append("background loss: its peers lose far less")
+    rivals = set().union(*(clue.switches() for clue in shown)) - {finding.switch, finding.peer}
+    if names := sorted(fabric.names[rival] for rival in rivals if rival >= 0):
+        odds = f"10^{min(finding.margin / math.log(10), 99):.0f}"
+        reasons.append(f"its neighbours {', '.join(names[:8])}: faults there fit the evidence {odds} times worse")
+    return reasons

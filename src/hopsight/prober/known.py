@@ -1,0 +1,43 @@
+"""The faults that the localizer has found already, and which leads they account for."""
+
+from collections.abc import Iterable
+
+from hopsight.messages import KILLING_SHARE
+from hopsight.topology.fabric import Fabric
+
+LOUD_SHARE = 0.01
+
+
+class KnownFaults:
+    def __init__(self, fabric: Fabric, shares: Iterable[tuple[int, float]] = ()) -> None:
+        self._fabric, share_of = fabric, dict(shares)
+        self.losing = set(share_of)
+        self._killing = [switch for switch, share in share_of.items() if share >= KILLING_SHARE]
+        self.any_loud = any(share >= LOUD_SHARE for share in share_of.values())
+
+    def explains_loss(self, path: list[int]) -> bool:
+        return not self.losing.isdisjoint(path)
+
+    def explains_death(self, path: list[int], tor: int | None) -> bool:
+        """A flow that loses every probe is put down only to a fault that does so, and only where the flow ended.
+        The `path` of a flow to a host is -1 beyond its last copy. A tour has no `tor`, and may have ended anywhere."""
+        if tor is None or not path:
+            return any(switch in path for switch in self._killing)
+        last = max((at for at, switch in enumerate(path) if switch >= 0), default=-1)
+        return any(
+            (last >= 0 and switch == path[last]) or self._could_be_next(switch, path, last, tor)
+            for switch in self._killing
+        )
+
+    def _could_be_next(self, switch: int, path: list[int], last: int, tor: int) -> bool:
+        fabric = self._fabric
+        if last >= fabric.levels:
+            return switch in fabric.above[path[last]]
+        follows = fabric.level[switch] == 0 if last < 0 else path[last] in fabric.above[switch]
+        return follows and self._leads_to(switch, tor)
+
+    def _leads_to(self, upper: int, lower: int) -> bool:
+        fabric = self._fabric
+        if fabric.level[upper] >= fabric.level[lower]:
+            return upper == lower
+        return any(self._leads_to(upper, between) for between in fabric.above[lower])
