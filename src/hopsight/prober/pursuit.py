@@ -18,17 +18,17 @@ from hopsight.prober.detours import detour
 from hopsight.prober.known import KnownFaults
 from hopsight.rates import Rates
 from hopsight.records import MAX_BATCH
-from hopsight.topology.fabric import EGRESS_NONE, Fabric
+from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import pick, tour_through
 
 TRACERS, SHORTEST_BURST, GLANCE, QUICK_BURST = 4, 32, 256, 4200
 # Burst lengths, as the probes that a fault at the promised rate would drop from them.
-CONFIRM_DROPS, PATIENT_DROPS, EVIDENCE_DROPS, SIBLING_DROPS = 4, 16, 3, 2
-SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING, FLOOD = 3, 3, 600, 500, 24
+CONFIRM_DROPS, PATIENT_DROPS, EVIDENCE_DROPS = 4, 16, 2
+SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING, FLOOD = 4, 3, 600, 500, 24
 LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, INSIST_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 1.0, 30.0
 LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
 FLOOD_SHARE, REROUTE_GAP_S = 6e-5, 0.5  # leads for each scout; background loss makes a quarter of that
-UNSETTLED_WEAR = 1.5  # two rounds of marked bursts have not settled it
+SAME_CAUSE_S = 0.3  # leads that cross one switch within this long most likely have one cause, above their racks
 # How much of an allowance each kind of need must leave. The last steps to an alert may overdraw it.
 URGENT, ORDINARY, SPARE = -0.5, 0.1, 0.5
 
@@ -81,7 +81,7 @@ class Pursuit:
         self.counters: Counter[str] = Counter()
         self._orders: deque[tuple[float, Order]] = deque(maxlen=MOST_BURSTS)
         self._waiting: list[Lead] = []
-        self._admitted_at, self._marked_at = np.full((2, len(fabric)), -np.inf)
+        self._admitted_at, self._marked_at, self._crossed_at = np.full((3, len(fabric)), -np.inf)
         self._heat = np.zeros(len(fabric))  # leads that crossed each switch lately
         self._wear = np.zeros(len(fabric))  # marked bursts at each place lately
         self._hot: set[int] = set()
@@ -218,12 +218,13 @@ class Pursuit:
         worn = self._wear[lead.place] > 4  # such as a rack whose hosts drop a few probes all the time
         if now < self._marked_at[lead.place] + EVIDENCE_GAP_S * (5 if worn else 1):
             return True
-        bursts = [Burst(lead.flow, self._length(EVIDENCE_DROPS, lead.loss))]
-        if lead.flow.nic >= 0 and lead.loss >= self._promised_loss:
-            bursts += [Burst(flow, self._length(SIBLING_DROPS, lead.loss)) for flow in self._siblings(lead)]
+        above = [s for s in lead.path or () if 0 <= s < self._fabric.first_tor and self._fabric.level[s]]
+        alone = now - self._crossed_at[above].max(initial=-np.inf) > SAME_CAUSE_S
+        siblings = self._siblings(lead) if lead.flow.nic >= 0 and lead.loss >= self._promised_loss and alone else []
+        bursts = [Burst(flow, self._length(EVIDENCE_DROPS, lead.loss)) for flow in (lead.flow, *siblings)]
         if not self._pay(bursts, SPARE if worn or explained else ORDINARY):
             return False
-        self._marked_at[lead.place] = now
+        self._marked_at[lead.place] = self._crossed_at[above] = now
         self._wear[lead.place] += 1
         self.counters["leads_marked"] += 1
         purpose = "explained_leads" if explained else "leads" if lead.loss >= self._promised_loss else "quiet_leads"
@@ -236,11 +237,8 @@ class Pursuit:
         nics = range(*fabric.rack_start[tor - fabric.first_tor :][:2])
         flows = [Flow(self._port(), lead.flow.payload, pick(nics, self.random)) for _ in range(SIBLINGS)]
         # With no egress copy, or if the ToR eats replies with their copies, only a bounce tells its loss from a host's.
-        no_egress = bool(fabric.egress[tor] == EGRESS_NONE)
-        if no_egress or self._wear[tor] > UNSETTLED_WEAR:
-            bounce = flows[0]._replace(nic=-1, waypoints=tuple(tour_through(fabric, [tor], self.random)))
-            return [bounce, *flows[no_egress:]]
-        return flows
+        bounce = Flow(self._port(), lead.flow.payload, -1, tuple(tour_through(fabric, [tor], self.random)))
+        return [bounce, *flows]
 
     def _length(self, drops: int, loss: float = 0.0) -> int:
         return max(SHORTEST_BURST, int(drops / max(loss or self._promised_loss, self._promised_loss / 4)))

@@ -22,12 +22,12 @@ from hopsight.localizer.verdict import Thresholds
 from hopsight.messages import Break, MirrorHealth, Order, Trail
 from hopsight.plan import LOWEST_PORT, Burst, Flow
 from hopsight.prober.allowance import Allowance
-from hopsight.prober.pursuit import CONFIRM_DROPS, EVIDENCE_DROPS, ORDINARY, SIBLING_DROPS, SIBLINGS, URGENT
+from hopsight.prober.pursuit import CONFIRM_DROPS, EVIDENCE_DROPS, ORDINARY, SIBLINGS, URGENT
 from hopsight.site import Site
 from hopsight.topology.routes import climb
 from hopsight.wire.probe import ID_BYTES
 
-LEAD_BURSTS = [round(drops / Promise().loss) for drops in (EVIDENCE_DROPS, *[SIBLING_DROPS] * SIBLINGS)]
+LEAD_BURSTS = [round(EVIDENCE_DROPS / Promise().loss)] * (SIBLINGS + 2)  # with the lead's own flow, and a bounce
 STEP_S = 0.25  # about as long as an order takes to come back
 MISSING_COPIES = 0.09  # 1% are lost, and 8% are still on the management path when a burst is summed up
 
