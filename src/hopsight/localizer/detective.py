@@ -150,12 +150,13 @@ class Detective:
         return bool(self._due)
 
     def _weigh(self, inquiry: Inquiry, symptom: Symptom, switch: int, now: float) -> None:
-        near = {switch}.union(*(clue.likely for clue in inquiry.clues if switch in clue.likely))
+        near = {switch}.union(*(clue.likely for clue in inquiry.clues if switch in clue.likely and not clue.is_closed))
         score, faults = inquiry.explain()
+        at_fault = {inquiry.theory(fault).switch for fault in faults}
         faults = [fault for fault in faults if inquiry.theory(fault).switch in near]
         for fault in faults:
             self.dossier.set_aside(inquiry.caused_by(fault))
-            finding = decide(self._fabric, inquiry, score, fault, self._thresholds)
+            finding = decide(self._fabric, inquiry, score, fault, at_fault, self._thresholds)
             if finding and self._settle(finding, now):
                 self._due[symptom, switch] = None  # what is left is weighed afresh
                 return

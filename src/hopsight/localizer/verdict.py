@@ -100,8 +100,11 @@ class Finding:
         return min(1.0, self.harmed / self.crossed)
 
 
-def decide(fabric: Fabric, inquiry: Inquiry, score: float, fault: Fault, thresholds: Thresholds) -> Finding | None:
-    """A fault of the best explanation stands if it is strong, and no explanation without its switch comes close."""
+def decide(
+    fabric: Fabric, inquiry: Inquiry, score: float, fault: Fault, at_fault: set[int], thresholds: Thresholds
+) -> Finding | None:
+    """A fault of the best explanation stands if it is strong, and no explanation without its switch comes close.
+    `at_fault` has every switch of that explanation."""
 
     def worth(theories: np.ndarray) -> float:
         return score - inquiry.explain(~theories)[0]
@@ -119,7 +122,9 @@ def decide(fabric: Fabric, inquiry: Inquiry, score: float, fault: Fault, thresho
         return None
     sure = (inquiry.certainty(fault) >= SURE) & (inquiry.weights[fault.theory] >= LIKELY)
     clues = [clue for clue, kept in zip(inquiry.clues, sure, strict=True) if kept and not clue.is_closed]
-    if not clues:
+    ends = set.intersection(*(clue.likely for clue in clues)) if clues else set()
+    # A neighbour that all the clues would fit as well is not cleared if it is at fault too, or was not weighed.
+    if not clues or any(end in at_fault or not inquiry.about(end).any() for end in ends - {switch}):
         return None
     if (margin := worth(inquiry.about(switch))) >= thresholds.switch:
         on_link = trait >= blame.PORT_IN and value >= 0 and worth(inquiry.port_to(switch, value)) >= thresholds.detail
@@ -129,7 +134,7 @@ def decide(fabric: Fabric, inquiry: Inquiry, score: float, fault: Fault, thresho
 
     # Two ends of one link cannot be told apart. Name both, once other links of each have been seen to be clean,
     # or when round after round has not been able to show it.
-    ends, sightings = set.intersection(*(clue.switches() for clue in clues)), len({clue.at for clue in clues})
+    sightings = len({clue.at for clue in clues})
     if len(ends) != 2 or sightings < LINK_SIGHTINGS:
         return None
     wider = inquiry.trait < blame.PORT_IN
