@@ -1,4 +1,5 @@
 import dataclasses
+import itertools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 
 from hopsight.ledger.archiver import Archiver
-from hopsight.ledger.client import LedgerUnavailable
+from hopsight.ledger.client import POSITIONS_TRIED, LedgerUnavailable
 from hopsight.ledger.history import NotOpen
 from hopsight.ledger.keys import HINT_SLACK
 from hopsight.records import Coverage, Intent, Notice, OpenBatch, Outcome, batch_id
@@ -67,6 +68,15 @@ def test_racing_writers_keep_each_switchs_alerts_in_order(stores):
     for switch in "abc":
         assert [event.seq for event in events if event.switch == switch] == [1, 2, 3, 4, 5]
     assert stores.ledger.latest_alerts() == stores.connect().latest_alerts() == {e.switch: e for e in events}
+
+
+def test_a_writer_finds_the_feeds_end_however_many_alerts_it_missed(stores):
+    behind, switches = stores.connect(), (f"tor-{number}" for number in itertools.count())
+    for missed in range(POSITIONS_TRIED + 2):
+        for writer in [stores.ledger] * missed + [behind]:
+            assert writer.append_alert(stores.alert(next(switches), 1))
+    told = [event.switch for event in stores.history().alerts().events]
+    assert [*told, next(switches)] == [f"tor-{number}" for number in range(len(told) + 1)]
 
 
 def test_only_an_open_alert_is_acknowledged_and_only_once(stores):

@@ -12,6 +12,7 @@ import structlog
 from hopsight.config import Config
 from hopsight.ledger import codec, keys
 from hopsight.ledger.etcd import (
+    Choice,
     Etcd,
     LedgerUnavailable,
     Message,
@@ -34,6 +35,7 @@ __all__ = ["Ledger", "LedgerUnavailable"]
 
 ROOM_CHECK_S = 2.0
 ALERTS_PER_READ = 500
+POSITIONS_TRIED = 3  # in one commit: since its own last alert, a writer has often missed an acknowledgement or two
 
 log = structlog.get_logger()
 
@@ -111,18 +113,20 @@ class Ledger:
         """False unless `event.seq` follows the switch's last, and for a new alert on a switch in maintenance."""
         latest_key, value = keys.named(keys.LATEST_ALERT, event.switch), codec.encode_alert(event)
         silenced = keys.named(keys.MAINTENANCE, event.switch) if event.state == "firing" else keys.NOTHING
+        counter_now = get(keys.ALERT_COUNTER)
+
+        def following(last: int) -> Choice:
+            when = [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last), written(silenced, 0)]
+            puts = [put(latest_key, value), put(keys.numbered(keys.ALERT, last + 1), value), put(keys.ALERT_COUNTER)]
+            return when, [*puts, counter_now]
+
         while True:
-            last = self._last_alert_position
-            reply = self.etcd.txn(
-                [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last), written(silenced, 0)],
-                [put(latest_key, value), put(keys.numbered(keys.ALERT, last + 1), value), put(keys.ALERT_COUNTER)],
-                [get(latest_key), get(keys.ALERT_COUNTER), get(silenced)],
-            )
-            if reply.succeeded:
-                self._last_alert_position = last + 1
-                return True
-            latest, counter, maintenance = found(reply)
+            choices = [following(self._last_alert_position + missed) for missed in range(POSITIONS_TRIED)]
+            reply = self.etcd.first_of(choices, [get(latest_key), get(silenced), counter_now])
+            latest, maintenance, *_, counter = found(reply)
             self._last_alert_position = times_written(counter)
+            if reply.succeeded:
+                return True
             if times_written(latest) != event.seq - 1 or maintenance:
                 return any(stored.value == value for stored in latest)
 

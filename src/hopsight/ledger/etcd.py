@@ -14,6 +14,7 @@ from hopsight.ledger.transport import CallFailed, CallTimedOut, Connection
 # The generated module builds its classes at import, so a type checker cannot see them.
 rpc: Any = rpc_pb2
 Message = Any
+Choice = tuple[Sequence[Message], Sequence[Message]]  # conditions, and what to do if they all hold
 
 MAX_TXN_OPS = 128  # etcd's default, which a cluster that someone else runs may well have
 GIVE_UP_S = 2.0
@@ -82,6 +83,15 @@ class Etcd:
 
     def txn(self, when: Sequence[Message], then: Sequence[Message], otherwise: Sequence[Message] = ()) -> Message:
         return self.call("KV/Txn", rpc.TxnRequest(compare=when, success=then, failure=otherwise))
+
+    def first_of(self, choices: Sequence[Choice], otherwise: Sequence[Message]) -> Message:
+        """One commit, in which the first choice whose conditions hold is carried out. The reply is as from `txn`."""
+        for when, then in reversed(choices[1:]):
+            otherwise = [rpc.RequestOp(request_txn=rpc.TxnRequest(compare=when, success=then, failure=otherwise))]
+        reply = self.txn(*choices[0], otherwise)
+        while reply.responses and reply.responses[0].HasField("response_txn"):
+            reply = reply.responses[0].response_txn
+        return reply
 
     def read(self, *gets: Message) -> list[Sequence[Message]]:
         """The key-values of each `get`, all at one revision, and no older than any confirmed write."""
