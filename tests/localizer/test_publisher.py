@@ -1,15 +1,21 @@
-"""Two localizers' publishers on one ledger, in virtual time."""
+"""Localizers taking turns on one ledger, in virtual time."""
 
 from random import Random
 
 import numpy as np
 
+from hopsight.config import Probing, Promise
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.scenario import Scenario, Shape
 from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
+from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.publisher import Publisher
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER
-from hopsight.records import Coverage
+from hopsight.records import Coverage, Notice
+from hopsight.site import Site
+from hopsight.topology.load import build_fabric
 
 
 def test_a_localizer_that_returns_from_a_cut_publishes_no_counters_older_than_its_standbys():
@@ -27,7 +33,8 @@ def test_a_localizer_that_returns_from_a_cut_publishes_no_counters_older_than_it
         publisher.hear(PROBER, {"started_at": started_at, "wakeups": wakeups})
         publisher.publish(Coverage(np.zeros(1), np.zeros(1), nodes=publisher.nodes({})), agenda.now)
         agenda.run_until(agenda.now + 0.5)
-        return publisher.was_refused(agenda.now), ledger.read_coverage()[0].view.nodes[PROBER]["wakeups"]
+        refused = publisher.refused_for(agenda.now) is not None
+        return refused, ledger.read_coverage()[0].view.nodes[PROBER]["wakeups"]
 
     assert publish(first, 10) == (False, 10)
     assert publish(standby, 50) == (True, 10)
@@ -35,3 +42,23 @@ def test_a_localizer_that_returns_from_a_cut_publishes_no_counters_older_than_it
     assert publish(first, 10) == (True, 50)
     assert publish(first, 20) == (False, 50), "a letter that the cut held up"
     assert publish(first, 3, started_at=2) == (False, 3)
+
+
+def test_a_restarted_localizer_keeps_its_predecessors_doubts_for_a_while():
+    shape = Shape(pods=1, tors_per_pod=2, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=1)
+    fabric = build_fabric(topology_of(Scenario(duration=1, fabric=shape)))
+    agenda, roster = Agenda(100), {PROBER: {}, ANALYZER: {}}
+    ledger, notice = (
+        MemoryLedger(agenda, lambda at, seal: None),
+        Notice(kind="last_hop_loss", switch="tor-0-1", text=""),
+    )
+    ledger.publish_coverage(Coverage(*np.zeros((2, len(fabric))), [notice], topology=fabric.fingerprint))
+    node = SimulatedNode(agenda, roster, LOCALIZER, "a")
+    clerk = SimulatedClerk(agenda, ledger, node, Random(0))
+    localizer = Localizer(Site.of(fabric, Promise(), Probing(), b"secret"), node, clerk, clerk)
+    node.serve(lambda letters: localizer.tick(letters, agenda.now))
+    for now, noticed in ((103, ["tor-0-1"]), (110, ["tor-0-1"]), (115, [])):
+        agenda.run_until(now)
+        view = ledger.read_coverage()[0].view
+        assert view.after_revision
+        assert [notice.switch for notice in view.notices] == noticed

@@ -47,6 +47,13 @@ class Surveyor:
             probed = watch.racks[:, SENT] > 0
             self._racks[racks][probed], self._rack_at[racks][probed] = watch.racks[probed], now
 
+    def inherit(self, view: Coverage, now: float) -> None:
+        """Loss that raised no alert is in no ledger but the last view. It stays in doubt until it can be seen again."""
+        fabric = self._site.fabric
+        if view.topology == fabric.fingerprint:
+            self._last_hop_at[[fabric.number[n.switch] for n in view.notices if n.kind == "last_hop_loss"]] = now
+            self.unlocated_at[view.reasons == Reason.loss_not_located] = now
+
     def lost_on_last_hop(self, tor: int, probes: int, now: float) -> None:
         self._last_hop[tor] += probes
         if self._last_hop[tor] >= LAST_HOP_LOSSES:

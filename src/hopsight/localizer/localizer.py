@@ -73,7 +73,8 @@ class Localizer:
             self._read(sender, message, now)
         behind = self._detective.work(now)
         self._book.tick(now)
-        if self._publisher.was_refused(now):
+        if predecessor := self._publisher.refused_for(now):
+            self._surveyor.inherit(predecessor, now)
             self._publish(now)
         if now - self._surveyed_at >= SURVEY_S:
             self._survey(now)

@@ -40,15 +40,15 @@ class Publisher:
         dated = replace(view, after_revision=self._revision, after_s=now - self._seen_at)
         self._clerk.ask("publish_coverage", dated, then=self._answered)
 
-    def was_refused(self, now: float) -> bool:
-        """Call it at every tick. True, once, if the last view is to be made again: the next one knows better."""
+    def refused_for(self, now: float) -> Coverage | None:
+        """Call it at every tick. If the last view was refused, it gives the one that came first, once."""
         answer, self._answer = self._answer, None
         if answer is None:
-            return False
+            return None
         self.busy, self._revision, self._seen_at = False, answer.revision, now
         for node, counters in answer.view.nodes.items() if answer.view else ():
             self.hear(node, counters)
-        return answer.view is not None
+        return answer.view
 
     def _answered(self, answer: Publication | Exception) -> None:
         if isinstance(answer, Exception):
