@@ -81,9 +81,10 @@ class Pursuit:
         self.counters: Counter[str] = Counter()
         self._orders: deque[tuple[float, Order]] = deque(maxlen=MOST_BURSTS)
         self._waiting: list[Lead] = []
-        self._admitted_at, self._marked_at, self._crossed_at = np.full((3, len(fabric)), -np.inf)
+        self._admitted_at, self._crossed_at = np.full((2, len(fabric)), -np.inf)
         self._heat = np.zeros(len(fabric))  # leads that crossed each switch lately
-        self._wear = np.zeros(len(fabric))  # marked bursts at each place lately
+        # Marked bursts at each place, of lossy flows and of dead ones: a flood of the latter must not take every turn.
+        self._marked_at, self._wear = np.full((len(fabric), 2), -np.inf), np.zeros((len(fabric), 2))
         self._hot: set[int] = set()
         self._insisted_at: dict[int | frozenset[int], float] = {}
         self._rerouted_at = np.full(len(fabric), -np.inf)
@@ -215,8 +216,9 @@ class Pursuit:
 
     def _gather(self, lead: Lead, focus: Focus, now: float, explained: bool) -> bool:
         """Sends the flow marked, with others to the same rack: they tell a ToR's fault from its neighbours'."""
-        worn = self._wear[lead.place] > 4  # such as a rack whose hosts drop a few probes all the time
-        if now < self._marked_at[lead.place] + EVIDENCE_GAP_S * (5 if worn else 1):
+        turn = lead.place, int(lead.loss == 1)
+        worn = self._wear[turn] > 4  # such as a rack whose hosts drop a few probes all the time
+        if now < self._marked_at[turn] + EVIDENCE_GAP_S * (5 if worn else 1):
             return True
         above = [s for s in lead.path or () if 0 <= s < self._fabric.first_tor and self._fabric.level[s]]
         alone = now - self._crossed_at[above].max(initial=-np.inf) > SAME_CAUSE_S
@@ -224,8 +226,8 @@ class Pursuit:
         bursts = [Burst(flow, self._length(EVIDENCE_DROPS, lead.loss)) for flow in (lead.flow, *siblings)]
         if not self._pay(bursts, SPARE if worn or explained else ORDINARY):
             return False
-        self._marked_at[lead.place] = self._crossed_at[above] = now
-        self._wear[lead.place] += 1
+        self._marked_at[turn] = self._crossed_at[above] = now
+        self._wear[turn] += 1
         self.counters["leads_marked"] += 1
         purpose = "explained_leads" if explained else "leads" if lead.loss >= self._promised_loss else "quiet_leads"
         self.counters[f"marked_for_{purpose}"] += sum(burst.probes for burst in bursts)
