@@ -16,6 +16,7 @@ from hopsight.topology.fabric import Fabric
 CLEAN_S, CLEAN_DROPS = 40.0, 10
 IN_FLIGHT_S, LOSING_S, UNSEEN_MEMORY_S = 2.5, 6.0, 10.0
 DROWNING_SPILL = 2e-4  # of a burst's probes; beside so many, 0.1% of loss is no surprise
+SPARED = 10  # times fewer losses than a fault would have caused
 STILL_LOSING, MOST_BELIEF = 7.0, 12.0  # log odds; one background drop is not enough
 
 
@@ -103,5 +104,7 @@ def explain_away(near: list[Culprit], clue: Clue, background: float, now: float)
     if len(likely) == 1 and (likely[0].is_rechecked_by(clue.path) or not likely[0].recheck):
         likely[0].saw_loss(clue, background, now)
     if not likely and clue.symptom is Symptom.LOSS:
-        clue.innocent += sum(2 * culprit.share * weight for culprit, weight in weights)
+        trail = clue.path.trail  # a fault that spared this flow, as a black hole spares most, spills nothing
+        most_share = SPARED * (trail.sent - trail.answered + 3) / trail.sent
+        clue.innocent += sum(2 * culprit.share * weight for culprit, weight in weights if culprit.share < most_share)
     return bool(likely)

@@ -208,7 +208,7 @@ class Pursuit:
     def _be_patient(self, lead: Lead, focus: Focus) -> None:
         """One much longer burst, for loss too quiet for the first. Paths with too many leads always get it."""
         burst = Burst(lead.flow, self._length(PATIENT_DROPS), False)
-        if lead.patient or lead.reroutes:
+        if lead.patient or (lead.reroutes and not lead.lost):
             return
         if (not self._hot.isdisjoint(lead.path or ()) or self._patience.spend(burst.probes)) and self._pay([burst]):
             lead.patient = True

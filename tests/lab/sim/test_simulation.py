@@ -131,3 +131,16 @@ def test_the_quiet_campaign_draws_every_decidable_case() -> None:
     assert not any(undecidable(fault, shape) for fault, shape in faults)
     cases = {(fault.switch.split("-")[0], fault.direction, fault.stage, fault.eats_mirror) for fault, _ in faults}
     assert len(cases) == 4 * 4 * 2 * 2 - 5  # a ToR has no `across`, and cannot be seen to eat replies
+
+
+@pytest.mark.parametrize(
+    ("loud", "quiet"),
+    [
+        ({"kind": "switch_down", "switch": "border-0"}, {"switch": "tor-1-1", "stage": "egress"}),
+        ({"kind": "blackhole", "switch": "spine-1-0", "rate": 0.1}, {"switch": "leaf-1-1", "stage": "egress"}),
+    ],
+)
+def test_a_quiet_fault_is_soon_found_below_one_that_kills_whole_flows(loud: dict, quiet: dict) -> None:
+    loss = {"at": 4, "kind": "loss", "rate": 0.001, "direction": "up", "within": 4}
+    scenario = scenario_of(loud | {"at": 0}, loss | quiet, duration=8, borders=3, spines_per_plane=3)
+    assert not simulate(scenario).problems

@@ -118,6 +118,23 @@ def mixed(seed: int) -> Scenario:
     return _scenario("mixed", seed, random, shape, [*faults, *events, *_surges(random, layout, faults)])
 
 
+def loud(seed: int) -> Scenario:
+    """Three quiet faults, while a switch above them is dead, black-holes flows or drops a large share."""
+    random = Random(f"loud {seed}")
+    layout = Layout(shape := draws.draw_shape(random))
+    above = random.choice(layout.tiers[random.choice(["border", "spine", "leaf"])])
+    kinds: list[dict[str, Any]] = [{"kind": "switch_down"}, {"kind": "blackhole", "rate": 0.1}]
+    kinds += [{"rate": rate} for rate in (0.01, 0.05, 0.3)]
+    events: list[Event] = [
+        draw_fault(random, shape, switch=above, at=1, lasts=20, direction="any", **random.choice(kinds))
+    ]
+    middle = [switch for switch in layout.tiers["spine"] + layout.tiers["leaf"] if switch != above]
+    for switch in (*random.sample(layout.tiers["tor"], 2), random.choice(middle)):
+        fields = {"switch": switch, "rate": PROMISED_RATE, "direction": random.choice(["down", "up"])}
+        events.append(draw_fault(random, shape, at=_moment(random, 3, 10), lasts=11, **fields))
+    return _scenario("loud", seed, random, shape, events)
+
+
 def innocent(seed: int) -> Scenario:
     """No switch is at fault. Racks stall or die, often just as their own mirrors are lost or held up."""
     random = Random(f"innocent {seed}")
@@ -161,6 +178,7 @@ CAMPAIGNS: dict[str, Callable[[int], Scenario]] = {
     "whisper": partial(losses, "whisper", (0.0001,), 6, 1.0),
     "rates": partial(losses, "rates", OTHER_RATES, 12, 4.0),
     "stalled": stalled,
+    "loud": loud,
     "mixed": mixed,
     "innocent": innocent,
     "flicker": flicker,
