@@ -32,6 +32,7 @@ from hopsight.lab.sim.simulation import Simulation
 from hopsight.records import Seal
 
 OURS, PUBLISHED, WITH_BURSTS = "hopsight", "published rule", "published rule, given our bursts too"
+HARDNESS = ("away from stalled hosts", "at the ports of stalled hosts", "there, with no sure witness")
 MUST_BE_IN_TIME = {"quiet": 0.999, "whisper": 0.99}
 
 
@@ -119,8 +120,8 @@ def report(results: list[Result], plot: Path | None) -> bool:
         print(f"\n{name}")
         for method, found in methods.items():
             print(f"  {method:<37} {summary(found)}; {wronged[name, method]} healthy switches named")
-        for behind_surge, label in ((True, "at the ports of stalled hosts"), (False, "everywhere else")):
-            some = [timing for timing in methods[OURS] if timing.behind_surge == behind_surge]
+        for hardness, label in enumerate(HARDNESS):
+            some = [timing for timing in methods[OURS] if timing.behind_surge + timing.unwitnessed == hardness]
             print(f"    ours, {label:<29} {summary(some)}")
         in_time = np.mean([not timing.late for timing in methods[OURS]])
         held &= bool(in_time >= MUST_BE_IN_TIME.get(name, 0)) and not wronged[name, OURS]

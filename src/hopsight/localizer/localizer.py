@@ -27,6 +27,7 @@ from hopsight.wire.probe import ID_BYTES
 
 SURVEY_S, RECHECK_S, WARM_UP_S, ASLEEP_S, HANDOVER_LIFE_S = 0.5, 1.0, 1.2, 5.0, 5.0
 LONGEST_RECHECK, STARVED_RACK_DROPS, MOST_STARVED_RACKS, CONTROL_PROBES = 4000, 3, 40, 200
+FEW_STARVED_RACKS = 4  # fewer share the probes of this many
 IDLE_RECHECKS = 0.15  # once a switch has been seen clean; if its fault returns, the scouts say so too
 
 
@@ -175,12 +176,13 @@ class Localizer:
         A tour that bounces off the ToR meanwhile shows whether its mirror is working."""
         fabric, orders = self._site.fabric, defaultdict[int, list[Burst]](list)
         tors = [] if self._site.rates.capped else self._surveyor.blurred_racks(self._now).tolist()
+        drops = STARVED_RACK_DROPS * np.clip(FEW_STARVED_RACKS / max(len(tors), 1), 1, 2)
         for tor in self._random.sample(tors, min(len(tors), MOST_STARVED_RACKS)):
             nic = self._random.randrange(*fabric.rack_start[tor - fabric.first_tor :][:2].tolist())
             flow = Flow(self._random.randrange(LOWEST_PORT, 65536), ID_BYTES, nic)
             control = flow._replace(nic=-1, waypoints=tuple(tour_through(fabric, [tor], self._random)))
             orders[tor % len(fabric.prober_names)] += [
-                Burst(flow, int(STARVED_RACK_DROPS / self._site.promise.loss)),
+                Burst(flow, int(drops / self._site.promise.loss)),
                 Burst(control, CONTROL_PROBES),
             ]
         for prober, bursts in orders.items():

@@ -3,10 +3,13 @@
 import math
 from dataclasses import dataclass
 
+import numpy as np
+
 from hopsight.lab.drill.checks import coverage, detection, evidence, hosts
 from hopsight.lab.drill.record import Alert, Fault, Record, blames
-from hopsight.lab.scenario import SwitchFault
+from hopsight.lab.scenario import HostTrouble, Scenario, SwitchFault
 from hopsight.lab.sim.draws import at_host_ports
+from hopsight.localizer.silence import PURITY
 
 CHECKS = (evidence.check, hosts.check, detection.check, coverage.check)
 
@@ -18,6 +21,7 @@ class Timing:
     named: str
     required: bool
     behind_surge: bool  # it is at a ToR's ports to its hosts alone, while those hosts are stalled
+    unwitnessed: bool  # and lost copies so outnumber its drops that no probe can be listed as evidence
 
     @property
     def late(self) -> bool:
@@ -27,7 +31,7 @@ class Timing:
         fields = self.fault.model_dump(exclude_defaults=True, exclude={"kind", "switch", "at"})
         found = f"{self.seconds:6.2f} s  {self.named}" if self.named else "   never" if self.required else "   (none)"
         details = " ".join(f"{name}={value}" for name, value in fields.items())
-        surge = "  (its hosts are stalled)" * self.behind_surge
+        surge = f"  (its hosts are stalled{', and no probe can show it' * self.unwitnessed})" * self.behind_surge
         return f"at {self.fault.at:6.1f}  {self.fault.kind} on {self.fault.switch} ({details}): {found}{surge}"
 
 
@@ -49,14 +53,27 @@ def timings_of(record: Record) -> list[Timing]:
 
 
 def _timing(record: Record, fault: Fault, required: bool) -> Timing:
-    behind_surge = at_host_ports(fault.spec) and any(
-        fault.spec.switch in surge.switches and surge.start < fault.end and fault.start < surge.end
+    surges = [
+        surge.spec
         for surge in record.host_trouble
-    )
+        if at_host_ports(fault.spec) and fault.spec.switch in surge.switches
+        if surge.start < fault.end and fault.start < surge.end
+    ]
+    kind = required, bool(surges), any(_is_unwitnessed(fault.spec, surge, record.scenario) for surge in surges)
     for alert in record.firing:
         if alert.seen_at >= fault.start and blames(alert, fault):
-            return Timing(fault.spec, alert.seen_at - fault.start, _named(alert), required, behind_surge)
-    return Timing(fault.spec, math.inf, "", required, behind_surge)
+            return Timing(fault.spec, alert.seen_at - fault.start, _named(alert), *kind)
+    return Timing(fault.spec, math.inf, "", *kind)
+
+
+def _is_unwitnessed(fault: SwitchFault, surge: HostTrouble, scenario: Scenario) -> bool:
+    """Whether over a tenth of the probes that look dropped, even after the whole time allowed, were not."""
+    if scenario.fabric.erspan > 1 or fault.direction != "down" or surge.share < 1:
+        return False
+    soonest_ms, latest_ms = surge.delay_ms
+    in_time = np.interp(1000 * fault.within, [soonest_ms, latest_ms], [0, 1]) * (1 - surge.drop)
+    copies = 1 + (fault.eats_mirror and scenario.fabric.mirror_egress)
+    return bool(PURITY * scenario.noise.mirror_loss**copies * (1 - in_time) > fault.rate)
 
 
 def _named(alert: Alert) -> str:
