@@ -56,10 +56,14 @@ class Culprit:
             return 0.0
         return max((chance for at, side, chance in clue.places if self.strikes(clue.path.hops[at], side)), default=0.0)
 
+    def spared(self, path: Path) -> bool:
+        """Whether the burst lost far too few for this fault to have been at work on it. A black hole spares most."""
+        return self.share * path.trail.sent > SPARED * (path.trail.sent - path.trail.answered + 3)
+
     def shadow(self, path: Path) -> set[int]:
         """The places on a path at which any other fault's drops would be put down to this one, or drowned by it."""
         struck = [(at, side) for at, hop in enumerate(path.hops) for side in (BEFORE, AFTER) if self.strikes(hop, side)]
-        least_weight = min(LIKELY, DROWNING_SPILL / self.share)
+        least_weight = LIKELY if self.spared(path) else min(LIKELY, DROWNING_SPILL / self.share)
         return {place for at, side in struck for place in path.confused_with(at, side, least_weight)}
 
     def is_rechecked_by(self, path: Path) -> bool:
@@ -104,7 +108,5 @@ def explain_away(near: list[Culprit], clue: Clue, background: float, now: float)
     if len(likely) == 1 and (likely[0].is_rechecked_by(clue.path) or not likely[0].recheck):
         likely[0].saw_loss(clue, background, now)
     if not likely and clue.symptom is Symptom.LOSS:
-        trail = clue.path.trail  # a fault that spared this flow, as a black hole spares most, spills nothing
-        most_share = SPARED * (trail.sent - trail.answered + 3) / trail.sent
-        clue.innocent += sum(2 * culprit.share * weight for culprit, weight in weights if culprit.share < most_share)
+        clue.innocent += sum(2 * one.share * weight for one, weight in weights if not one.spared(clue.path))
     return bool(likely)
