@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | --- | --- |
 | [ledger.md](ledger.md) | exactly once on etcd, and what a call costs |
 | [focus-batches.md](focus-batches.md) | committing IDs before they are needed |
+| [deadlines.md](deadlines.md) | when a batch is given up, and why its outcomes are then still in time |
 | [store-guard.md](store-guard.md) | a store that comes back with an old or empty disk |
 | [archive.md](archive.md) | Parquet, trimming and back-pressure |
 | [separate-machines.md](separate-machines.md) | power loss, partitions and 2 to 16 analyzers |

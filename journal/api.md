@@ -25,15 +25,36 @@ Everything else asks one node at a time. When every node times out, the next try
 or a large page from a slow node could never arrive. A follower of outcomes rests 0.4 s once it has caught up, since
 seals come some 180 times a second and it would otherwise ask for each.
 
+A waiting poll used to be woken by a watch and then read the event. Now the watch carries it. And an acknowledgement moves
+the feed's end, so a localizer's next alert failed and was written again. Now one commit tries three positions. With one
+event missed, an append took 8.9 and 9.2 ms at p50 before, and 5.7 and 5.6 ms after (80 each, three stores on two cores).
+On `bench.yaml`, where faults are too far apart for that to matter, a client has an alert 8 to 9 ms after the localizer
+decides. The watch made no difference there that we could measure.
+
 ## Believing coverage
 
 Nothing may read as healthy on a stale analysis, and machines' clocks disagree, so a view's age cannot come from a
 timestamp in it. The API watches the view's revision instead, twice a second, on its own monotonic clock.
 
 The obvious rule, "fresh for 3 s after the revision was seen to change", is wrong after a pause: the node wakes,
-finds a new revision that may have been written a minute ago, and believes it. So a view is dated from the start of
-the last read that did *not* have it. A node that has just started or woken is blind until two reads close together
-differ. `tests/console/test_coverage.py` has the timelines.
+finds a new revision that may have been written a minute ago, and believes it. Dating a view from the last read that did
+not have it mends that. But it says when the view *landed*, and the audit saw one land 7 s after it was made.
+
+| against a view that a cut held up | what happened |
+| --- | --- |
+| a key for each localizer, written by compare-and-set | no use: the writer tried again until it won |
+| the API passes over a view whose probers' counters are behind; a localizer that starts afresh forgets its counters | counters still fell, in 2 of 3 runs of seed 387962. A localizer that is cut off does not start afresh: it thinks that it is the only one |
+| **one key; a view names the last revision that its writer had seen** (chosen) | none has fallen since |
+
+The ledger refuses a view if another has come since that revision, and answers with the other. The writer then makes a new
+one, with the newer of each node's counters. A view also says how long after seeing the revision it was made. So the API
+dates it from its own last read before that revision, plus that time, and a late view is known to be old even if no
+other came between. A node that has just started or woken is blind until a view is made after one of its reads.
+`tests/console/test_coverage.py` has the timelines.
+
+The refusal has a second use. After a full restart, a ToR that was eating replies at its host ports was healthy for a
+second (seed 793951): it had a notice and no alert, and the new localizer knew only the alerts. Now it keeps the doubts in the view
+that it replaces.
 
 `/coverage` and `/status` are answered from memory, so without a quorum they say "blind" at once instead of waiting
 for etcd. Alerts last known to be open stay `faulty` while blind.

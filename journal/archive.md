@@ -79,5 +79,14 @@ outcomes was repeated, or gone on a second reading.
 | two APIs | 389 | 458 | 479 | 467 | 481 | 497 |
 | three analyzers with their localizers | 1,303 | 1,341 | 1,363 | 1,384 | 1,405 | 1,417 |
 
-The last row was still rising by some 4 MB a minute, a 1% rise over the last fifth of the run. The localizers' ring of
-crossings takes memory only as it first fills, which would explain it; a longer run has not confirmed that.
+The last row was still rising by some 4 MB a minute. We guessed at the localizers' ring of crossings, which takes memory
+only as it first fills. That was half of it. With the ring filled at the start they still grew, and `tracemalloc` in the
+simulator pointed to the cache of hops' traits (`blame.py`), which stops at 65,536 entries. With that made small too, nothing grew:
+
+| MB at second | 30 | 300 | 480 | 660 | 750 | 870 |
+| --- | --- | --- | --- | --- | --- | --- |
+| three localizers, with the ring filled at the start | 782 | 790 | 797 | 810 | 813 | |
+| and the cache cut to 1,024 entries | 785 | 785 | 785 | 785 | 785 | 785 |
+| three analyzers, in that run | 691 | 707 | 709 | 715 | 714 | 715 |
+
+Both are bounded, so both stay as they were: the ring at 40 MB for each localizer, and the cache at roughly 25 MB.

@@ -24,10 +24,10 @@ No run had a false alert, or lost, repeated or reordered an outcome, an alert or
 - **A black hole at a ToR's host ports, with the copies eaten, got no notice**, since only single losses counted. Dead
   flows count now. Counting each flow gave 7 and 6 undisturbed racks the notice in two runs; counting each NIC gave none.
   Beside a known fault on a leaf of the pod, the prober still explains those flows away.
-- **A view held up by a cut landed 7 s late, and was served as fresh.** The API now passes over a view whose probers'
-  counters are behind the last one's, and a localizer that starts afresh forgets the counters that it had. That is not enough: in the last run they fell again.
-- **After a full restart, the last outcomes took 10.0, 9.8 and 10.6 s.** Batches that are open when an analyzer starts now
-  count as a second old: 9.5 s.
+- **A view held up by a cut landed 7 s late, and was served as fresh.** Views are now fenced and dated by revision:
+  [api.md](api.md).
+- **After a full restart, the last outcomes took up to 11.9 s.** The analyzers waited for probers that were dead:
+  [deadlines.md](deadlines.md).
 - **The relay let a process through that started during its node's cut**: 8 and 7 connections, in the 0.5 s for which it
   remembered the node's processes. Asking for every thread's children at each call closed that, and stalled every node in
   the third run. Now it asks only main threads, and one look serves all waiting calls.
@@ -40,3 +40,15 @@ No run had a false alert, or lost, repeated or reordered an outcome, an alert or
 - It allowed no untrue timeout. One lost copy makes one, so it now has bounds: see the table of promises.
 - It called a link's faulty end falsely healthy when the alert was kept under the other end, and counted a fault's 10 s
   from its onset even under maintenance.
+
+## A second look at those changes
+
+Someone who had written neither the relay nor the audit read them against the promises.
+
+| change | finding | now |
+| --- | --- | --- |
+| the relay | One look for all waiting calls is sound. But a caller that had hung up before the look had no owner, and its bytes crossed the cut | such a call is held until the cut heals |
+| a notice in place of an alert | Right for those faults. But any kind of notice passed, and so would one for every rack | it must be `last_hop_loss`, and no undisturbed rack may have one |
+| bounds on untrue outcomes | The 1 s line excuses no `network_timeout`. A dead switch's drops could hide all of a quiet fault's. Calling everything undecided passed | 1 in 100,000; a bound for each fault; at most a tenth of the answered probes undecided (4.2% and 5.1% were) |
+| a link's other end | Any alert that named the switch as its peer, at any time, left neither end checked | the alert must be for that link and during the fault, and its own switch must not be healthy |
+| maintenance | As strict as the promise: the 10 s start when an alert is first allowed | unchanged |

@@ -14,7 +14,7 @@ seconds later. So each write is one transaction whose condition it destroys itse
 | intent | the epoch's fence holds a lower batch | cannot reopen a batch, nor follow a later batch or a new epoch |
 | seal | the intent exists; the seal deletes it | finds no intent, also after the seal was trimmed |
 | alert | the switch's key was put `seq - 1` times | finds a higher count |
-| coverage | the key was put as often as the writer last saw | cannot pass off an old view as fresh |
+| coverage | no view has come since the revision that the writer had seen | cannot replace a later view ([api.md](api.md)) |
 
 The starting design had a seal be create-if-absent, with a retention floor because a trimmed key can be created again.
 Using up the intent needs no floor, and leaves `open/` as just the list of batches that a survivor must finish.
@@ -86,6 +86,24 @@ stores about 6 ms of CPU. The way to a cheaper ledger is fewer, larger batches.*
 
 A seal of 1.7 million probes with 1% of exceptions scattered at random is 18.8 KB, and takes 0.2 ms to encode: gaps
 between the exceptions, a plane for each byte, zstd. Two bits a probe would be 425 KB before compression.
+
+## Where an almost idle etcd's time goes
+
+On `bench.yaml` the stores did 15 writes and 34 reads a second, and their threads woke 2,500 times a second. We guessed
+at the garbage collector; `GOGC=400` saved nothing. The API's tracker made three reads where one does, which left 23.
+Most wake-ups, we think, are Go's monitor thread, which naps for 20 µs at a time while there is work. The kernel's timer slack
+stretches those naps. One run each, in a row, in which the probers took 11.5, 11.5 and 11.6 s:
+
+| timer slack | wake-ups a second | the stores' CPU in 60 s | from a localizer's decision to a client, p50 |
+| --- | --- | --- | --- |
+| 50 µs, the default | 2,517 | 9.0 s | 8.8 ms |
+| 0.5 ms | 1,311 | 6.8 s | 9.2 ms |
+| 3 ms (chosen) | 942 | 6.2 s | 8.6 ms |
+
+Failing over is no slower: over 64 failures, the longest time without a seal after losing the leader was 1.27 s.
+
+With Larkfield's 12,000 switches and 8 probers, capped at 6 probes a second for each NIC, the stores then took 0.27 cores
+for 58 writes and 40 reads a second. The two APIs took 0.07, with no function above a tenth of it.
 
 ## Not done
 

@@ -1,0 +1,67 @@
+# When to give a batch up
+
+Every probe needs an outcome within 10 s, also when nobody is left to report on it. Then an analyzer seals its batch as
+unknown. That must not happen while the prober may still send it, and should not while a report may still come.
+The numbers are in `deadlines.py`.
+
+## The problem
+
+In one audit (seed 387962), 33,728 sampled outcomes came up to 1.9 s late, all sent around second 121. The logs were
+not kept. We suspected two failures close together, the feed, the archiver and the client. It was none of them.
+Everything is killed at second 124, and the late outcomes were the 2.5 s of probes then in flight. Two more runs on 8 cores
+held, so we ran the seed on 4, where 35,522 were late:
+
+| seconds from the restart | 8 cores | 4 cores |
+| --- | --- | --- |
+| the ledger serves | 2.7 | 4.3 |
+| the first analyzer has loaded | 3.9 | 8.0 |
+| a client has the last outcome | 9.2 | 13.9 |
+
+An analyzer cannot know how old a batch is, so after loading it waited 5 s more, for probers that were dead. And it
+looked at deadlines only once a second, as the prober looked for finished batches only twice a second.
+
+## The argument
+
+No clocks are compared. A prober counts from when it asks for the commit, and an analyzer from the answer that first lists
+the batch. The commit lies between, so the analyzer's count is never ahead of the prober's.
+
+- **Never too soon.** Nothing is sent after 2.2 s. No batch is given up before 2.3 s. (A prober that is frozen between
+  reading its clock and sending lets one bufferful go late. No deadline can prevent that.)
+- **Seldom for nothing.** The report leaves 2 s after the last probe: at 2.8 s for a watch batch, about 3.5 s for a focus
+  batch, and 4.2 s at the latest. A batch is given up at 5.0 s, unless its prober has taken a new epoch. Then no report will
+  come, and 2.3 s is enough. It is not 0, since the old process may still run on a machine that is being replaced.
+- **Never too late.** No probe leaves before the commit. From there:
+
+| at most, in seconds | a prober is lost | and the first analyzer too | everything restarts |
+| --- | --- | --- | --- |
+| until it is listed | 0.5 | 1.0 | the time to load |
+| until it is given up | 5.0 | 5.3 | 2.3 |
+| one failover of the stores, at the listing or at the seal | 1.75 | | 1.75 |
+| a follower's rest | 0.4 | 0.4 | 0.4 |
+| in all, less a few calls of some milliseconds | 7.65 | 6.7 | 4.45 and the time to load |
+
+1.75 s is the longest failover that we have [measured](ledger.md), not a bound. `tests/analyzer/test_sealer.py` puts one at
+seven points of a batch's life.
+
+## Measured
+
+The audit's worst wait on 8 cores, from the wire to a client. One run each, but two before.
+
+| | median | after a lost prober | after a full restart |
+| --- | --- | --- | --- |
+| before, seed 387962 | 2.7 s | 7.0 s | 9.2 s |
+| now, the same seed | 2.4 s | 5.7 s | 7.1 s |
+| and with a quicker start, seeds 36620, 793951 and 917921 | 2.4 s | | 6.7, 6.1 and 7.0 s |
+
+The quicker start is no garbage collection while modules load, which saves 0.1 to 0.3 s of a node's 1.7 s of CPU, and
+bytecode made at set-up.
+
+## What is left, and what was not built
+
+- **On 4 cores the full restart is still late**: 12.7 s, in a run where the analyzers and the APIs took about 10 s to load.
+  Thirteen processes load at once there. On machines of their own they would not.
+- *Listing the batches while the kernels load.* By those logs it would save 1 to 2 s, and the APIs would then be last.
+- *Waiting longer for a prober that is live.* It would leave fewer outcomes unknown on a starved machine. But a prober that
+  was cut off is live again, and its report is gone; the worst case would be back.
+- A prober also takes a new epoch when its batch numbers run out, about every two months. Some of its last 3 s of
+  outcomes will then be `insufficient_evidence`.
