@@ -109,6 +109,7 @@ def send_copies(net, now):
     for train in net.to_analyzers.trains[:trains]:
         at, size = train.offset, signed(train["size"])
         for _ in range(train["count"]):
+            expect(net.copies, in_order[np.uint32(min(place + 3 * WRITE_AHEAD, chosen - 1))])
             coming = net.copies[in_order[np.uint32(min(place + WRITE_AHEAD, chosen - 1))]]
             expect_packet(net, coming.stored, coming.bytes_at + coming.length - coming.stored)
             copy = net.copies[in_order[np.uint32(place)]]

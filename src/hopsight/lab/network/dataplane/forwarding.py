@@ -103,7 +103,7 @@ def _cross(net, here, behind, ahead, leaving_at, now):
 
 @inner
 def _coast(net, here, behind, goal, flow):
-    """Nearly every hop: an unmarked packet passes switches that do nothing but route it. Says where that ends."""
+    """Most hops: an unmarked packet passes switches that do nothing but route it. Says where that ends."""
     current, hops = net.current[0], 0
     if goal == NONE or dscp(net.frame, current.start) == net.settings[0].dscp:
         return here, behind
