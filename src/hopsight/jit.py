@@ -41,8 +41,16 @@ kernel = numba.njit(cache=True, nogil=True, error_model="numpy")
 hot = numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)
 step = numba.njit(nogil=True, error_model="numpy", _nrt=False, forceinline=True)
 
-# A step that Python never calls. With many arrays for arguments, a way in from Python takes longest to compile.
-inner = numba.njit(error_model="numpy", _nrt=False, forceinline=True, no_cpython_wrapper=True, no_cfunc_wrapper=True)
+
+def inner(function: Callable[..., Any]) -> Any:
+    """A step that Python never calls. With many arrays for arguments, a way in from Python takes longest to compile."""
+    options = {"_nrt": False, "forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+    compiled = numba.njit(error_model="numpy", **options)(function)
+    # To Numba each constant has a type of its own, so it would compile the step again for each that it is called with.
+    for_types = compiled.get_call_template
+    compiled.get_call_template = lambda given, named: for_types(tuple(map(numba.types.unliteral, given)), named)
+    return compiled
+
 
 # Numba makes a float of a sum of unsigned and signed 64-bit numbers, so unsigned fields are read through this.
 signed: Callable[[Any], int] = np.int64  # type: ignore[assignment]

@@ -19,7 +19,7 @@ SLOW_WAIT_S = 0.02
 @inner
 def _carry_some(net, prober, data, start, size, count, sent_at, now):
     """Takes up to LANE_PACKETS through the fabric, in their order. Says how many were probes."""
-    sender, packet, admitted = net.settings[0].first_prober + prober, signed(0), count
+    sender, packet, admitted = net.settings[0].first_prober + prober, 0, count
     express = count > 1 and size >= SMALLEST_PROBE_BYTES and now - sent_at < LATE_AFTER_S
     express = express and dscp(data, start) != net.settings[0].dscp
     layers = look_over(net, sender, data, start, size, count, now) if express else 0
