@@ -6,6 +6,7 @@
 Figures are from `benchmarks/lab_throughput.py` on a 32-core AMD EPYC virtual machine, over UDP trains on loopback.
 The machine was doing other work, and the same code varied by up to 2x with it, so the load average is given where
 it matters. "The mix" is 25 M small, 1 M large, 1 M tours, 0.6 M large marked and 0.3 M small marked probes a second.
+[lab-express.md](lab-express.md) tells how the data plane was later rebuilt, and has the present figures.
 
 ## The shape
 
