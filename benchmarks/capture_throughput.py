@@ -30,7 +30,8 @@ from hopsight.lab.network.model import Network
 from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.ports import Ports
 from hopsight.plan import NICS, SEGMENT, Plan
-from hopsight.prober.flight import Batch, Flights
+from hopsight.prober.flight import Flights
+from hopsight.prober.rows import Round
 from hopsight.prober.watch import CENSUS_PAYLOAD
 from hopsight.records import batch_id
 from hopsight.rehearsal import compile_kernels
@@ -50,11 +51,13 @@ def mirror_a_census(probes: int) -> tuple[Site, Plan, list[Packets]]:
     site, agenda = Site.of(fabric, Promise(), Probing(), b"a benchmark's secret"), Agenda(0.0)
     plan = Plan(0, 1, np.array([(NICS, True, CENSUS_PAYLOAD, 0, probes, 0, len(fabric.nic_address), 0, 0)], SEGMENT))
     flights = Flights(fabric, site.tours.table, site.probing, site.tokens, 0)
-    batch = Batch(BATCH, plan, b"", SLICES, flights.claim(BATCH, probes), np.inf)
+    rows = flights.claim(BATCH, plan)
+    assert rows is not None
+    sent = Round(BATCH, plan, SLICES, rows)
     ports, lots = Ports(agenda, Network(scenario, fabric)), []
     for step in range(3 * SLICES):  # and then the slowest mirror's delay
-        agenda.now, batch.sent = 0.01 * (step + 1), step
-        for packets in flights.write(batch) if step < SLICES else ():
+        agenda.now, sent.slices_sent = 0.01 * (step + 1), step
+        for packets, _ in flights.write(sent) if step < SLICES else ():
             ports.send(fabric.prober_names[0], packets)
         lots += iter(lambda: ports.receive(ANALYZER), None)
     return site, plan, lots
