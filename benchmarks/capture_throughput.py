@@ -22,7 +22,7 @@ from lab_throughput import LARKFIELD
 from hopsight.analyzer.analyzer import SHUFFLE_S
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.join import Join
-from hopsight.analyzer.process import BUFFER_BYTES
+from hopsight.analyzer.process import BUFFER_BYTES, TRAINS_AT_ONCE
 from hopsight.config import Probing, Promise
 from hopsight.lab.linux import namespaces
 from hopsight.lab.network.clos import topology_of
@@ -118,7 +118,7 @@ def main() -> None:
     compile_kernels()
     site, plan, lots = mirror_a_census(options.probes)
     wires = {
-        "UDP trains": (TrainSender(UDP_PORT).send, TrainReceiver(UDP_PORT, BUFFER_BYTES)),
+        "UDP trains": (TrainSender(UDP_PORT).send, TrainReceiver(UDP_PORT, BUFFER_BYTES, TRAINS_AT_ONCE)),
         "GRE, veth": (UplinkSender([Uplink("switch", 0, 2 << 40)]).send, Tap("analyzer", ONLY_GRE, 1, BUFFER_BYTES)),
     }
     for name, wire in wires.items():

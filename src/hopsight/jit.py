@@ -17,6 +17,7 @@ def _cache_folder() -> str:
     inlined = (
         "wire/*.py",
         "topology/*.py",
+        "memory.py",
         "plan.py",
         "prober/rows.py",
         "ring.py",

@@ -7,13 +7,15 @@ from hopsight.records import INDEX_BITS, MAX_BATCH
 from hopsight.wire.tokens import SLOTS
 
 OFFSET, COUNT, MASK = range(3)
+CACHE_LINE_BYTES = 64
 
 
 class Ring:
     """A round is known by its first probe's ID."""
 
     def __init__(self, dtype: np.dtype, capacity: int, probers: int = 1) -> None:
-        self.rows = np.zeros(capacity, dtype)
+        room = np.zeros(capacity * dtype.itemsize + CACHE_LINE_BYTES, np.uint8)
+        self.rows = room[-room.ctypes.data % CACHE_LINE_BYTES :][: capacity * dtype.itemsize].view(dtype)
         self.slots = np.zeros((probers, SLOTS, 3), np.int64)
         self._spans: dict[int, tuple[int, int]] = {}
         self._slot_of: dict[int, tuple[int, int]] = {}

@@ -22,7 +22,7 @@ from hopsight.wire.trains import Packets
 
 SHUFFLE_S, HEALTH_S, KEEP_S, LONGEST_WAIT_S = 0.015, 0.5, 7.0, 0.8
 TRACER_WAIT_S, EVIDENCE_WAIT_S = 0.012, 0.027  # for copies, once the replies are in; later ones count as lost
-READS_PER_TICK, MOST_HINTS = 256, 32
+READS_PER_TICK, MOST_HINTS = 1024, 32
 
 
 @dataclass

@@ -10,6 +10,7 @@ from collections import Counter
 import numpy as np
 
 from hopsight.jit import hot, signed, step
+from hopsight.memory import claim
 from hopsight.messages import EGRESS, LAYERS, REPLY, WHOLE
 from hopsight.plan import Plan
 from hopsight.ring import Ring, find_row
@@ -20,6 +21,7 @@ from hopsight.wire.probe import digest_as_sent, flow_check
 from hopsight.wire.tokens import slot_of
 
 TRACES_HELD = 16 << 20  # only the part in use takes memory
+AHEAD = 12  # records: a trace is fetched from memory while these are joined
 
 TRACE = np.dtype(
     [
@@ -80,7 +82,10 @@ def _start_traces(probes, first, prober_address, nic_address, nic_switch, levels
 @hot
 def join_copies(records, slots, traces, level, copies):
     joined, last_level = 0, signed(level[-1])
-    for record in records:
+    for at in range(len(records)):
+        record, coming = records[at], records[min(at + AHEAD, len(records) - 1)]
+        if coming["prober"] < len(slots):
+            claim(traces, find_row(slots, coming["prober"], signed(coming["ticket"])))
         switch, flags = record["switch"], signed(record["flags"])
         if record["prober"] >= len(slots) or not 0 <= switch < len(level):
             continue

@@ -13,12 +13,13 @@ from hopsight.wire.tap import ONLY_GRE, Tap
 from hopsight.wire.trains import TrainReceiver
 
 ECHO_S, BUFFER_BYTES = 0.05, 96 << 20  # a longer queue would only make every copy too late to use
+TRAINS_AT_ONCE = 16  # they are still in the core's own cache when they are parsed
 
 
 def open_capture(config: Config, name: str) -> Tap | TrainReceiver:
     own = config.analyzers[name]
     if not own.interface:
-        return TrainReceiver(str(own.capture), BUFFER_BYTES)
+        return TrainReceiver(str(own.capture), BUFFER_BYTES, TRAINS_AT_ONCE)
     with blaming(f"analyzers.{name}.interface"):
         group = config.probing.port + socket.if_nametoindex(own.interface)  # the same for all that share the interface
         return Tap(own.interface, ONLY_GRE, group, BUFFER_BYTES)

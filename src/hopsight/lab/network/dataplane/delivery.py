@@ -4,9 +4,9 @@ import numpy as np
 
 from hopsight.jit import inner, signed
 from hopsight.lab.network.dataplane.headers import GRE, IP_BYTES, write_ip
-from hopsight.lab.network.dataplane.memory import expect
 from hopsight.lab.network.dataplane.tables import MAX_COPY_BYTES
 from hopsight.lab.network.dataplane.waiting import RUN, expect_packet, let_go, take_due
+from hopsight.memory import expect
 from hopsight.wire.octets import copy_bytes, put16, put32, put64
 
 ANYCAST_ADDRESS, SESSION, MAC_PREFIX = 0x0A0000FE, 1, 0x0200

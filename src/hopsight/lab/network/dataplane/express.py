@@ -25,11 +25,11 @@ from hopsight.lab.network.dataplane.headers import (
     ttl,
 )
 from hopsight.lab.network.dataplane.hosts import ACK, RESET_BYTES, RST, SYN, calm_ticks
-from hopsight.lab.network.dataplane.memory import expect
 from hopsight.lab.network.dataplane.outbox import has_room, post
 from hopsight.lab.network.dataplane.routing import addressee, choose, is_only_way
 from hopsight.lab.network.dataplane.tables import ANSWERED, FIRST_ADDRESS, NONE
 from hopsight.lab.network.dataplane.truth import blame, is_recorded, is_sampled, keep
+from hopsight.memory import expect
 from hopsight.wire.octets import copy_bytes, fold, get64, put64, word_sum
 
 TIERS = 4  # of switches between a prober and a host

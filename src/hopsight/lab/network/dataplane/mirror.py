@@ -11,11 +11,11 @@ import numpy as np
 from hopsight.jit import inner
 from hopsight.lab.network.dataplane.dice import between, happens, roll, roll_many
 from hopsight.lab.network.dataplane.faults import event_in
-from hopsight.lab.network.dataplane.memory import claim, expect, take_numbers
 from hopsight.lab.network.dataplane.routing import link_to
 from hopsight.lab.network.dataplane.tables import EVENTS_PER_NODE, MIRROR_DELAY, MIRROR_LOSS, MIRROR_OFF, NONE
 from hopsight.lab.network.dataplane.truth import is_recorded
 from hopsight.lab.network.dataplane.waiting import let_go, refer, schedule, store
+from hopsight.memory import claim, expect, take_numbers
 from hopsight.wire.octets import get32
 
 CLOCK_HZ = 10_000  # ERSPAN's granularity 0

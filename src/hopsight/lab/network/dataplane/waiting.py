@@ -3,7 +3,7 @@
 import math
 
 from hopsight.jit import inner, signed
-from hopsight.lab.network.dataplane.memory import expect
+from hopsight.memory import expect
 from hopsight.wire.octets import copy_bytes, get32, put32
 
 TICK_S, WHEEL_TICKS = 0.002, 1 << 16  # so nothing waits for much over two minutes

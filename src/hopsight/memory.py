@@ -1,4 +1,4 @@
-"""Instructions that Numba does not offer."""
+"""Instructions about memory that Numba does not offer."""
 
 from llvmlite import ir
 from numba import types
