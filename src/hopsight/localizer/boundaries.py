@@ -92,17 +92,15 @@ class Path:
         return self.hops[point // 2].switch
 
     def miss_chance(self, point: int) -> float:
-        """On the high side. A point with little to go on borrows from the same switch's others."""
-        passed, missed = self.trail.passed[point], self.trail.missed[point]
+        """On the high side. A point with little to go on borrows from the same switch's others. However few replies
+        vouch for them, no more copies can have been lost than are missing from the whole burst."""
+        trail = self.trail
+        passed, missed = trail.passed[point], trail.missed[point]
         if passed < 30:
             passed, missed = self.by_switch[self.switch_at(point)]
-        return min(1.0, (missed + 3 + 2 * math.sqrt(missed)) / (passed + 3))
-
-    def miss_chance_if_numbered(self, point: int) -> float:
-        """Beside probes that the ToR was seen to number, its copies need no reply to vouch for them."""
-        if point != 2 * self._outward - 2:
-            return self.miss_chance(point)
-        return min(self.miss_chance(point), (self.trail.sent - self.trail.copies[point] + 3) / self.trail.sent)
+        vouched = (missed + 3 + 2 * math.sqrt(missed)) / (passed + 3)
+        at_most = (trail.sent - trail.copies[point] + 3) / trail.sent if 2 * trail.passed[point] < trail.sent else 1.0
+        return min(1.0, vouched, at_most)
 
     @property
     def beside_host(self) -> range:
@@ -168,7 +166,7 @@ class Path:
         further = sum(self.trail.ends[point + 1 : leg_end])
         return sum(self.lost_at[point + 1 : -1]) * self.trail.ends[point] / (further + 1)
 
-    def spill(self, reach: Reach, miss_chance: Callable[[int], float]) -> float:
+    def spill(self, reach: Reach) -> float:
         """How many probes lost further on are expected to look as if they were lost here.
 
         The host and the prober are each charged one more lost probe than they showed, since a few may hide
@@ -176,7 +174,7 @@ class Path:
         """
         expected = reach.end / (1 - reach.end)
         for point, weight in reach.points:
-            expected += self.lost_at[point] * weight / max(1 - miss_chance(point), 0.02)
+            expected += self.lost_at[point] * weight / max(1 - self.miss_chance(point), 0.02)
         return expected
 
 

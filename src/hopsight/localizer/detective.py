@@ -43,6 +43,7 @@ class Case:
     rounds: int = 0
     busy_until: float = 0.0  # its order is under way
     ordered_at: float = 0.0
+    awaited: float = 0.0  # probes. An order may come back in two parts, and must not then be followed by two.
 
 
 class Detective:
@@ -99,7 +100,8 @@ class Detective:
         self.dossier.file(path, news, blind, murky, now)
         for symptom in Symptom if trail.tag and first_look else ():
             if (case := self._cases.get((symptom, trail.tag - 1))) and case.rounds <= QUICK_ROUNDS:
-                case.busy_until = now
+                case.awaited -= trail.sent
+                case.busy_until = case.busy_until if case.awaited > 0 else now
 
     def _wait_for_late_copies(self, path: Path, now: float) -> None:
         """A burst that mattered, and was summed up before some switch's copies were in, is sent again to linger."""
@@ -223,6 +225,7 @@ class Detective:
         # Where the evidence has to wait for scarce replies, several rounds go at once.
         rounds = SCARCE_ROUNDS if slow_hosts and not clue.found.skipped and not dead else 1
         bursts = [b._replace(probes=min(rounds * b.probes, LONGEST_ROUND)) if b.flow.nic >= 0 else b for b in bursts]
+        case.awaited = sum(burst.probes for burst in bursts) / 2
         case.rounds, case.ordered_at = case.rounds + rounds, now
         case.busy_until = now + (SLOW_ROUND_S if case.rounds > QUICK_ROUNDS else ROUND_WAIT_S)
         if case.rounds > QUICK_ROUNDS and fault.gain > self._thresholds.fault:

@@ -54,11 +54,10 @@ class Dossier:
         if found.until:
             places = path.reach(found.point, lambda point: float(point < found.until)).places
             return Clue(Symptom.CORRUPTION, now, path, found, places, INNOCENT_CORRUPTION)
-        miss_chance = path.miss_chance_if_numbered if found.skipped else path.miss_chance
-        reach = path.reach(found.point, miss_chance)
+        reach = path.reach(found.point, path.miss_chance)
         if reach.end > 0.9 or (reach.end > 0.3 and not found.skipped):
             return None  # the host, or the prober, gets the benefit of the doubt
-        spill = max(path.spill(reach, miss_chance), path.spill_together(found.point))
+        spill = max(path.spill(reach), path.spill_together(found.point))
         if found.skipped:
             spill *= min(1.0, (2 * self._false_skips[path.tor] + 3) / (self._numbered[path.tor] + 1))
         places = [place for place in reach.places if place.weight >= NEGLIGIBLE]

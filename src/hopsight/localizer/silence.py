@@ -70,7 +70,7 @@ class Silence:
         """Whether loss at the promised rate, just beyond a mirror point, would stand out from lost copies."""
         reach = path.reach(point, path.miss_chance)
         telling = max(1 / SURPRISE, self._promised_loss * path.trail.sent / PURITY)
-        return reach.end < 1 and path.spill(reach, path.miss_chance) <= telling
+        return reach.end < 1 and path.spill(reach) <= telling
 
 
 def _may_have_reached_the_host(path: Path, troubled: bool, tor_miss_chance: float) -> bool:
