@@ -221,7 +221,7 @@ class Detective:
         flows = [] if dead else [trail.flow]
         bursts = [Burst(flow, probes, True, theory.switch + 1) for flow in flows]
         bursts += [Burst(flow, max(SHORTEST_ROUND, probes // 2), True, theory.switch + 1) for flow in others]
-        slow_hosts = trail.flow.nic >= 0 and self._surveyor.is_troubled(clue.path.tor)
+        slow_hosts = trail.flow.nic >= 0 and self._has_slow_host(clue.path)
         # Where the evidence has to wait for scarce replies, several rounds go at once.
         rounds = SCARCE_ROUNDS if slow_hosts and not clue.found.skipped and not dead else 1
         bursts = [b._replace(probes=min(rounds * b.probes, LONGEST_ROUND)) if b.flow.nic >= 0 else b for b in bursts]
@@ -232,6 +232,10 @@ class Detective:
             self._surveyor.unlocated_at[list(clue.switches() - {UNKNOWN})] = now
         if bursts:
             self._order(trail.prober, Order(bursts, SLOW_HOST_LOOKS_S * slow_hosts))
+
+    def _has_slow_host(self, path: Path) -> bool:
+        trail = path.trail
+        return self._surveyor.is_troubled(path.tor) and bool(trail.burst_id or 2 * trail.answered < trail.sent)
 
     def _is_by_the_way(self, clue: Clue) -> bool:
         """Whether the burst was sent for another switch's sake. A lone drop there is nearly always background loss,
