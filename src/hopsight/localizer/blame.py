@@ -17,7 +17,8 @@ from hopsight.localizer.boundaries import LIKELY, NEGLIGIBLE, UNKNOWN, Clue, Hop
 from hopsight.topology.fabric import Fabric
 
 ANY, ENTERS_FROM_BELOW, LEAVES_DOWNWARD, ACROSS, CHIP_IN, CHIP_OUT, PORT_IN, PORT_OUT = range(8)
-PENALTIES = np.array([7.0, 7.0, 7.0, 7.0, 8.0, 8.0, 12.0, 12.0])
+# Two chips must cost more than one switch and the margin, or a leaf that has two uplinks could never be named.
+PENALTIES = np.array([7.0, 7.0, 7.0, 7.0, 9.0, 9.0, 12.0, 12.0])
 LARGE_PENALTY, LARGE_BYTES = 1.0, 256
 SHARES = np.array([1e-4, 2.2e-4, 4.7e-4, 1e-3, 2.2e-3, 4.7e-3, 0.01, 0.03, 0.1, 0.3, 0.6, 1.0])
 MOST_FAULTS = 8

@@ -86,7 +86,7 @@ class Detective:
             for culprit in crossed:
                 if culprit.is_rechecked_by(path):
                     culprit.saw_recheck(path)
-        known = [culprit for culprit in crossed if culprit.explains(now)]
+        known = [culprit for culprit in crossed if culprit.explains(self._silence.first_look_at(path, now))]
         troubled = trail.flow.nic >= 0 and self._surveyor.is_troubled(path.tor)
         every = self.dossier.clues_in(path, now)
         clues, blind = self._silence.view(path, [c for c in every if not c.is_drowned], troubled, tor_miss_chance, now)

@@ -26,6 +26,9 @@ class Silence:
         self._promised_loss = promised_loss
         self._put_off: dict[int, tuple[float, set[int]]] = {}  # for each burst: since when, and which mirror points
 
+    def first_look_at(self, path: Path, now: float) -> float:
+        return self._put_off.get(path.trail.burst_id, (now,))[0]
+
     def has_seen(self, path: Path) -> bool:
         return path.trail.burst_id in self._put_off
 
@@ -56,6 +59,7 @@ class Silence:
             elif point not in waiting:
                 kept += [clue] * (not doubted)
             elif _stands_out(clue, point in weighed) and (point == tor_point or clue.symptom is Symptom.LOSS):
+                clue.at = since  # the fault may have ended since, and then clean crossings must not clear its switch
                 kept.append(clue)
                 weighed.add(point)
         if trail.burst_id:
