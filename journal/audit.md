@@ -12,6 +12,13 @@ Every run, each on 8 cores:
 | 55902, relay mended | 45 of 45, passed | outcomes 10.6 s after a full restart; counters fell; the black hole; 6 false notices |
 | 81377 | 44 of 44, passed | the black hole; another called `loss` |
 | 36620 | 44 of 44, passed | counters fell once more, after a cut; a spine's own fault began while a link's alert was open on it, and got no new one |
+| 387962 | 45 of 45, passed | outcomes up to 11.9 s after the full restart; in later runs, counters fell; no notice for the ToR without a mirror |
+| 387962 and 36620, with new deadlines and fenced views | 45 of 45 and 44 of 44, passed | a wrong chip; the same missing notice; the same spine |
+| 793951 | 42 of 42, passed | after the full restart, a ToR's notice was forgotten for a second |
+| 917921 | one alert after 14.2 s | a link's fault began 1.3 s after the end of a fault on the spine at its other end, whose alert was still open |
+| 793951, mended, and from here with twice the scouts | 42 of 42, passed | one undisturbed rack got a notice |
+| 70207 | 44 of 44, passed | nothing |
+| 332810 and 519120 | 45 of 45 and 44 of 44, passed | no notice for the ToR without a mirror; in the second, two undisturbed racks got one |
 
 No run had a false alert, or lost, repeated or reordered an outcome, an alert or an acknowledgement.
 

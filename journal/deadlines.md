@@ -52,7 +52,9 @@ The audit's worst wait on 8 cores, from the wire to a client. One run each, but 
 | before, seed 387962 | 2.7 s | 7.0 s | 9.2 s |
 | now, the same seed | 2.4 s | 5.7 s | 7.1 s |
 | and with a quicker start, seeds 36620, 793951 and 917921 | 2.4 s | | 6.7, 6.1 and 7.0 s |
+| four more runs, with twice the scouts | 2.4 s | 5.5 to 5.7 s, in the three looked at | 6.8 to 8.0 s |
 
+After a restart it is the time to load and about 2.8 s; loading took 5 s in the slowest of these.
 The quicker start is no garbage collection while modules load, which saves 0.1 to 0.3 s of a node's 1.7 s of CPU, and
 bytecode made at set-up.
 
