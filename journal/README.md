@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [join.md](join.md) | tokens that index, and copies before replies |
 | [blame.md](blame.md) | naming the switch, and every false alert that a real cluster raised |
 | [false-alarms.md](false-alarms.md) | the thresholds, derived and checked |
+| [localizer-speed.md](localizer-speed.md) | keeping up with ten times the background loss |
 | [simulator.md](simulator.md) | thousands of faults in virtual time, beside the published rule |
 | [overload.md](overload.md) | Larkfield on one machine; what gives way first |
 | [results.md](results.md) | the last runs of every drill, failures included |
