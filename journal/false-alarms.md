@@ -4,11 +4,11 @@ Under one false alert a month for 12,000 switches.
 
 ## What is tested, and how often
 
-Only marked bursts are evidence, so the number of tests follows the bursts and not the switches. At Larkfield
-about 25 M scouts a second each cross 8 switches that lose 2 in a million: 400 leads a second. About 30 lose
-another probe and are sent marked, as 4 bursts of 2,250 probes on average. Those drops were unmarked and are not
-counted again. That is 120 bursts a second, each a test of 8 hops and of its ToR in both directions together:
-2.8 billion tests a month. (A prober that asks for two more drops before it marks a lead sends fewer.)
+Only marked bursts are evidence, so the number of tests follows the bursts and not the switches. At Larkfield about
+50 M scouts a second each cross 8 switches that lose 2 in a million: 800 leads a second. `Weather.at` takes those that
+lose one more probe to be sent marked: 48 a second, as 5 bursts of 3,000. That is on the high side, since probers ask
+for two more. The unmarked drops are not counted again. At ten times the loss, leads and the localizer's orders take
+all of the allowance for marked probes.
 
 ## One test
 
@@ -19,23 +19,40 @@ A theory says that a switch drops a share *s* of some packets. With *k* drops in
 
 An alert needs G - 7 >= 17, where 7 is the cheapest kind of theory's penalty. For any one share, exp(G) is a
 supermartingale as long as the true loss is at most *r*, however the next burst is chosen. So the chance of ever
-getting there is at most exp(-24) = 3.8e-11, or 0.11 a month for each share and theory. That bound is safe but
-too loose to check anything against: it ignores the margin of 1.5, and that drops come whole.
+getting there is at most exp(-24) = 3.8e-11 from each start. That bound is safe but too loose to check anything
+against: it ignores the margin of 1.5, and that drops come whole.
 
-`lab/sim/budget.py` works the chance out instead. It carries the Poisson distribution of *k* from burst to burst,
-from a first burst with a drop, and adds up what crosses the threshold. It assumes that bursts never stop coming,
-and leaves out the narrower theories, whose penalties are 1 to 4 higher. An alert must also beat every explanation
-without that switch by 9, which only removes alarms and is left out too.
+`lab/sim/budget.py` works the chance out instead. Each drop opens a case against each switch beside it, in one
+direction and in both. The Poisson distribution of *k* is carried from round to round. The next round is the one that
+the detective would order, by its own functions, with its cross-checks; once it gives up, it is another case's burst
+that crosses the switch within 25 s, if any does. The inputs are the topology, the loss, and how many probes were sent
+for leads and for orders. Nothing is fitted to alarms. It leaves out theories of one chip or port, whose penalties are
+higher, and the test against neighbours, which only removes alarms.
 
-| threshold | predicted a month | at ten times the loss (220 bursts a second) |
-| --- | --- | --- |
-| 10 | 4.3 | 1.8 |
-| 12 | 0.22 | 0.27 |
-| 14 | 0.091 | 0.021 |
-| **17** | **0.0029** | **0.0015** |
+At 17 it predicts 0.0004 false alerts a month, and 0.0002 at ten times the loss. That leaves a factor of 2,000 for what
+it does not know: switches whose background differs, and copies that go missing together.
 
-12 would fit the budget on paper. 17 costs about one drop more, and leaves a factor of 300 for what the
-arithmetic does not know: switches whose background differs, and copies that go missing together.
+## The first arithmetic was several times too high
+
+It sent bursts of 2,250 probes for ever, and predicted 48.5, 10.0 and 1.7 alarms an hour at thresholds 0, 2 and 4,
+where 21, 1 and 1 were seen. We guessed that the reason was the detective's giving up on a case. That was wrong.
+Taking one thing at a time out of the new arithmetic, at the same load, gives these alarms an hour:
+
+| threshold | -2 | 0 | 2 | 4 |
+| --- | --- | --- | --- | --- |
+| as the detective is | 27.8 | 27.8 | 4.9 | 0.36 |
+| if it never gave up | 31.1 | 31.1 | 5.2 | 0.39 |
+| if one round's drops on a link could name an end | 27.8 | 27.8 | 5.0 | 0.38 |
+| **if it looked after every 2,250 probes** | 51.5 | 51.5 | 11.3 | 1.9 |
+| **if a threshold could be below 0** | 82.4 | 27.8 | 4.9 | 0.36 |
+
+The detective orders 6,000 to 12,000 probes at once, and from the second drop on cross-checks as well. So a third drop
+comes with thousands of clean probes, where short bursts would have stopped at the lucky moment. And a theory that does
+not pay its penalty is in no explanation, so the small test's threshold of -2 was really 0.
+
+Two things were mended after a first comparison. Spines mirror their egress, so a spine's drop has no second suspect.
+And dividing by the mean drops in a case, to count each alarm once, was too harsh at ten times the loss (64 predicted,
+90 seen); it is now the chance that no earlier drop adds to the gain. Seeds below 1000 were used for this.
 
 ## The check
 
@@ -44,24 +61,25 @@ arithmetic does not know: switches whose background differs, and copies that go 
 
 | loss | threshold | fleet hours | predicted | observed |
 | --- | --- | --- | --- | --- |
-| 2e-6 | 0 | 1 | 48.5 | 21 |
-| 2e-6 | 2 | 1 | 10.0 | 1 |
-| 2e-6 | 4 | 1 | 1.7 | 1 |
-| 2e-6 | 17 | 24 | 0.0001 | 0 |
+| 2e-6 | 0 | 2 | 78.6 | 57 |
+| 2e-6 | 1 | 2 | 42.9 | 30 |
+| 2e-6 | 2 | 2 | 12.8 | 8 |
+| 2e-6 | 3 | 2 | 6.8 | 9 |
+| 2e-5 | 0 | 0.5 | 36.0 | 35 |
+| 2e-5 | 1 | 0.5 | 21.7 | 9 |
+| 2e-5 | 2 | 0.5 | 3.3 | 4 |
+| 2e-5 | 3 | 0.5 | 0.9 | 1 |
+| 2e-6 | **17** | 24 | 0.00001 | **0** |
+| 2e-5 | **17** | 1 | 0.0000003 | **0** |
 
-The arithmetic is on the high side, by 2.6 times over the three loose runs, by ten at threshold 2, and by four
-in the small test (8.8 predicted, 2 observed). That is more
-than chance. The likely reason, not tested, is that the detective gives up on a case after a clean burst or two.
-Seeds 0 to 5 of the small test gave 2, 2, 1, 1, 2 and 1 alarms: 9 where 53 were predicted. So the arithmetic is a
-ceiling and no forecast, and the test's demand for at least a third of it cannot be met.
+That is the first run of seeds from 1000, at 11e3040, when a lead was 4 bursts of 9,000 probes in all. It took 104
+core-minutes. In all 203 alarms were predicted and 153 seen. So the arithmetic is about a third too high, which is more
+than chance and on the safe side.
 
-The fleet-day saw 500,000 background drops and took nine minutes on eight cores. No run of this length could show one alarm a month: that rests on the
-arithmetic, and on its being on the safe side where it can be checked. The trails have no stalled hosts and no
-bursts of lost copies; the `innocent` campaign in [simulator.md](simulator.md) has those.
-
-**The hour at ten times the background was not finished.** Fifteen stretches of 75 s, 0.3 fleet hours, raised no alarm,
-and took about four core-seconds for each second of the fleet. The made-up probers have no allowance, so they may overstate what the detective orders;
-if not, one localizer cannot keep up with such a fleet. On 620 switches, 30 s of it raised no alert.
+No run of this length could show one alarm a month: that rests on the arithmetic, and on its being right where it can
+be checked. The trails have no stalled hosts and no bursts of lost copies; the `innocent` campaign in
+[simulator.md](simulator.md) has those. The hour at ten times the loss could not be finished at first:
+[localizer-speed.md](localizer-speed.md).
 
 On a fabric of 18 switches with real packets, eight runs of 40 s at five and ten times the background raised no
 alert either. There the background has to be learned from few crossings.

@@ -28,7 +28,7 @@ have been shown in an alert. Orders may overdraw the probers' allowance, so they
 
 ## What it costs now
 
-On made-up trails, ten times the loss takes COSTS cores, the making of the trails included. Letters recorded from the
+On made-up trails, ten times the loss takes 0.19 cores, the making of the trails included. Letters recorded from the
 whole of Larkfield in the simulator, at ten times the loss and with faults, have many more short bursts (900 a second)
 and take 0.35 cores. Half of that is reading trails, and no line has over 10%.
 
