@@ -149,6 +149,7 @@ class Order(NamedTuple):
 
     bursts: list[Burst]
     looks_s: tuple[float, ...] = ()  # if replies or copies are late: how long after sending to sum up, each time
+    dragging: bool = False  # several rounds have not settled its case, so new leads go first
 
 
 KILLING_SHARE = 0.3  # a fault that was measured at less than this is not why a flow loses every probe

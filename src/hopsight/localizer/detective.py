@@ -22,7 +22,7 @@ from hopsight.topology.fabric import Fabric
 
 ROUND_DROPS, SHORTEST_ROUND, LONGEST_ROUND = 3, 32, 12_000
 ROUND_WAIT_S, LINGER_WAIT_S, QUICK_ROUNDS, SLOW_ROUND_S, COLD_S = 0.7, 2.5, 16, 1.0, 6.0
-MOST_LINGERING, SCARCE_ROUNDS = 48, 4
+MOST_LINGERING, SCARCE_ROUNDS, URGENT_ROUNDS = 48, 4, 4
 LATE_COPY_LOOKS_S, SLOW_HOST_LOOKS_S = (1.7,), (0.25, 1.7, 4.0, 6.2)
 
 
@@ -231,7 +231,7 @@ class Detective:
         if case.rounds > QUICK_ROUNDS and fault.gain > self._thresholds.fault:
             self._surveyor.unlocated_at[list(clue.switches() - {UNKNOWN})] = now
         if bursts:
-            self._order(trail.prober, Order(bursts, SLOW_HOST_LOOKS_S * slow_hosts))
+            self._order(trail.prober, Order(bursts, SLOW_HOST_LOOKS_S * slow_hosts, case.rounds > URGENT_ROUNDS))
 
     def _has_slow_host(self, path: Path) -> bool:
         trail = path.trail

@@ -30,7 +30,7 @@ LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
 FLOOD_SHARE, REROUTE_GAP_S = 6e-5, 0.5  # leads for each scout; background loss makes a quarter of that
 SAME_CAUSE_S = 0.3  # leads that cross one switch within this long most likely have one cause, above their racks
 # How much of an allowance each kind of need must leave. The last steps to an alert may overdraw it.
-URGENT, ORDINARY, SPARE = -0.5, 0.1, 0.5
+URGENT, CONFIRMED, ORDINARY, SPARE = -0.5, -0.3, 0.1, 0.5
 
 
 @dataclass
@@ -139,8 +139,8 @@ class Pursuit:
         self._flooded, self.urgent = self._flooded or len(self._waiting) > 4 * FLOOD, False
         focus, quick, long, lingering = Focus(), Focus(), Focus(), dict[tuple[float, ...], Focus]()
         while self._orders and len(focus.bursts) < MOST_BURSTS:
-            ordered_at, (bursts, looks_s) = self._orders.popleft()
-            reserve = SPARE if looks_s and not bursts[0].tag else URGENT
+            ordered_at, (bursts, looks_s, dragging) = self._orders.popleft()
+            reserve = SPARE if looks_s and not bursts[0].tag else ORDINARY if dragging else URGENT
             if now - ordered_at < LEAD_LIFE_S and self._pay(bursts, reserve):
                 (lingering.setdefault(looks_s, Focus(looks_s=looks_s)) if looks_s else focus).bursts.extend(bursts)
                 purpose = "cross_checks" if bursts[0].tag else "starved_racks" if looks_s else "rechecks"
@@ -224,7 +224,8 @@ class Pursuit:
         alone = now - self._crossed_at[above].max(initial=-np.inf) > SAME_CAUSE_S
         siblings = self._siblings(lead) if lead.flow.nic >= 0 and lead.loss >= self._promised_loss and alone else []
         bursts = [Burst(flow, self._length(EVIDENCE_DROPS, lead.loss)) for flow in (lead.flow, *siblings)]
-        if not self._pay(bursts, SPARE if worn or explained else ORDINARY):
+        reserve = SPARE if worn or explained else CONFIRMED if self._promised_loss <= lead.loss < 1 else ORDINARY
+        if not self._pay(bursts, reserve):
             return False
         self._marked_at[turn] = self._crossed_at[above] = now
         self._wear[turn] += 1
