@@ -11,6 +11,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [false-alarms.md](false-alarms.md) | the thresholds, derived and checked |
 | [localizer-speed.md](localizer-speed.md) | keeping up with ten times the background loss |
 | [simulator.md](simulator.md) | thousands of faults in virtual time, beside the published rule |
+| [stalled-racks.md](stalled-racks.md) | loss behind stalled hosts: looking again, and what no probe can show |
+| [quiet-beside-loud.md](quiet-beside-loud.md) | the slow tail: what takes a quiet fault's turn |
 | [overload.md](overload.md) | Larkfield on one machine; what gives way first |
 | [results.md](results.md) | the last runs of every drill, failures included |
 | [first-version.md](first-version.md) | the yardstick commit and its figures |

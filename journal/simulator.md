@@ -87,6 +87,9 @@ all named the leaf, alone or with its peer.
 
 ## Still wrong
 
+This list is from before [stalled-racks.md](stalled-racks.md) and [quiet-beside-loud.md](quiet-beside-loud.md), which say
+what is left of 1, 2 and 4.
+
 1. **Loss only at a ToR's host ports, while those hosts are stalled, with ERSPAN 1** (`quiet` seeds 20 and 22). Tours
    do not reach those ports, there are no numbers, and with no replies a missing copy cannot be told from a missing
    probe. The rack is reported as `hosts_not_answering`. The campaigns keep drawing these cases.

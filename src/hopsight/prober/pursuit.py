@@ -15,7 +15,7 @@ from hopsight.messages import Order
 from hopsight.plan import LOWEST_PORT, TRACER_TAG, Burst, Flow
 from hopsight.prober.allowance import Allowance
 from hopsight.prober.detours import detour
-from hopsight.prober.known import KnownFaults
+from hopsight.prober.known import LOUD_SHARE, KnownFaults
 from hopsight.rates import Rates
 from hopsight.records import MAX_BATCH
 from hopsight.topology.fabric import Fabric
@@ -83,8 +83,8 @@ class Pursuit:
         self._waiting: list[Lead] = []
         self._admitted_at, self._crossed_at = np.full((2, len(fabric)), -np.inf)
         self._heat = np.zeros(len(fabric))  # leads that crossed each switch lately
-        # Marked bursts at each place, of lossy flows and of dead ones: a flood of the latter must not take every turn.
-        self._marked_at, self._wear = np.full((len(fabric), 2), -np.inf), np.zeros((len(fabric), 2))
+        # Marked bursts at each place, by the flow: quiet, loud or dead. Short bursts must not take long ones' turns.
+        self._marked_at, self._wear = np.full((len(fabric), 3), -np.inf), np.zeros((len(fabric), 3))
         self._hot: set[int] = set()
         self._insisted_at: dict[int | frozenset[int], float] = {}
         self._rerouted_at = np.full(len(fabric), -np.inf)
@@ -216,7 +216,7 @@ class Pursuit:
 
     def _gather(self, lead: Lead, focus: Focus, now: float, explained: bool) -> bool:
         """Sends the flow marked, with others to the same rack: they tell a ToR's fault from its neighbours'."""
-        turn = lead.place, int(lead.loss == 1)
+        turn = lead.place, (lead.loss >= LOUD_SHARE) + (lead.loss == 1)
         worn = self._wear[turn] > 4  # such as a rack whose hosts drop a few probes all the time
         if now < self._marked_at[turn] + EVIDENCE_GAP_S * (5 if worn else 1):
             return True
@@ -265,9 +265,9 @@ class Pursuit:
         replies = int(np.count_nonzero(answered))
         lost = len(answered) - replies - int(answered[::-1].argmax())
         self._tested += replies * self.known.losing.isdisjoint(lead.path)
-        # One drop in a long burst says nothing: background loss is as likely to cause that as a fault is.
+        # One drop in a long burst may well be background loss. One or two in a glance overstate a quiet fault.
         lead.lost += lost
-        enough = 1 if len(answered) <= GLANCE or (lead.patient and not self._hot.isdisjoint(lead.path)) else 2
+        enough = 3 if len(answered) <= GLANCE else 1 if lead.patient and not self._hot.isdisjoint(lead.path) else 2
         if not replies:
             lead.loss = 1.0
         elif (

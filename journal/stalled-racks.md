@@ -1,0 +1,74 @@
+# Loss behind stalled hosts
+
+**The problem.** Tours cannot reach a ToR's host ports, so loss there shows only in probes to hosts. While those hosts
+are stalled, scouts say nothing. All 14 misses in 2,945 faults of `campaign quiet --runs 190` were of this kind. One
+fault in sixty is too few to work with, so `campaign stalled` draws only these. It missed 118 of 360.
+
+We had thought that this was a matter of ERSPAN I. It was not: 40 of the 137 faults on the way *up* were missed too,
+with every type. A burst was summed up once, after 1.7 s, when a host that answers in 0.5 to 12 s has sent a tenth of
+its replies. The other nine tenths crossed the fault unseen.
+
+## Options
+
+| option | what it would take |
+| --- | --- |
+| More probes | five to twenty times the marked probes, at hosts that are overloaded already. Worked out, not built |
+| One look, later | the first evidence comes after 6 s, and a cross-check after 12. Not built |
+| **Several looks at the same burst** | no more probes; its traces are kept for 7 s |
+| Compare rates of lost copies | finds the fault, but cannot say which probes it dropped: see below. Not built |
+
+A burst to a starved rack is now looked at after 0.25, 1.7, 4 and 6.2 s (`prober/looks.py`). Each look tells only of
+the replies that are new. A probe that vanished on the way out is weighed once, at the first look at which lost copies
+would seldom explain it (`localizer/silence.py`): at once if the ToR numbers its copies, and otherwise when enough late
+replies have vouched for the others.
+
+| `campaign stalled`, missed | before, 120 seeds | after, 200 seeds from 0 | median time, before and after |
+| --- | --- | --- | --- |
+| up | 40 of 137 | 2 of 218 | 4.8 to 6.0 s; 2.6 to 3.0 s |
+| down, ERSPAN II or III | 5 of 141 | 0 of 240 | 2.5 s; 1.2 to 1.3 s |
+| down, ERSPAN I | 73 of 82 | 84 of 142 | |
+
+Three smaller causes:
+
+- Hosts that were slow by only 50 ms answered most probes in time, so their rack counted as watched. But a NIC with a
+  slow reply raises no lead. Its probes no longer count, and such a rack gets the marked bursts. So does one whose
+  hosts drop without any delay.
+- With no egress copy and no reply at all, the burst was taken for a dead flow, and the ToR's mirror for unproven, though
+  its numbers showed both the mirror and the drops. That was 10 of 140 misses with eaten copies.
+- A mirror cannot have lost more copies than are missing from the whole burst. That bound needs no reply.
+
+## What cannot be alerted
+
+With ERSPAN I, a probe that the ToR dropped on its way to the host lacks one copy, or two, and has no reply. So does a
+probe whose copies were lost and whose host has not answered. Nothing else is known of either. If copies are lost at a
+rate *p*, and a share *u* of the probes is never answered in time, the second kind comes at *p u*, or *p² u*.
+
+At *p* = 1% and *u* = 20% that is twice a 0.1% fault. Some 200,000 marked probes would show that the rate has risen. But
+two of every three probes that the alert listed would be ones that the host dropped, which promises 2 and 3 forbid.
+Nine in ten are true only if *p u* is under a ninth of the loss. Of the 142 such faults above:
+
+| look-alikes at the last look | faults | missed |
+| --- | --- | --- |
+| up to 0.005% | 59 | 3 |
+| up to 0.011% | 10 | 8 |
+| more | 73 | 73 |
+
+This is no proof that the fault cannot be *detected*, and the two scenarios do not look the same. So the campaigns still
+draw these faults and count them as misses. `benchmarks/accuracy.py` gives them a line of their own. They are about one
+in 800 of `quiet`'s faults by the share in `stalled`, so its 99.9% holds on some seeds and not on others.
+
+## False alerts found on the way
+
+**A mirror and its hosts that choke together, for part of a burst.** `campaign innocent` has each trouble start once,
+and seldom within a burst. A harsher draw, now `campaign flicker`, starts them a hundred times. Its first form raised
+18 false alerts in 300 scenarios on the old code, and 38 with the new looks. The calm part of a burst measured 1% of
+copies lost, and the other part lost 30%, of probes that no reply vouched for.
+
+A fault drops probes all through a burst, and a mishap only in part of it. So drops on the way to a host are a clue only
+if they pass Kuiper's test for being evenly spread, at a level that costs a real fault one burst in forty. After that the
+same 300 scenarios raised none, nor did 300 of `flicker`. A first try looked only at the span of the first eight drops,
+and only short of the ToR: that is the 38.
+
+**A late look at a fault that had ended** (`quiet` seed 1322). The drops were six seconds old. The ToR's fault no longer
+explained anything, fresh probes cleared it, and its leaf was named. Such a clue is now dated from its burst's first
+look, and faults that were known then explain it. 400 scenarios of brief faults behind stalls raised no false alert after.
