@@ -8,6 +8,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [scouts.md](scouts.md) | unmarked scouts against marking everything; sweeps; what is worth marking |
 | [join.md](join.md) | tokens that index, and copies before replies |
 | [blame.md](blame.md) | naming the switch, and every false alert that a real cluster raised |
+| [claims.md](claims.md) | what an alert may claim: its probes, kind and link; firing again; false alerts found by simulation |
+| [loud-faults.md](loud-faults.md) | keeping watch beside a dead or very lossy switch |
 | [false-alarms.md](false-alarms.md) | the thresholds, derived and checked |
 | [localizer-speed.md](localizer-speed.md) | keeping up with ten times the background loss |
 | [simulator.md](simulator.md) | thousands of faults in virtual time, beside the published rule |

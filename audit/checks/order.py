@@ -12,7 +12,8 @@ def alerts_are_ordered_per_switch(record: Record) -> Findings:
     last: dict[str, dict] = {}
     for event in record.log:
         before = last.get(event["switch"], {"seq": 0, "state": "resolved"})
-        if event["seq"] != before["seq"] + 1 or event["state"] not in MAY_FOLLOW[before["state"]]:
+        another_fault = event["state"] == "firing" and any(event[p] != before.get(p) for p in ("kind", "peer", "chip"))
+        if event["seq"] != before["seq"] + 1 or not (event["state"] in MAY_FOLLOW[before["state"]] or another_fault):
             yield f"{event['switch']}: {event['state']} {event['seq']} follows {before['state']} {before['seq']}"
         last[event["switch"]] = event
     return f"{len(record.log)} events of {len(last)} switches"

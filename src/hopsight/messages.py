@@ -121,6 +121,7 @@ class Trails(NamedTuple):
     """Owner to localizers."""
 
     trails: list[Trail]
+    age_s: float = 0.0  # since their round began
 
 
 class MirrorHealth(NamedTuple):
@@ -152,7 +153,7 @@ class Order(NamedTuple):
     dragging: bool = False  # several rounds have not settled its case, so new leads go first
 
 
-KILLING_SHARE = 0.3  # a fault that was measured at less than this is not why a flow loses every probe
+KILLING_SHARE = 0.6  # a fault that was measured at less than this is not why a flow loses every probe
 
 
 class Advice(NamedTuple):

@@ -95,6 +95,7 @@ class AlertEvent(BaseModel):
     kind: Kind
     at: float  # the writer's wall clock: for people, never for ordering
     peer: str | None = None
+    maybe_wider: bool = False  # all the loss was seen on the link with `peer`, but other links were not shown clean
     chip: int | None = None
     direction: Literal["down", "up", "across", "any"] = "any"
     loss: Loss | None = None

@@ -67,7 +67,7 @@ class Analyzer:
                         self._sent, (now + wait_s + self._backlog_s * (self._backlog_s > 2 * SHUFFLE_S), sender, first)
                     )
                 case messages.Heard(first, missing, smooth) if first in self._owned:
-                    self._tell_trails(first, missing, smooth)
+                    self._tell_trails(first, missing, smooth, now)
                 case messages.Report():
                     self._seal(sender, message, now)
         while self._sent and self._sent[0][0] <= now:
@@ -122,14 +122,14 @@ class Analyzer:
         paths = tracer_paths(self._site.fabric, owned.plan, owned.traces)
         self._post.send(PROBER, prober, messages.Traced(first, paths))
 
-    def _tell_trails(self, first: int, missing: np.ndarray, smooth: bool) -> None:
+    def _tell_trails(self, first: int, missing: np.ndarray, smooth: bool, now: float) -> None:
         owned = self._owned[first]
         traces, owned.set_aside = owned.set_aside, None
         if traces is not None:
             self._unheard = max(0, self._unheard - 1)
             unanswered = _mask(missing, len(traces))
             trails = trails_of(self._site.fabric, first, owned.plan, traces, unanswered, smooth, owned.told)
-            self._tell_localizers(messages.Trails(trails))
+            self._tell_localizers(messages.Trails(trails, now - (owned.expires_at - KEEP_S)))
             if owned.told is not None:
                 owned.told = replies_seen(traces, unanswered)
 

@@ -37,6 +37,9 @@ class Board:
         for event in events:
             if event.state == "firing" and event.switch in last:
                 earlier[event.switch] = [*earlier.get(event.switch, ()), last[event.switch]][-EARLIER_ALERTS:]
+            if event.state == "resolved" and event.switch in earlier:  # and so are those that it fired again over
+                stories = earlier[event.switch]
+                earlier[event.switch] = [story + [event] * (story[-1].state != "resolved") for story in stories]
             last[event.switch] = [event] if event.state == "firing" else [*last.get(event.switch, ()), event]
         still_open = frozenset(switch for switch, story in last.items() if story[-1].state != "resolved")
         return Board(self.cursor + len(events), last, still_open, earlier)

@@ -22,7 +22,8 @@ def describe_fault(event: AlertEvent) -> str:
     }[event.kind]
     chip = f", on chip {event.chip}" if event.chip is not None else ""
     link = f", on its link with {event.peer}" if event.peer else ""
-    return f"{event.switch} {harm}{_DIRECTIONS[event.direction]}{chip}{link}"
+    wider = " and perhaps on others" if event.maybe_wider else ""
+    return f"{event.switch} {harm}{_DIRECTIONS[event.direction]}{chip}{link}{wider}"
 
 
 def describe_event(event: AlertEvent) -> str:

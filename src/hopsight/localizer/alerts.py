@@ -3,10 +3,25 @@
 from collections.abc import Callable
 from functools import partial
 
-from hopsight.messages import Clerk
+from hopsight.messages import KILLING_SHARE, Clerk
 from hopsight.records import AlertEvent, Maintenance
 
 REFRESH_S = 1.5
+
+
+def is_news(firing: AlertEvent, said: AlertEvent) -> bool:
+    """Whether it is worth firing again on a switch whose alert is open, and perhaps acknowledged. Only if it cannot be
+    the same fault seen another way: it is of another kind, or away from the link or the chip that was named."""
+    if said.kind == "down":
+        return False
+    was_killing = said.kind == "blackhole" or (said.loss is not None and said.loss.high >= KILLING_SHARE / 2)
+    worse = firing.kind == "down" or (firing.kind == "blackhole" and not was_killing)
+    other_chip = None not in (firing.chip, said.chip) and firing.chip != said.chip
+    beside = (probe.path[max(0, probe.last_point // 2 - 1) : probe.last_point // 2 + 3] for probe in firing.evidence)
+    link_only = said.peer not in (None, firing.peer) and not said.maybe_wider
+    off_link = link_only and any(not {said.peer, None} & {*near} for near in beside)
+    corrupts = firing.kind == "corruption" != said.kind  # not the other way round: a spoilt checksum looks like loss
+    return worse or other_chip or off_link or corrupts
 
 
 class AlertBook:
@@ -14,6 +29,7 @@ class AlertBook:
         self._clerk, self._changed = clerk, changed
         self.latest: dict[str, AlertEvent] = {}
         self.wanted: dict[str, AlertEvent] = {}  # events not yet known to be in the ledger
+        self._said: dict[str, list[AlertEvent]] = {}  # for each switch, its events since it last resolved
         self.in_maintenance: set[str] = set()
         self.silenced: set[str] = set()  # at fault, but with no alert because of maintenance
         self._writing: set[str] = set()
@@ -26,6 +42,11 @@ class AlertBook:
         """Its `seq` is filled in. It is dropped if another localizer makes the same change first."""
         self.wanted[event.switch] = event
         self._write()
+
+    def _is_due(self, event: AlertEvent) -> bool:
+        if event.state == "firing":
+            return all(is_news(event, said) for said in self._said.get(event.switch, ()))
+        return self.is_open(event.switch)
 
     def tick(self, now: float) -> None:
         if now >= self._refresh_at:
@@ -47,18 +68,21 @@ class AlertBook:
 
     def _learn(self, event: AlertEvent) -> None:
         if event.switch not in self.latest or event.seq > self.latest[event.switch].seq:
+            earlier = self._said.pop(event.switch, [])
+            if event.state != "resolved":
+                self._said[event.switch] = [*earlier, event]
             self.latest[event.switch] = event
             self.silenced.discard(event.switch)
             self._changed(event)
 
     def _write(self) -> None:
         for switch in sorted(self.wanted.keys() - self._writing) if self._loaded else ():
-            if self.is_open(switch) == (self.wanted[switch].state == "firing"):
+            if not self._is_due(self.wanted[switch]):
                 del self.wanted[switch]
                 continue
-            if switch in self.in_maintenance and not self.is_open(switch):
+            if switch in self.in_maintenance and self.wanted[switch].state == "firing":
                 del self.wanted[switch]
-                self.silenced.add(switch)
+                self.silenced |= set() if self.is_open(switch) else {switch}
                 continue
             seq = self.latest[switch].seq + 1 if switch in self.latest else 1
             event = self.wanted[switch].model_copy(update={"seq": seq})

@@ -16,24 +16,43 @@ class Crossings:
 
     def __init__(self, switches: int) -> None:
         self._rows, self._at = np.zeros((ROWS, COLUMNS), np.int32), np.zeros(ROWS)
-        self._earlier, self._newest, self._written = np.zeros(ROWS, np.int64), np.full(switches, -1), 0
+        self._age_s = np.zeros(ROWS, np.float32)  # how long before they were filed the probes crossed
+        self._earlier, self._newest, self.written = np.zeros(ROWS, np.int64), np.full(switches, -1), 0
         self.probes = np.zeros(switches)  # through each switch; its reader lets these fade
 
     def add(self, rows: list[tuple[int, ...]], now: float) -> None:
         new = np.array(rows, np.int32).reshape(-1, COLUMNS)
-        _append(new, now, self._written, self._rows, self._at, self._earlier, self._newest, self.probes)
-        self._written += len(rows)
+        _append(new, now, self.written, self._rows, self._at, self._earlier, self._newest, self.probes)
+        self.written += len(rows)
+        self.backdate(self.written - len(rows), 0.0)
+
+    def backdate(self, first: int, age_s: float) -> None:
+        """The rows added since `written` was `first`."""
+        start, stop = first % ROWS, first % ROWS + self.written - first
+        self._age_s[start:stop] = self._age_s[: max(0, stop - ROWS)] = age_s
 
     @property
     def complete_since(self) -> float:
         """With half of the ring to spare, for what is added before anyone asks again."""
-        return self._at[(self._written - ROWS // 2) % ROWS] if self._written > ROWS // 2 else -np.inf
+        return self._at[(self.written - ROWS // 2) % ROWS] if self.written > ROWS // 2 else -np.inf
 
     def exposure(self, theories: np.ndarray, times: np.ndarray, column: int, outward_only: bool) -> np.ndarray:
         """For each theory, a column's sum over the crossings that match it, since each of the rising `times`."""
         sums = np.zeros((len(theories), len(times)))
-        oldest = max(0, self._written - ROWS)
-        _add_up(theories, times, column, outward_only, oldest, self._rows, self._at, self._earlier, self._newest, sums)
+        oldest = max(0, self.written - ROWS)
+        _add_up(
+            theories,
+            times,
+            column,
+            outward_only,
+            oldest,
+            self._rows,
+            self._at,
+            self._age_s,
+            self._earlier,
+            self._newest,
+            sums,
+        )
         return sums
 
 
@@ -49,10 +68,10 @@ def _append(new, now, written, rows, at, earlier, newest, probes):
 
 
 @kernel
-def _add_up(theories, times, column, outward_only, oldest, rows, at, earlier, newest, sums):
+def _add_up(theories, times, column, outward_only, oldest, rows, at, age_s, earlier, newest, sums):
     """A border has a hundred theories and much of the ring, so a run of one switch's theories shares one walk."""
     heads, behind = np.empty((COLUMNS - TRAITS, BUCKETS), np.int64), np.empty(len(theories), np.int64)
-    totals, stop = np.zeros(len(theories), np.int64), 0
+    counts, totals, stop = np.zeros((len(times), len(theories)), np.int64), np.zeros(len(theories), np.int64), 0
     while stop < len(theories):
         start, switch = stop, theories[stop, 0]
         heads[:] = -1
@@ -64,9 +83,13 @@ def _add_up(theories, times, column, outward_only, oldest, rows, at, earlier, ne
         for moment in range(len(times) - 1, -1, -1):
             while following >= oldest and at[following % ROWS] >= times[moment]:
                 slot, following = following % ROWS, earlier[following % ROWS]
-                if rows[slot, OUTWARD] >= outward_only:
-                    _count(rows, slot, column, theories, heads, behind, totals)
+                after = moment  # the last of the times that is not later than the crossing
+                while age_s[slot] and after >= 0 and times[after] > at[slot] - age_s[slot]:
+                    after -= 1
+                if after >= 0 and rows[slot, OUTWARD] >= outward_only:
+                    _count(rows, slot, column, theories, heads, behind, counts[after])
             for number in range(start, stop):
+                totals[number] += counts[moment, number]
                 sums[number, moment] = totals[number]
 
 

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, field
 from itertools import product
 
-from hopsight.localizer.boundaries import AFTER, BEFORE, LIKELY, Clue, Hop, Path, Symptom
+from hopsight.localizer.boundaries import AFTER, BEFORE, LIKELY, UNKNOWN, Clue, Hop, Path, Symptom
 from hopsight.localizer.rechecks import rechecks_of
 from hopsight.messages import KILLING_SHARE
 from hopsight.plan import Flow
@@ -25,8 +25,9 @@ class Culprit:
     switch: int
     share: float  # of the probes in flows that it harms
     losing_at: float
-    harms: set[tuple[int, bool, bool]]  # see Finding.harms
-    peer: int | None = None
+    harms: set[tuple[int, bool, bool]]  # see Finding.harms; none if only links are bad
+    peers: set[int]  # the far ends of its bad links
+    corrupts: bool = False
     recheck: list[tuple[int, Flow]] = field(default_factory=list)  # none for a switch that may not be named
     belief: float = MOST_BELIEF
     clean_probes: int = 0
@@ -39,20 +40,23 @@ class Culprit:
         share = alert.loss.estimate if alert.loss and alert.kind in ("loss", "corruption") else 1.0
         flows = rechecks_of(fabric, alert)
         sides = {True: {BEFORE}, False: {AFTER}, None: {BEFORE, AFTER}}[alert.eats_copies]
-        harms = set(product(sides, (False, True), (False, True)))
-        return cls(fabric.number[alert.switch], share, now, harms, fabric.number.get(alert.peer or ""), flows)
+        peers = {fabric.number[alert.peer]} if alert.peer in fabric.number else set()
+        harms = set() if peers and not alert.maybe_wider else set(product(sides, (False, True), (False, True)))
+        return cls(fabric.number[alert.switch], share, now, harms, peers, alert.kind == "corruption", flows)
 
     @property
     def kills(self) -> bool:
         return self.share >= KILLING_SHARE
 
     def strikes(self, hop: Hop, side: int) -> bool:
-        far_end = hop.switch == self.peer and self.switch == (hop.following if side == AFTER else hop.source)
-        return far_end or (hop.switch == self.switch and (side, hop.from_below, hop.to_below) in self.harms)
+        if hop.switch != self.switch:
+            return hop.switch in self.peers and self.switch == (hop.following if side == AFTER else hop.source)
+        on_link = any(end in self.peers or (end == UNKNOWN and self.peers) for end in (hop.source, hop.following))
+        return on_link or (side, hop.from_below, hop.to_below) in self.harms
 
     def weight_in(self, clue: Clue) -> float:
         """The chance that a probe which this fault dropped would leave that clue."""
-        if clue.symptom is Symptom.DEAD_FLOW and not self.kills:
+        if not {Symptom.DEAD_FLOW: self.kills, Symptom.CORRUPTION: self.corrupts}.get(clue.symptom, True):
             return 0.0
         return max((chance for at, side, chance in clue.places if self.strikes(clue.path.hops[at], side)), default=0.0)
 

@@ -11,7 +11,7 @@ from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
 from hopsight.localizer.dossier import Dossier
 from hopsight.localizer.experiments import cross_checks
-from hopsight.localizer.kinds import kind_of
+from hopsight.localizer.kinds import PATIENCE_S, kind_of
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.silence import Silence
 from hopsight.localizer.verdict import LEAST_PROBES, SURE, Finding, Thresholds, decide
@@ -21,6 +21,7 @@ from hopsight.records import Kind
 from hopsight.topology.fabric import Fabric
 
 ROUND_DROPS, SHORTEST_ROUND, LONGEST_ROUND = 3, 32, 12_000
+STALE_S = 0.2  # a round that is older when it is summed up may have been overtaken by others
 ROUND_WAIT_S, LINGER_WAIT_S, QUICK_ROUNDS, SLOW_ROUND_S, COLD_S = 0.7, 2.5, 16, 1.0, 6.0
 MOST_LINGERING, SCARCE_ROUNDS, URGENT_ROUNDS = 48, 4, 4
 LATE_COPY_LOOKS_S, SLOW_HOST_LOOKS_S = (1.7,), (0.25, 1.7, 4.0, 6.2)
@@ -61,11 +62,12 @@ class Detective:
         self.dossier, self.culprits = Dossier(fabric, mirrors), dict[int, Culprit]()
         self._cases: dict[tuple[Symptom, int], Case] = {}
         self._due: dict[tuple[Symptom, int], None] = {}  # to be weighed, in order of arrival
+        self._dying_since: dict[int, float] = {}
         self._lingering: dict[Flow, float] = {}
         self._silence = Silence(surveyor.promised_loss)
         self._random = Random(0)
 
-    def read(self, trails: list[Trail], now: float) -> None:
+    def read(self, trails: list[Trail], now: float, age_s: float = 0.0) -> None:
         """The bursts of one round. They were sent side by side, so its tours show how the mirrors did meanwhile."""
         paths = [Path(self._fabric, trail, self._mirrors.is_dark) for trail in trails]
         controls: dict[int, float] = {}
@@ -73,10 +75,14 @@ class Detective:
             for at, hop in enumerate(tour.hops):
                 if hop.switch >= self._fabric.first_tor:
                     controls[hop.switch] = max(controls.get(hop.switch, 0.0), tour.miss_chance(2 * at))
-        for path in paths:
-            self._read(path, controls.get(path.tor, 1.0), now)
+        self._mirrors.note_life(paths, now - age_s)
+        first = self.dossier.crossings.written
+        clues = sum(self._read(path, controls.get(path.tor, 1.0), now) for path in paths)
+        if age_s > STALE_S and not clues:  # or probes sent before a fault began would clear its switch
+            self.dossier.crossings.backdate(first, age_s)
 
-    def _read(self, path: Path, tor_miss_chance: float, now: float) -> None:
+    def _read(self, path: Path, tor_miss_chance: float, now: float) -> int:
+        """Returns how many clues it filed."""
         trail = path.trail
         crossed = [self.culprits[switch] for switch in path.by_switch.keys() & self.culprits.keys()]
         if first_look := not self._silence.has_seen(path):
@@ -102,6 +108,7 @@ class Detective:
             if (case := self._cases.get((symptom, trail.tag - 1))) and case.rounds <= QUICK_ROUNDS:
                 case.awaited -= trail.sent
                 case.busy_until = case.busy_until if case.awaited > 0 else now
+        return len(news)
 
     def _wait_for_late_copies(self, path: Path, now: float) -> None:
         """A burst that mattered, and was summed up before some switch's copies were in, is sent again to linger."""
@@ -169,6 +176,10 @@ class Detective:
     def _settle(self, finding: Finding, now: float) -> bool:
         """Names the switch if it was in view, and otherwise only remembers that the loss is there."""
         switch, since, mirrors = finding.switch, finding.clues[0].at, self._mirrors
+        if finding.symptom is Symptom.DEAD_FLOW:
+            self._dying_since[switch] = since
+        elif now - self._dying_since.get(switch, -math.inf) < PATIENCE_S:
+            return False  # a burst that was under way when the switch died looks like loss
         if finding.rests_on_clean_probes and not finding.is_still_happening(now):
             return False
         shown = finding.in_view
@@ -190,8 +201,12 @@ class Detective:
         if not (kind := kind_of(finding, mirrors, self._surveyor.carrying[switch], now)):
             return False
         share = 1.0 if finding.symptom is Symptom.DEAD_FLOW else finding.share
-        culprit = self.culprits.setdefault(switch, Culprit(switch, share, now, set(), finding.peer))
-        culprit.harms |= finding.harms
+        culprit = self.culprits.setdefault(switch, Culprit(switch, share, now, set(), set()))
+        if finding.peer is None or finding.maybe_wider:
+            culprit.harms |= finding.harms
+        if finding.peer is not None:
+            culprit.peers.add(finding.peer)
+        culprit.corrupts |= finding.symptom is Symptom.CORRUPTION
         culprit.share, culprit.belief, culprit.losing_at, culprit.clean_probes = share, MOST_BELIEF, now, 0
         culprit.inherited = False
         self.dossier.close(switch, share)

@@ -19,17 +19,18 @@ MEMORY_S, MOST_CLUES = 25.0, 96
 PRIOR_LOSS, PRIOR_CROSSINGS, BACKGROUND_MARGIN, BACKGROUND_S = 2e-6, 2e6, 1.5, 300.0
 INNOCENT_CORRUPTION, INNOCENT_DEAD_FLOW, INNOCENT_DEAD_END, DEAD_END_WAIT_S = 1e-6, 1e-4, 0.02, 3.0
 BACKGROUND_SLACK = 0.9  # a switch is cleared against a lower background, so that it stays so while that wavers
+MANY_DEAD_ENDS = 3  # flows that end at so many siblings at once more likely die at a neighbour that they share
 LEAST_SHARE = 5  # times the background; a switch that loses less is not at fault
 
 
 class Dossier:
     def __init__(self, fabric: Fabric, mirrors: Mirrors) -> None:
         self._fabric, self._mirrors, self.traits = fabric, mirrors, trait_reader(fabric)
-        self._crossings = Crossings(len(fabric))
+        self.crossings = Crossings(len(fabric))
         self._clues: defaultdict[int, list[Clue]] = defaultdict(list)
-        self._lost, self._crossed = np.zeros(len(fabric)), self._crossings.probes
+        self._lost, self._crossed = np.zeros(len(fabric)), self.crossings.probes
         self._numbered, self._false_skips = np.zeros((2, len(fabric)))
-        self._background = PRIOR_LOSS
+        self._background, self._dead_end_at = PRIOR_LOSS, np.full(len(fabric), -np.inf)
         self._blameless: dict[tuple[Symptom, int], float] = {}  # as long as the background is at least this
 
     # Reading trails
@@ -75,6 +76,8 @@ class Dossier:
         shadow = shadow - sure
         if dead:  # how far it could have got is not known yet, so beyond its end each inquiry counts it afresh
             shadow |= set(range(dead.found.point + 1, 2 * len(path.hops)))
+            if UNKNOWN in dead.likely:
+                self._dead_end_at[list(dead.possible)] = now
         entered = [0 if place in shadow else probes for place, probes in enumerate(path.entered(clues))]
         shadow |= murky - sure
         counted = [0 if dead or place in shadow else probes for place, probes in enumerate(entered)]
@@ -83,7 +86,7 @@ class Dossier:
             if hop.switch >= 0 and (before or after):
                 counts = *counted[2 * at : 2 * at + 2], before > 0, after > 0
                 rows.append((hop.switch, *counts, hop.outward, large and hop.outward, *self.traits(hop)))
-        self._crossings.add(rows, now)
+        self.crossings.add(rows, now)
         for clue in clues:
             if clue.symptom is Symptom.LOSS:  # with no crossings to set against it, a theory there would cost nothing
                 clue.places = [place for place in clue.places if 2 * place.hop + place.side not in shadow]
@@ -122,7 +125,7 @@ class Dossier:
                 self._clues[other] = [kept for kept in self._clues[other] if kept is not clue]
 
     def age(self, now: float, seconds: float) -> None:
-        oldest = max(now - MEMORY_S, self._crossings.complete_since)
+        oldest = max(now - MEMORY_S, self.crossings.complete_since)
         for switch in [switch for switch, clues in self._clues.items() if not clues or clues[0].at < oldest]:
             self._clues[switch] = [clue for clue in self._clues[switch] if clue.at >= oldest]
             if not self._clues[switch]:
@@ -182,7 +185,7 @@ class Dossier:
         innocent = np.array([clue.innocent + background * clue.healthy_switches for clue in clues])
         column = FLOWS if symptom is Symptom.DEAD_FLOW else PROBES
         # A reset has no payload to corrupt.
-        exposure = partial(self._crossings.exposure, column=column, outward_only=symptom is Symptom.CORRUPTION)
+        exposure = partial(self.crossings.exposure, column=column, outward_only=symptom is Symptom.CORRUPTION)
         return Inquiry(clues, innocent, suspects, self.traits, exposure, LEAST_SHARE * background)
 
     def _reread(self, clue: Clue, known: set[int], now: float) -> Clue | None:
@@ -203,8 +206,12 @@ class Dossier:
         if not before or now - clue.at < DEAD_END_WAIT_S:
             return None
         last = path.hops[before[-1].hop]
+        onward, back = (self._fabric.below, self._fabric.above)[:: 1 if last.to_below else -1]
+        siblings = back[onward[last.switch][0]] if onward[last.switch] else []
+        if np.count_nonzero(now - self._dead_end_at[siblings] < 2 * DEAD_END_WAIT_S) >= MANY_DEAD_ENDS:
+            return None
         innocent = INNOCENT_DEAD_FLOW
-        for candidate in (self._fabric.below if last.to_below else self._fabric.above)[last.switch]:
+        for candidate in onward[last.switch]:
             dead = [old.switches() for old in self._clues.get(candidate, ()) if old.symptom is Symptom.DEAD_FLOW]
             rivals = [switches for switches in dead if UNKNOWN not in switches]
             if candidate in known or self._mirrors.is_dark(candidate):

@@ -17,9 +17,7 @@ def kind_of(finding: Finding, mirrors: Mirrors, carrying: bool, now: float) -> K
     if finding.symptom is not Symptom.DEAD_FLOW:
         return "corruption" if finding.symptom is Symptom.CORRUPTION else "loss"
     patient = now - finding.clues[0].at < PATIENCE_S
-    # A burst that was summed up after the first clue may have been sent before the fault. A cross-check was not.
-    checked_at = next((clue.at for clue in reversed(finding.clues) if clue.path.trail.tag), finding.clues[-1].at)
-    if not mirrors.shown(finding.switch, checked_at):
+    if not mirrors.shown(finding.switch, max(finding.clues[0].at, now - PATIENCE_S)):
         if not carrying:
             return "down"
         if patient:

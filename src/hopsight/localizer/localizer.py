@@ -95,10 +95,11 @@ class Localizer:
 
     def _read(self, sender: str, message: tuple, now: float) -> None:
         match message:
-            case messages.Trails(trails):
+            case messages.Trails(trails, age_s):
                 self.counters["trails"] += len(trails)
                 switches = len(self._site.fabric)
-                self._detective.read([trail for trail in trails if trail.sent and max(trail.switches) < switches], now)
+                trails = [trail for trail in trails if trail.sent and max(trail.switches) < switches]
+                self._detective.read(trails, now, age_s)
             case messages.MirrorHealth() if len(message.copies) == len(self._site.fabric):
                 self._mirrors.count(message, now)
                 self._publisher.hear(sender, message.counters)

@@ -13,7 +13,7 @@ LOSSY_SHARE, TELLING_PASSES = 0.6, 16
 class Mirrors:
     def __init__(self, fabric: Fabric) -> None:
         self._declared = fabric.erspan > 0
-        self._heard_at, self._clear_at, self._murky_at = np.full((3, len(fabric)), -np.inf)
+        self._heard_at, self._clear_at, self._murky_at, self._shown_at = np.full((4, len(fabric)), -np.inf)
         self._passed, self._missed = np.zeros((2, len(fabric)))
         self.silent = np.ones(len(fabric), bool)
         self.bypassed = np.zeros(len(fabric), bool)  # packets have crossed it since it fell silent
@@ -29,6 +29,15 @@ class Mirrors:
                 (self._murky_at if missed > 0.45 * passed else self._clear_at)[switch] = now
         if (dead_at := path.dead_at) is not None and dead_at >= 0 and path.trail.copies[dead_at] > path.trail.sent / 2:
             self._clear_at[path.switch_at(dead_at)] = now
+
+    def note_life(self, paths: list[Path], sent_at: float) -> None:
+        shown = [
+            path.switch_at(point)
+            for path in paths
+            for point in path.points
+            if 4 * path.trail.copies[point] > path.trail.sent
+        ]
+        self._shown_at[shown] = np.maximum(self._shown_at[shown], sent_at)
 
     def age(self, now: float, seconds: float, carrying: np.ndarray) -> None:
         self._passed *= np.exp(-seconds / MEMORY_S)
@@ -53,8 +62,8 @@ class Mirrors:
         return switch >= 0 and self._clear_at[switch] >= since > self._murky_at[switch]
 
     def shown(self, switch: int, since: float) -> bool:
-        """Whether a burst has had copies from it since then. `heard` also counts stragglers sent long before."""
-        return self._clear_at[switch] >= since
+        """Whether a burst sent since then has had a fair share of its copies. `heard` also counts stragglers."""
+        return self._shown_at[switch] >= since
 
     def heard(self, switch: int, since: float) -> bool:
         return self._declared[switch] and max(self._heard_at[switch], self._clear_at[switch]) >= since

@@ -37,6 +37,7 @@ class Finding:
     chip: int | None
     clues: list[Clue]  # those that the fault caused, almost surely
     margin: float
+    maybe_wider: bool = False  # than the link with `peer`
 
     @property
     def crossed(self) -> float:
@@ -142,8 +143,10 @@ def decide(
         ends, key=lambda end: inquiry.explain(inquiry.about(end) & wider, inquiry.penalty / 100, 1)[0]
     )
     narrow = (inquiry.about(switch) | inquiry.about(peer)) & (inquiry.trait >= blame.CHIP_IN)
-    if sightings < STALLED_SIGHTINGS and worth(narrow) < thresholds.detail:
+    is_narrow = worth(narrow) >= thresholds.detail
+    if sightings < STALLED_SIGHTINGS and not is_narrow:
         return None
     if (margin := worth(inquiry.about(switch) | inquiry.port_to(peer, switch))) < thresholds.switch:
         return None
-    return Finding(inquiry, fault, switch, peer, fabric.chips.get(switch, {}).get(peer), clues, margin)
+    chip = fabric.chips.get(switch, {}).get(peer) if is_narrow else None
+    return Finding(inquiry, fault, switch, peer, chip, clues, margin, maybe_wider=not is_narrow)

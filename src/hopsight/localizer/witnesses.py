@@ -14,7 +14,7 @@ from hopsight.localizer.verdict import LEAST_PROBES, Finding
 
 MOST_PROBES = 40
 RIVAL_PENALTY = 4.0  # less than any theory's: faults come in clusters, and to leave a probe off a list costs nothing
-MOST_DOUBT = 0.02
+MOST_DOUBT, SAME_RIVAL = 0.02, 0.05
 
 
 class Witness(NamedTuple):
@@ -34,7 +34,11 @@ def witnesses(finding: Finding, clues: list[Clue]) -> list[Witness]:
         is_sure = doubt_of[id(witness.clue)] <= MOST_DOUBT and rivals.isdisjoint(others)
         (chosen if is_sure else spare).append(witness)
         rivals |= others if is_sure else set()
-    return (chosen + spare)[: min(max(len(chosen), LEAST_PROBES), MOST_PROBES)]
+    while spare and len(chosen) < LEAST_PROBES:
+        spare.sort(key=lambda witness: doubt_of[id(witness.clue)] + SAME_RIVAL * len(witness.clue.likely & rivals))
+        chosen.append(spare.pop(0))
+        rivals |= chosen[-1].clue.likely - {finding.switch, finding.peer}
+    return chosen[:MOST_PROBES]
 
 
 def _doubts(finding: Finding) -> np.ndarray:

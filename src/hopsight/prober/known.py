@@ -13,7 +13,7 @@ class KnownFaults:
         self._fabric, share_of = fabric, dict(shares)
         self.losing = set(share_of)
         self._killing = [switch for switch, share in share_of.items() if share >= KILLING_SHARE]
-        self.any_loud = any(share >= LOUD_SHARE for share in share_of.values())
+        self.loud = [switch for switch, share in share_of.items() if share >= LOUD_SHARE]
 
     def explains_loss(self, path: list[int]) -> bool:
         return not self.losing.isdisjoint(path)

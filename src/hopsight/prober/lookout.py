@@ -50,6 +50,12 @@ class Lookout:
             self.vanished_trains += int(((lengths >= SHORTEST_TRAIN) & (suspects["target"] >= 0)).sum())
         return suspects.copy(), max(0, found - MOST_SUSPECTS)
 
+    def thinned(self, suspects: np.ndarray, loud: list[int]) -> np.ndarray:
+        """Of the tours that were lost through a loud known fault, one a slice is enough to look behind it."""
+        tours = np.flatnonzero(suspects["target"] < 0)
+        through = np.isin(self._tours[-1 - suspects["target"][tours], WAYPOINTS:], loud).any(axis=1)
+        return np.delete(suspects, tours[through][1:])
+
     def flow(self, target: int, port: int, payload: int) -> Flow:
         if target >= 0:
             return Flow(port, payload, target)

@@ -276,6 +276,8 @@ class Prober:
     def _look_over(self, sent: Round, now: float) -> None:
         suspects, overflow = self._lookout.look_over(sent, now)
         sent.looked_over, self._watched_s = sent.looked_over + 1, self._watched_s + sent.slice_s
+        if self._pursuit.swamped:
+            suspects = self._lookout.thinned(suspects, self._pursuit.known.loud)
         taken = suspects[:: len(suspects) // MOST_SUSPECTS + 1]
         self._pursuit.shed(overflow + len(suspects) - len(taken))
         for _, target, port, payload in taken.tolist():

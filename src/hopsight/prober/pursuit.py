@@ -83,8 +83,8 @@ class Pursuit:
         self._waiting: list[Lead] = []
         self._admitted_at, self._crossed_at = np.full((2, len(fabric)), -np.inf)
         self._heat = np.zeros(len(fabric))  # leads that crossed each switch lately
-        # Marked bursts at each place, by the flow: quiet, loud or dead. Short bursts must not take long ones' turns.
-        self._marked_at, self._wear = np.full((len(fabric), 3), -np.inf), np.zeros((len(fabric), 3))
+        # Marked bursts at each place, by the flow: quiet, loud, dead, or a dead tour. None may take another's turns.
+        self._marked_at, self._wear = np.full((len(fabric), 4), -np.inf), np.zeros((len(fabric), 4))
         self._hot: set[int] = set()
         self._insisted_at: dict[int | frozenset[int], float] = {}
         self._rerouted_at = np.full(len(fabric), -np.inf)
@@ -216,7 +216,7 @@ class Pursuit:
 
     def _gather(self, lead: Lead, focus: Focus, now: float, explained: bool) -> bool:
         """Sends the flow marked, with others to the same rack: they tell a ToR's fault from its neighbours'."""
-        turn = lead.place, (lead.loss >= LOUD_SHARE) + (lead.loss == 1)
+        turn = lead.place, (lead.loss >= LOUD_SHARE) + (lead.loss == 1) * (1 + (lead.flow.nic < 0))
         worn = self._wear[turn] > 4  # such as a rack whose hosts drop a few probes all the time
         if now < self._marked_at[turn] + EVIDENCE_GAP_S * (5 if worn else 1):
             return True
@@ -287,7 +287,7 @@ class Pursuit:
         worth = (self._taken + 4) / (self._taken + self._shed + 4) + self._tested / (self._watch_rate * seconds)
         self.followed += (min(2.0 if self._flooded else 1.0, worth) - self.followed) * min(1.0, seconds / 1.5)
         self._flooded = self._taken + self._shed > seconds * (FLOOD + FLOOD_SHARE * self._watch_rate)
-        self.swamped = self.known.any_loud and (self.swamped or self._shed > seconds * FLOOD)
+        self.swamped = bool(self.known.loud) and (self.swamped or self._shed > seconds * FLOOD)
         self._taken = self._shed = self._tested = 0
         level, warm = self._fabric.level, self._heat > 0.1
         usual = (np.bincount(level, self._heat) / np.maximum(np.bincount(level, warm), 1))[level]

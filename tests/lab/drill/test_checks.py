@@ -157,6 +157,7 @@ BREAKAGES: list[tuple[object, str, Callable[[Record], object]]] = [
     (coverage, "for each ToR called healthy", lambda r: put(r.wire.sent_at, slice(None, None, 2), -5)),
     (ordering, "first reading", lambda r: r.alerts.reverse()),
     (ordering, "first reading", lambda r: r.alerts.append(r.alerts[-1])),
+    (ordering, "first reading", lambda r: change(r.alerts, 2, state="firing")),
     (ordering, "second reading", lambda r: change(r.final_alerts, 0, state="resolved")),
     (ordering, "#3 was lost", lambda r: r.final_alerts.pop()),
     (ordering, "#1 changed", lambda r: change(r.final_alerts, 0, evidence=[])),

@@ -65,9 +65,9 @@ def test_a_very_bad_link_is_not_pinned_on_its_sound_end_alone() -> None:
 
 
 def test_loss_of_nearly_everything_is_not_pinned_on_the_switches_that_few_probes_reach() -> None:
-    heavy = {"at": 1, "kind": "loss", "switch": "leaf-1-1", "rate": 0.96, "direction": "down", "min_bytes": 1000}
+    heavy = {"at": 1, "kind": "loss", "switch": "tor-1-1", "rate": 0.93, "direction": "down", "min_bytes": 1000}
     record = Simulation(scenario_of(heavy, duration=4, leaves_per_pod=4)).run()
-    assert [alert.switch for alert in record.firing] == ["leaf-1-1"]
+    assert [alert.switch for alert in record.firing] == ["tor-1-1"]
 
 
 def test_a_dead_tor_with_more_clues_than_its_file_holds_is_named_once_and_resolves() -> None:
@@ -91,6 +91,50 @@ def test_a_black_hole_that_looks_like_the_hosts_leaves_its_tor_not_healthy(rate:
     during = [row for row in record.coverage if 11 < row.seen_at - record.run.started_at < 20]
     assert during and all(list(row.partial) == ["tor-1-2"] for row in during)
     assert not record.firing
+
+
+@pytest.mark.parametrize("leaf_fault", [{"kind": "loss", "rate": 0.002}, {"kind": "blackhole", "rate": 0.02}])
+def test_a_known_fault_on_a_leaf_does_not_excuse_flows_that_die_before_they_reach_it(leaf_fault: dict) -> None:
+    hole = {"at": 3, "kind": "blackhole", "switch": "tor-1-2", "rate": 0.05, "direction": "up", "eats_mirror": True}
+    events = leaf_fault | {"at": 0, "switch": "leaf-1-0"}, hole | {"expect": "either"}
+    record = Simulation(scenario_of(*events, duration=13, leaves_per_pod=4)).run()
+    assert all("tor-1-2" in row.partial for row in record.coverage if 10 <= row.seen_at <= 13)
+    assert [alert.switch for alert in record.firing] == ["leaf-1-0"]
+
+
+def test_a_dead_switch_is_called_down_though_its_last_copies_straggle_in() -> None:
+    slow = {"at": 0, "kind": "mirror_delay", "switch": "leaf-1-0", "delay_ms": [0, 3000]}
+    record = Simulation(scenario_of(slow, {"at": 2, "kind": "switch_down", "switch": "leaf-1-0"}, duration=7)).run()
+    assert [(alert.switch, alert.kind) for alert in record.firing] == [("leaf-1-0", "down")]
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "kinds"),
+    [
+        ({"kind": "loss", "rate": 0.001}, {"kind": "switch_down"}, ["loss", "down"]),
+        ({"kind": "loss", "rate": 0.001}, {"kind": "corruption", "rate": 0.05}, ["loss", "corruption"]),
+        ({"kind": "loss", "rate": 0.001}, {"kind": "loss", "rate": 0.002, "direction": "up"}, ["loss"]),
+    ],
+)
+def test_an_open_alert_fires_again_only_for_another_kind_of_fault(first: dict, second: dict, kinds: list[str]) -> None:
+    events = first | {"at": 0, "switch": "leaf-1-0"}, second | {"at": 4, "switch": "leaf-1-0"}
+    record = Simulation(scenario_of(*events, duration=10)).run()
+    assert [(alert.switch, alert.seq, alert.kind) for alert in record.alerts] == [
+        ("leaf-1-0", seq, kind) for seq, kind in enumerate(kinds, 1)
+    ]
+
+
+def test_a_second_bad_link_of_a_switch_is_alerted_while_the_first_is_open() -> None:
+    link = {"kind": "loss", "peer": "leaf-1-0", "rate": 0.05, "eats_mirror": True}
+    events = link | {"at": 0, "switch": "tor-1-0"}, link | {"at": 4, "switch": "tor-1-2"}
+    assert not simulate(scenario_of(*events, duration=14, leaves_per_pod=3)).problems
+
+
+def test_the_fleet_stays_watched_beside_a_dead_spine() -> None:
+    fabric = {"pods": 6, "tors_per_pod": 24, "leaves_per_pod": 4, "borders": 4}
+    down = {"at": 0, "kind": "switch_down", "switch": "spine-1-1"}
+    quiet = {"at": 6, "kind": "loss", "switch": "tor-2-5", "rate": 0.001}
+    assert not simulate(scenario_of(down, quiet, duration=13, **fabric)).problems
 
 
 def test_a_small_black_hole_is_found_where_no_copy_shows_the_next_hop() -> None:

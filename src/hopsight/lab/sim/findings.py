@@ -8,10 +8,11 @@ import numpy as np
 from hopsight.lab.drill.checks import coverage, detection, evidence, hosts
 from hopsight.lab.drill.record import Alert, Fault, Record, blames
 from hopsight.lab.scenario import HostTrouble, Scenario, SwitchFault
+from hopsight.lab.sim import details
 from hopsight.lab.sim.draws import at_host_ports
 from hopsight.localizer.silence import PURITY
 
-CHECKS = (evidence.check, hosts.check, detection.check, coverage.check)
+CHECKS = (evidence.check, details.check, hosts.check, detection.check, coverage.check)
 
 
 @dataclass(frozen=True)
@@ -30,9 +31,9 @@ class Timing:
     def __str__(self) -> str:
         fields = self.fault.model_dump(exclude_defaults=True, exclude={"kind", "switch", "at"})
         found = f"{self.seconds:6.2f} s  {self.named}" if self.named else "   never" if self.required else "   (none)"
-        details = " ".join(f"{name}={value}" for name, value in fields.items())
+        given = " ".join(f"{name}={value}" for name, value in fields.items())
         surge = f"  (its hosts are stalled{', and no probe can show it' * self.unwitnessed})" * self.behind_surge
-        return f"at {self.fault.at:6.1f}  {self.fault.kind} on {self.fault.switch} ({details}): {found}{surge}"
+        return f"at {self.fault.at:6.1f}  {self.fault.kind} on {self.fault.switch} ({given}): {found}{surge}"
 
 
 @dataclass(frozen=True)

@@ -32,10 +32,14 @@ def check(record: Record) -> Iterator[str]:
 
 
 def _in_order(alerts: list[Alert], reading: str) -> Iterator[str]:
-    """The feed has a cursor, so even an unchanged repeat is out of order."""
+    """The feed has a cursor, so even an unchanged repeat is out of order. An open alert may fire again only for
+    another kind of fault, link or chip."""
     last: dict[str, tuple[int, str | None]] = defaultdict(lambda: (0, None))
+    faults: defaultdict[str, set[tuple]] = defaultdict(set)  # what each switch has fired for since it last resolved
     for alert in alerts:
-        seq, state = last[alert.switch]
-        if alert.seq != seq + 1 or alert.state not in MAY_FOLLOW[state]:
+        (seq, state), fault = last[alert.switch], (alert.kind, alert.peer, alert.chip)
+        another_fault = alert.state == "firing" and fault not in faults[alert.switch]
+        faults[alert.switch] = set() if alert.state == "resolved" else faults[alert.switch] | {fault}
+        if alert.seq != seq + 1 or not (alert.state in MAY_FOLLOW[state] or another_fault):
             yield f"in the {reading} reading, {alert} is `{alert.state}` and follows #{seq}, `{state}`"
         last[alert.switch] = alert.seq, alert.state

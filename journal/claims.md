@@ -1,0 +1,57 @@
+# What an alert may claim
+
+All figures are from the simulator's campaigns, whose small fabrics have faults on neighbours far more often than a fleet.
+
+## False alerts
+
+500 `mixed` scenarios at `b8887aa` raised false alerts in 8. None had a single fault at 0.1%. Most had one cause in
+common: clean crossings were counted for a switch where its drops could not have been.
+
+| named | cause | cure |
+| --- | --- | --- |
+| every neighbour of a switch that lost 9 packets in 10 | a fault further on could explain all the lost probes, and was charged only with the few survivors | lost probes count as crossings wherever they may have got unseen |
+| a spine between two bad leaves, beside a loud fault | the loud one drowned the leaves' drops, while their crossings still counted as clean | a place where drops are drowned counts no crossings |
+| a leaf above a bad ToR | naming the other leaf took away the ToR's clues, and left their crossings | closed clues stay, at a rate at which they can accuse nobody |
+| a leaf beside a flapping spine; a ToR under a bad link | a burst that is looked at late was taken for a fresh one | its clean crossings are dated by when they were sent; the loss must show again beside the cross-checks |
+| a ToR under a flapping leaf | faults are fitted one by one, and the leaf's was fitted badly | no switch is named while a neighbour that fits all its clues is in the explanation too |
+| five ToRs under a leaf's black hole | their leads took every turn, so the tours that would show the leaf were never marked | dead tours have turns of their own, and dead ends at three siblings accuse none |
+
+One was our own doing. Keeping closed clues let an inquiry judge a switch whose rivals it had left out. Every switch
+that fits all the clues must now have been weighed.
+
+## The list of probes
+
+The check allows one wrong probe, or a tenth. We recorded every candidate probe of 13,661 alerts, with its true fate,
+and tried the rules on those:
+
+| rule | lists that fail | with any wrong probe | probes listed |
+| --- | --- | --- | --- |
+| every probe that chance does not explain | 88 | 362 | 246,564 |
+| only those with under 2% doubt, counting each neighbour's chance of a fault | 10 | 98 | 168,371 |
+| only one for each neighbour that could have dropped it | 10 | 149 | 88,366 |
+| both, made up to three with the least doubtful | 7 | 65 | 80,093 |
+| **both, made up to three from different neighbours** | 5 | 75 | 80,093 |
+
+The failures include a few false alerts, since mended. Doubt alone was our first guess, but a neighbour's fault that has
+shown no sign raises none. Lists of two failed six times as often as lists of three. Two lists in three now have just
+three probes. No alert waits for its list.
+
+## Kind, link and chip
+
+- **A link or chip** is named if the best explanation without it is worse by 5. In 120 `quiet` scenarios, wrong links fell from
+  41 to about 20 and wrong chips from 11 to 2. The links that we read of the rest were in pods of two leaves with the other one
+  at fault, where the far end cannot be cleared. After seven rounds the alert then names both and says `maybe_wider`. The price:
+  more true links and chips go unnamed, since the alert does not wait for them (34 and 13 in 120 `mixed` scenarios, from 22 and 9).
+- **A lead was chosen for being lost,** so dead leads say nothing of the share of flows that die. `loss` now needs seven of eight fresh flows
+  to die too. Otherwise it is `blackhole`, which is true of both.
+- **A dead switch's last copies straggle in,** and it was called `loss`. Only bursts sent since its first clue now show it alive.
+
+## Firing again
+
+An engineer who has acknowledged 0.1% of loss wants to hear that the switch has died. And a leaf's second bad link was never
+alerted while the first was open. An open alert now fires again for a worse kind, or away from its link or chip.
+
+- *Resolve, then fire* would have kept the old order of states, but tells every receiver that the switch is clean.
+- *Any change of kind* fired twice for one fault: a spoilt checksum also looks like loss.
+- *Any other link* fired twice where the first link was only all that could be seen. Hence `maybe_wider`.
+- *Ten times the loss* was not built. Estimates of one fault differ by more than that, with the flows that they rest on.
