@@ -127,7 +127,12 @@ def decide(
     # A neighbour that all the clues would fit as well is not cleared if it is at fault too, or was not weighed.
     if not clues or any(end in at_fault or not inquiry.about(end).any() for end in ends - {switch}):
         return None
-    if (margin := worth(inquiry.about(switch))) >= thresholds.switch:
+    margin = worth(inquiry.about(switch))
+    # With hundreds of drops, two theories together fit the share better than one. A rival must not pay twice for that.
+    for end in ends - {switch} if margin >= thresholds.switch else ():
+        own, rival = (inquiry.explain(inquiry.about(one), most=1)[0] for one in (switch, end))
+        margin = min(margin, own - rival)
+    if margin >= thresholds.switch:
         on_link = trait >= blame.PORT_IN and value >= 0 and worth(inquiry.port_to(switch, value)) >= thresholds.detail
         chip = fabric.chips.get(switch, {}).get(value) if trait >= blame.PORT_IN else value
         chip = chip_of(switch, chip) if trait >= blame.CHIP_IN else None
