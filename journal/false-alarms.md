@@ -29,7 +29,7 @@ that crosses the switch within 25 s, if any does. The inputs are the topology, t
 for leads and for orders. Nothing is fitted to alarms. It leaves out theories of one chip or port, whose penalties are
 higher, and the test against neighbours, which only removes alarms.
 
-At 17 it predicts 0.0004 false alerts a month, and 0.0002 at ten times the loss. That leaves a factor of 2,000 for what
+At 17 it predicts 0.0006 false alerts a month, and 0.0002 at ten times the loss. That leaves a factor of 1,500 for what
 it does not know: switches whose background differs, and copies that go missing together.
 
 ## The first arithmetic was several times too high
@@ -61,20 +61,20 @@ And dividing by the mean drops in a case, to count each alarm once, was too hars
 
 | loss | threshold | fleet hours | predicted | observed |
 | --- | --- | --- | --- | --- |
-| 2e-6 | 0 | 2 | 78.6 | 57 |
-| 2e-6 | 1 | 2 | 42.9 | 30 |
-| 2e-6 | 2 | 2 | 12.8 | 8 |
-| 2e-6 | 3 | 2 | 6.8 | 9 |
-| 2e-5 | 0 | 0.5 | 36.0 | 35 |
-| 2e-5 | 1 | 0.5 | 21.7 | 9 |
-| 2e-5 | 2 | 0.5 | 3.3 | 4 |
-| 2e-5 | 3 | 0.5 | 0.9 | 1 |
-| 2e-6 | **17** | 24 | 0.00001 | **0** |
+| 2e-6 | 0 | 2 | 115 | 85 |
+| 2e-6 | 1 | 2 | 57 | 37 |
+| 2e-6 | 2 | 2 | 16.5 | 11 |
+| 2e-6 | 3 | 2 | 10.0 | 7 |
+| 2e-5 | 0 | 0.5 | 28.6 | 39 |
+| 2e-5 | 1 | 0.5 | 26.2 | 19 |
+| 2e-5 | 2 | 0.5 | 3.4 | 5 |
+| 2e-5 | 3 | 0.5 | 0.7 | 0 |
+| 2e-6 | **17** | 24 | 0.00002 | **0** |
 | 2e-5 | **17** | 1 | 0.0000003 | **0** |
 
-That is the first run of seeds from 1000, at 11e3040, when a lead was 4 bursts of 9,000 probes in all. It took 104
-core-minutes. In all 203 alarms were predicted and 153 seen. So the arithmetic is about a third too high, which is more
-than chance and on the safe side.
+That is `--seed 2000` at 58b5679, and took 137 core-minutes: 258 alarms predicted in all, and 203 seen. The only other
+run, `--seed 1000` at 11e3040 with shorter leads, gave 203 and 153, and no alarm at 17 either. So the arithmetic is
+about 30% too high, and 40% at the usual loss. That is more than chance and on the safe side; we did not find why.
 
 No run of this length could show one alarm a month: that rests on the arithmetic, and on its being right where it can
 be checked. The trails have no stalled hosts and no bursts of lost copies; the `innocent` campaign in
