@@ -5,7 +5,7 @@ hosts, something louder had taken its ration, or its evidence. Tracing the slowe
 
 | how it showed | cause | change |
 | --- | --- | --- |
-| beside a dead or black-holing switch, 23 of 480 quiet faults were late, nearly all below a border | a rack gets marked bursts once in 0.2 to 1 s, and dead flows took every turn. Those that died before their first copy were not put down to the known border | quiet, loud and dead flows take turns apart: 1 of 480 late. `campaign loud` draws these |
+| beside a dead or black-holing switch, 23 of 480 quiet faults were late, nearly all below a border | a rack gets marked bursts once in 0.2 to 1 s, and dead flows took every turn. Those that died before their first copy were not put down to the known border | quiet, loud and dead flows take turns apart: 1 of 480 late. `campaign loud` draws the like |
 | that one: a leaf below a spine that black-holes 10% | the black hole was taken to spill its drops into every burst beside it, though it had spared that flow | a fault explains nothing next door in a burst that lost a tenth of what it would have: 0.5 s |
 | a leaf with two uplinks, each to a chip of its own, never named | "both chips" cost 8 + 8 against the leaf's 7, just the margin of 9 | a chip costs 9 |
 | in `tenth.yaml`, a confirmed lead waited 2 s for its marked burst | cross-checks could overdraw the allowance and leads could not; one order that came back in two parts was also followed by two | from its fifth round a case goes after new leads |
@@ -13,7 +13,8 @@ hosts, something louder had taken its ration, or its evidence. Tracing the slowe
 | 0.01% east-west beside known faults took 65 s, 70 s and for ever (`whisper` seeds 119, 139) | a detour never got the long second burst | it does if it lost a probe |
 
 We guessed that the slow tail at 0.1% was cross-checks that go round in circles. On the campaigns' crowded fabrics some of
-it is. In `tenth.yaml` it is nearly all the wait for a scout to be dropped.
+it is. In `tenth.yaml` it was the two rations above. Over 20 seeds, 1,200 faults, they took the p99 from 1.24 s to 1.08 s,
+and the p99 counted from the first dropped probe from 0.88 s to 0.63 s.
 
 ## Still slow
 
@@ -21,3 +22,6 @@ Where a switch has two neighbours on one side and a known fault is on one of the
 a suspect crosses the known fault. The margin then stays at 7, a second fault's cost, until that fault ends or both ends of
 a link are named (`quiet` seeds 1106, 1153, 1283). About one fault in 3,000 is missed so. Lowering the margin after some
 rounds would name the wrong switch when two neighbours really do fail together, and was not tried.
+
+In `quiet` seed 5115 both leaves of a pod were at fault, and a ToR below them got its first marked burst after 6.8 s.
+Letting racks that had waited longest go first did not get it named in time, so that was not kept.

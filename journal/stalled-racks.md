@@ -43,7 +43,7 @@ With ERSPAN I, a probe that the ToR dropped on its way to the host lacks one cop
 probe whose copies were lost and whose host has not answered. Nothing else is known of either. If copies are lost at a
 rate *p*, and a share *u* of the probes is never answered in time, the second kind comes at *p u*, or *p² u*.
 
-At *p* = 1% and *u* = 20% that is twice a 0.1% fault. Some 200,000 marked probes would show that the rate has risen. But
+At *p* = 1% and *u* = 20% that is twice a 0.1% fault. By arithmetic, some 200,000 marked probes would show that the rate has risen. But
 two of every three probes that the alert listed would be ones that the host dropped, which promises 2 and 3 forbid.
 Nine in ten are true only if *p u* is under a ninth of the loss. Of the 142 such faults above:
 
@@ -54,8 +54,23 @@ Nine in ten are true only if *p u* is under a ninth of the loss. Of the 142 such
 | more | 73 | 73 |
 
 This is no proof that the fault cannot be *detected*, and the two scenarios do not look the same. So the campaigns still
-draw these faults and count them as misses. `benchmarks/accuracy.py` gives them a line of their own. They are about one
-in 800 of `quiet`'s faults by the share in `stalled`, so its 99.9% holds on some seeds and not on others.
+draw these faults and count them as misses. `benchmarks/accuracy.py` gives them a line of their own. In four runs of
+about 3,000 faults they were 3, 1, 1 and 3, so 99.9% holds on some seeds and not on others.
+
+A black hole for 1% of flows at those ports is still missed too (`mixed` seed 111): a starved rack gets one new flow a second.
+
+## On seeds never looked at
+
+`python benchmarks/accuracy.py --seed 5000`, at 4de362d, 58 core-minutes:
+
+| loss | in time | p50 | p99 | healthy switches named |
+| --- | --- | --- | --- | --- |
+| 0.1%, 10 s | 2,996 of 3,000 (99.87%) | 0.33 s | 2.12 s | 0 |
+| the same, less the 3 that no probe can show | 2,996 of 2,997 | | | |
+| 0.01%, 90 s | 300 of 300 | 2.75 s | 32.3 s | 0 |
+| 0.02% to 100% | 208 of 208 | 0.23 s | 5.91 s | 0 |
+
+1,000 scenarios of `innocent` and 300 of `flicker`, from seed 5000, raised no alert.
 
 ## False alerts found on the way
 
