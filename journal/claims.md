@@ -15,6 +15,11 @@ common: clean crossings were counted for a switch where its drops could not have
 | a leaf beside a flapping spine; a ToR under a bad link | a burst that is looked at late was taken for a fresh one | its clean crossings are dated by when they were sent; the loss must show again beside the cross-checks |
 | a ToR under a flapping leaf | faults are fitted one by one, and the leaf's was fitted badly | no switch is named while a neighbour that fits all its clues is in the explanation too |
 | five ToRs under a leaf's black hole | their leads took every turn, so the tours that would show the leaf were never marked | dead tours have turns of their own, and dead ends at three siblings accuse none |
+| a leaf with two bad links | with hundreds of drops two theories together fit better than one, and the link's far end paid its penalty twice | a link's ends are also compared one theory each |
+| a spine, and a ToR, as a border died | the probes that it dropped were the burst's last, whose copies were mostly still on the way | beside a flood of loss further on, a clue must be a fifth of it, or all of it if the flood is bunched |
+
+Not mended (`quiet`, seen once): in a fabric of two pods, both leaves of a plane began to lose on the way up
+within half a second, beside a known fault on one of its two spines. Two bad spines fit that as well, and the sound one was named.
 
 One was our own doing. Keeping closed clues let an inquiry judge a switch whose rivals it had left out. Every switch
 that fits all the clues must now have been weighed.

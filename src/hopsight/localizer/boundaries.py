@@ -21,7 +21,7 @@ from hopsight.topology.fabric import Fabric
 BEFORE, AFTER = range(2)
 UNKNOWN, PROBER_END, FIRST_NIC = -1, -2, -3  # neighbours that are not switches; NIC n is FIRST_NIC - n
 LIKELY, NEGLIGIBLE = 0.2, 0.004  # chances that the copies in between were lost
-DEAD_FLOW_PROBES = 16
+DEAD_FLOW_PROBES, FLOOD_PROBES, FLOOD_SPILL, BUNCHED_SPILL = 16, 20, 0.05, 0.25
 SURPRISE = 4  # lost probes are a clue only if they are this many times what loss further on would leave here
 
 
@@ -165,6 +165,14 @@ class Path:
             return 0.0
         further = sum(self.trail.ends[point + 1 : leg_end])
         return sum(self.lost_at[point + 1 : -1]) * self.trail.ends[point] / (further + 1)
+
+    def spill_of_flood(self, point: int) -> float:
+        """The least to expect where many probes are lost further along the same leg. If those were the last to be
+        sent, or their replies were late, far more of their copies are still on the way than the burst's average."""
+        to_host = self.trail.flow.nic >= 0 and point < 2 * self._outward
+        end = 2 * self._outward - 2 if to_host else 2 * len(self.hops)
+        floods = (f for f in self.trail.breaks if point < f.point < end and f.probes >= FLOOD_PROBES and not f.until)
+        return sum(f.probes * (BUNCHED_SPILL if f.bunched else FLOOD_SPILL) for f in floods)
 
     def spill(self, reach: Reach) -> float:
         """How many probes lost further on are expected to look as if they were lost here.

@@ -58,7 +58,7 @@ class Dossier:
         reach = path.reach(found.point, path.miss_chance)
         if reach.end > 0.9 or (reach.end > 0.3 and not found.skipped):
             return None  # the host, or the prober, gets the benefit of the doubt
-        spill = max(path.spill(reach), path.spill_together(found.point))
+        spill = max(path.spill(reach), path.spill_together(found.point), path.spill_of_flood(found.point))
         if found.skipped:
             spill *= min(1.0, (2 * self._false_skips[path.tor] + 3) / (self._numbered[path.tor] + 1))
         places = [place for place in reach.places if place.weight >= NEGLIGIBLE]
