@@ -4,7 +4,7 @@ All figures are from the simulator's campaigns, whose small fabrics have faults 
 
 ## False alerts
 
-500 `mixed` scenarios at `b8887aa` raised false alerts in 8. None had a single fault at 0.1%. Most had one cause in
+500 `mixed` scenarios at `b8887aa` raised false alerts in 8. Later runs found more. Most had one cause in
 common: clean crossings were counted for a switch where its drops could not have been.
 
 | named | cause | cure |
