@@ -7,7 +7,7 @@ import numpy as np
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.join import Join
 from hopsight.analyzer.paths import keep_paths
-from hopsight.analyzer.trails import trails_of
+from hopsight.analyzer.trails import lacks_copies, trails_of
 from hopsight.analyzer.verdict import judge, tally_mirrors
 from hopsight.config import Probing, Promise
 from hopsight.localizer import blame
@@ -61,6 +61,7 @@ def rehearse_analyzer() -> None:
     assert traces is not None
     join.add(np.zeros(1, COPY))
     silent, lost, (passed, missed) = np.ones(4, bool), np.arange(4, dtype=np.uint32), np.zeros((2, 2), np.uint32)
+    lacks_copies(PLAN, traces)
     trails_of(fabric, 0, PLAN, traces, silent, True)
     tally_mirrors(traces, silent, routes, fabric.egress, fabric.levels, passed, missed)
     judge(traces, silent, lost, True, True, fabric.egress, fabric.levels, np.zeros(2, np.int8), np.zeros(4, np.uint8))

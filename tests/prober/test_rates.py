@@ -58,5 +58,5 @@ def test_a_prober_that_takes_over_racks_keeps_its_rate_at_first():
 
 def test_late_tours_make_the_prober_wait_longer_before_suspecting():
     pacer = Pacer(headroom=2)
-    pacer.observe(hiccups=5, horizon=10.0, now=10.0)
+    pacer.observe(hiccups=5, slowest_trip_s=0.1, horizon=10.0, now=10.0)
     assert pacer.notice_s > NOTICE_S and pacer.hiccup_at == 10.0

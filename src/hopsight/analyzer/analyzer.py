@@ -12,7 +12,7 @@ from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.join import Join
 from hopsight.analyzer.paths import MOST_PATHS, PATH, keep_paths
 from hopsight.analyzer.sealer import Sealer
-from hopsight.analyzer.trails import replies_seen, tracer_paths, trails_of
+from hopsight.analyzer.trails import lacks_copies, replies_seen, tracer_paths, trails_of
 from hopsight.analyzer.verdict import judge, tally_mirrors, working_mirrors
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Post
 from hopsight.plan import Plan, flow_of
@@ -22,6 +22,7 @@ from hopsight.wire.trains import Packets
 
 SHUFFLE_S, HEALTH_S, KEEP_S, LONGEST_WAIT_S = 0.015, 0.5, 7.0, 0.8
 TRACER_WAIT_S, EVIDENCE_WAIT_S = 0.012, 0.027  # for copies, once the replies are in; later ones count as lost
+LONGEST_STALL_S, STALL_MEMORY = 0.15, 0.995
 READS_PER_TICK, MOST_HINTS = 1024, 32
 
 
@@ -45,7 +46,8 @@ class Analyzer:
         self._shuffle_at = self._health_at = 0.0
         self._usual_miss_share = 1.0  # of copies, fleet-wide; 1 until it has been measured
         self._backlog_s = 0.0  # the longest that copies have lately waited at any capture
-        self._sent: list[tuple[float, str, int]] = []  # rounds to set aside once their copies can be in
+        self._stall_s = 0.0  # the longest that this process was lately kept waiting; others may be, too
+        self._sent: list[tuple[float, float, str, int]] = []  # rounds to set aside once their copies can be in
         self._unheard = 0  # rounds set aside lately whose prober has not yet said what it heard
 
     def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
@@ -58,20 +60,18 @@ class Analyzer:
                 self._join.add(message.records)
                 self._backlog_s = max(self._backlog_s, min(message.backlog_s, LONGEST_WAIT_S))
         if now >= self._shuffle_at:
+            self._stall_s = max(STALL_MEMORY * self._stall_s, min(now - self._shuffle_at, LONGEST_STALL_S))
             self._shuffle_at = now + SHUFFLE_S * self._read_copies(now)
         for sender, message in letters:
             match message:
                 case messages.Sent(first) if first in self._owned:
-                    wait_s = EVIDENCE_WAIT_S if self._owned[first].plan.has_evidence else TRACER_WAIT_S
-                    heappush(
-                        self._sent, (now + wait_s + self._backlog_s * (self._backlog_s > 2 * SHUFFLE_S), sender, first)
-                    )
+                    self._await_copies(sender, first, now)
                 case messages.Heard(first, missing, smooth) if first in self._owned:
                     self._tell_trails(first, missing, smooth, now)
                 case messages.Report():
                     self._seal(sender, message, now)
         while self._sent and self._sent[0][0] <= now:
-            self._set_aside(*heappop(self._sent)[1:])
+            self._set_aside(*heappop(self._sent)[1:], now)
         self._sealer.tick(now)
         if now >= self._health_at:
             self._health_at, self._unheard = now + HEALTH_S, 0
@@ -113,8 +113,16 @@ class Analyzer:
         self._join.release(first)
         del self._owned[first]
 
-    def _set_aside(self, prober: str, first: int) -> None:
+    def _await_copies(self, prober: str, first: int, now: float) -> None:
+        due = now + (EVIDENCE_WAIT_S if self._owned[first].plan.has_evidence else TRACER_WAIT_S)
+        due += self._backlog_s * (self._backlog_s > 2 * SHUFFLE_S)
+        heappush(self._sent, (due, due + 3 * self._stall_s, prober, first))
+
+    def _set_aside(self, latest: float, prober: str, first: int, now: float) -> None:
         if not (owned := self._owned.get(first)):
+            return
+        if now < latest and lacks_copies(owned.plan, owned.traces):
+            heappush(self._sent, (now + SHUFFLE_S / 2, latest, prober, first))
             return
         if owned.plan.has_evidence:
             self._unheard += 1

@@ -11,6 +11,7 @@ from hopsight.plan import TRACER_TAG, Flow, Plan
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import MAX_HOPS, waypoints_of
 
+GLIMPSE = 64  # probes of a burst that are enough to tell whether its copies are in
 IDS_PER_BREAK = 8
 BUNCHED = 1.86  # independent drops are more uneven than this in one burst of forty
 COPIES, PASSED, MISSED, ENDS = range(4)
@@ -37,6 +38,11 @@ def tracer_paths(fabric: Fabric, plan: Plan, traces: np.ndarray) -> list[list[in
 def replies_seen(traces: np.ndarray, unanswered: np.ndarray) -> np.ndarray:
     """For each probe, whether its reply has been heard or copied."""
     return ~unanswered | (traces["seen"] >> 2 * traces["outward_hops"] > 0)
+
+
+def lacks_copies(plan: Plan, traces: np.ndarray) -> bool:
+    """Whether some hop has shown few of a burst's probes, though they are known to have passed it."""
+    return _lacks_copies(plan.segments, traces)
 
 
 def trails_of(
@@ -116,6 +122,22 @@ def _find_path(traces, routes, levels, path):
                 return 0
             path[hop] = max(path[hop], switch)
     return hops
+
+
+@hot
+def _lacks_copies(segments, traces):
+    start = 0
+    for segment in segments:
+        burst, start = traces[start : start + segment["count"]], start + segment["count"]
+        passed = 0
+        for hop in range(MAX_HOPS - 1, -1, -1) if len(burst) else range(0):
+            copies = 0
+            for i in range(0, len(burst), 1 + len(burst) // GLIMPSE):
+                copies += signed(burst[i]["seen"]) >> 2 * hop & 1
+            passed = max(passed, copies) if hop else len(range(0, len(burst), 1 + len(burst) // GLIMPSE))
+            if passed and (not copies or (segment["tag"] != TRACER_TAG and 2 * copies < passed)):
+                return True
+    return False
 
 
 @step

@@ -32,7 +32,7 @@ class Flights:
         self._firsts = np.zeros(SLOTS, np.int64)
         self.horizon = 0.0  # when the newest answered probe was sent: the network has had time for all before it
         self.slow_tours = 0  # tours that came home overdue; no host delayed them, so the wire itself is slow
-        self._tours_home = np.zeros(2)  # lately: how many, and their round trips' sum
+        self._tours_home = np.zeros(3)  # lately: how many, their round trips' sum, and the longest
         self.slow_at = np.full(len(fabric.nic_address), -np.inf)  # each NIC's last reply to an overdue probe
         self.slow_replies = np.zeros(len(fabric.nic_address), np.int32)
         self.write = Writer(fabric, tours, probing, tokens, prober).next_slice
@@ -45,9 +45,13 @@ class Flights:
             self._firsts[slot_of(first, plan.round)] = first
         return rows
 
+    @property
+    def slowest_trip_s(self) -> float:
+        return float(self._tours_home[2])
+
     def take_round_trip_s(self) -> float:
         """The tours' mean since the last call."""
-        (tours, total_s), self._tours_home[:] = self._tours_home.tolist(), 0
+        (tours, total_s, _), self._tours_home[:] = self._tours_home.tolist(), 0
         return total_s / max(tours, 1)
 
     def hear(self, packets: Packets) -> tuple[int, int]:
@@ -132,8 +136,12 @@ def _match_replies(tickets, replies, slots, rows, firsts, sent_at, nics, horizon
                 slow_replies[nic], previous = slow_replies[nic] + 1, index
         elif reply["payload"]:
             slow_tours += state == OVERDUE
-            tours_home[0] += 1
-            tours_home[1] += min(reply["arrived_at"] - sent, HOST_TIMEOUT_S)
+            trip_s = min(reply["arrived_at"] - sent, HOST_TIMEOUT_S)
+            tours_home[0], tours_home[1], tours_home[2] = (
+                tours_home[0] + 1,
+                tours_home[1] + trip_s,
+                max(tours_home[2], trip_s),
+            )
             if answer == ANSWERED and digest_as_sent(firsts[slot] + index, signed(reply["payload"])) != reply["check"]:
                 answer = CHANGED
         else:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-NOTICE_S, LONGEST_NOTICE_S = 0.03, 0.25
+NOTICE_S, LONGEST_NOTICE_S = 0.03, 0.45
 LAGGING_S, DEAF_S = 0.15, 0.4
 # A pursuit meets the delay about five times, so a tenth of the scouts is worth some 20 ms of it.
 EASY_DELAY_S, CONGESTED_DELAY_S, CHOKED_DELAY_S = 0.025, 0.1, 0.25
@@ -11,7 +11,7 @@ SLOWEST_PACE, QUICK_RISE, SLOW_RISE, STEEPEST_FALL = 0.05, 0.15, 0.03, 0.7
 
 class Pacer:
     def __init__(self, headroom: float) -> None:
-        self._promised_pace = min(1.0, 1.15 / headroom)  # only a wire that chokes takes the pace below this
+        self._promised_pace = min(1.0, 1.35 / headroom)  # only a wire that chokes takes the pace below this
         # Memory that has never been touched is slow, here and on the wire. So it starts slowly.
         self.pace = self._promised_pace  # the share of the planned scouts and tours to send
         self._safe_pace = 1.0  # up to here it rises quickly
@@ -19,12 +19,11 @@ class Pacer:
         self.hiccup_at = -np.inf  # the last sign that probes were held up or dropped before the first switch
         self.deaf_at = -np.inf  # when nothing at all had come back for a while, as when the prober is cut off
         self.congested = False
-        self._hiccups, self._probers, self._behind_s, self._last_delay_s = 0, 0, 0.0, 0.0
+        self._hiccups, self._probers, self._last_delay_s = 0, 0, 0.0
 
-    def observe(self, hiccups: int, horizon: float, now: float) -> None:
+    def observe(self, hiccups: int, slowest_trip_s: float, horizon: float, now: float) -> None:
         """`hiccups` counts tours that came home overdue, which no host can have delayed, and trains that vanished."""
-        if hiccups > self._hiccups and now - self.hiccup_at > self.notice_s:
-            self.notice_s = min(1.5 * self.notice_s, LONGEST_NOTICE_S)
+        self.notice_s = min(max(self.notice_s, 2 * slowest_trip_s), LONGEST_NOTICE_S)
         if hiccups > self._hiccups or now - horizon > LAGGING_S:
             self._hiccups, self.hiccup_at = hiccups, now
         if now - horizon > DEAF_S:
@@ -37,12 +36,13 @@ class Pacer:
             self.pace, self._safe_pace = min(1.0, max(least, self.pace * probers / self._probers)), 1.0
         self._probers = probers
 
-    def finished_round(self, behind_s: float) -> None:
-        self._behind_s = behind_s
+    def pace_to_catch_up(self, behind_s: float, round_s: float) -> float:
+        """For the next round alone, of a prober that is that late with those before it."""
+        return self.pace * min(1.0, max(0.2, 1 - (behind_s - CONGESTED_DELAY_S) / round_s))
 
-    def review(self, round_trip_s: float) -> None:
-        """Twice a second, with the tours' mean round trip since. One slow moment is not congestion."""
-        latest_s, self._behind_s = round_trip_s + self._behind_s, 0.0
+    def review(self, latest_s: float) -> None:
+        """Twice a second, with the tours' mean round trip plus the prober's own lateness. One slow moment is not
+        congestion."""
         delay_s, self._last_delay_s = min(latest_s, self._last_delay_s), latest_s
         self.congested = delay_s > CONGESTED_DELAY_S
         if delay_s > EASY_DELAY_S:
@@ -52,4 +52,4 @@ class Pacer:
             self._safe_pace = max(self.pace, self._promised_pace)
         if latest_s <= EASY_DELAY_S or (self.pace < self._promised_pace and not self.congested):
             self.pace = min(1.0, self.pace + (QUICK_RISE if self.pace < self._safe_pace else SLOW_RISE))
-        self.notice_s = max(NOTICE_S, 0.8 * self.notice_s)
+        self.notice_s = max(NOTICE_S, 0.85 * self.notice_s)

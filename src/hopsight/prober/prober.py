@@ -33,7 +33,7 @@ FOCUS_GAP_S = 0.04  # new leads gather for this long; evidence does not wait
 COMMIT_AHEAD_S, SETTLE_S = 0.3, 0.7
 GIVE_UP_S = 0.5  # a probe is overdue after this long, even if nothing sent later has been answered
 MOST_SUSPECTS = 64  # from one slice
-TRACE_WAIT_S = 0.15
+TRACE_WAIT_S = 0.8
 EARLY_S = 0.004  # what is nearly due is done now, to save waking again
 
 
@@ -83,7 +83,8 @@ class Prober:
         self._hear()
         now, horizon = self._wire.now(), self._flights.horizon
         self._clear_until = now if horizon >= self._last_sent_at else horizon
-        self._pacer.observe(self._flights.slow_tours + self._lookout.vanished_trains, horizon, now)
+        hiccups = self._flights.slow_tours + self._lookout.vanished_trains
+        self._pacer.observe(hiccups, self._flights.slowest_trip_s, horizon, now)
         for sender, message in letters:
             self._read(sender, message, now)
         for sent in list(self._busy.values()):
@@ -162,6 +163,10 @@ class Prober:
         unsent = sum(sent.plan.count * (1 - sent.slices_sent / sent.slices) for sent in sending)
         return unsent > self._focus_rate * LONG_ROUND_S
 
+    def _behind_s(self, now: float) -> float:
+        sending = (sent for sent in self._busy.values() if not sent.plan.is_focus and sent.ended_at == np.inf)
+        return max([0.0, *(now - sent.next_due_at for sent in sending)])
+
     def _watch_plan(self, now: float) -> Plan:
         probers, top_up = self._post.live(PROBER), self._top_up * (not self._pacer.congested)
         self._pacer.share_out(len(probers))
@@ -171,7 +176,8 @@ class Prober:
             top_up = top_up * self._pursuit.probes.spend(cost, reserve=0.8)
         most = min(MAX_BATCH - 4096, 0.9 * self._site.probing.max_rate * WATCH_S)
         self._planner.sticky = self._pursuit.swamped
-        segments = self._planner.segments(probers.index(self._post.name), len(probers), top_up, most, self._pacer.pace)
+        pace = self._pacer.pace_to_catch_up(self._behind_s(now), WATCH_S)
+        segments = self._planner.segments(probers.index(self._post.name), len(probers), top_up, most, pace)
         return Plan(
             self._number, self._pursuit.random.getrandbits(56), segments, topology=self._site.fabric.fingerprint
         )
@@ -215,7 +221,7 @@ class Prober:
 
     def _send(self, sent: Round, now: float) -> float:
         """Sends the next slice if it is due. Returns when the one after that is."""
-        due = sent.starts_at + sent.slices_sent * sent.slice_s
+        due = sent.next_due_at
         self._cap.refill(now)
         if now < due - EARLY_S or (now < sent.deadline and not self._cap.spend(sent.plan.count / sent.slices)):
             return max(due, now + 0.001)
@@ -224,8 +230,6 @@ class Prober:
                 self.counters["rounds_cut_short"] += 1
                 self._flights.sent_at[slot_of(sent.first, sent.plan.round), sent.slices_sent] = self._wire.now()
                 sent.ended_at, sent.own_drops = now, -1
-                if not sent.plan.is_focus:
-                    self._pacer.finished_round(behind_s=now - due)
                 self._retire(sent)
                 return np.inf
             self.counters["sends_failed"] += not self._wire.send(packets)
@@ -237,7 +241,6 @@ class Prober:
             return due + sent.slice_s
         sent.ended_at = sent_at
         if not sent.plan.is_focus:
-            self._pacer.finished_round(behind_s=sent_at - due)
             self._watch_ends_at += max(0.0, sent_at - due - WATCH_S)
         elif not (errand := self._errands[sent.first]).focus.looks_s:
             errand.due_at = sent_at + QUICK_SLICE_S
@@ -306,7 +309,7 @@ class Prober:
 
     def _report_watch(self, now: float) -> None:
         elapsed, self._reported_at = now - self._reported_at, now
-        self._pacer.review(self._flights.take_round_trip_s())
+        self._pacer.review(self._flights.take_round_trip_s() + self._behind_s(now))
         self._pursuit.age(elapsed, self._pacer.congested)
         self.counters["pace_percent"] = round(100 * self._pacer.pace)
         if now - self._advised_at > 5:

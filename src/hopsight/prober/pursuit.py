@@ -28,7 +28,8 @@ SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING, FLOOD = 4, 3, 600, 500, 24
 LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, INSIST_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 1.0, 30.0
 LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
 FLOOD_SHARE, REROUTE_GAP_S = 6e-5, 0.5  # leads for each scout; background loss makes a quarter of that
-SAME_CAUSE_S = 0.3  # leads that cross one switch within this long most likely have one cause, above their racks
+STIR_S, MOST_TELLING = 1.0, 5
+SAME_CAUSE_S = 0.5  # leads that cross one switch within this long most likely have one cause, above their racks
 # How much of an allowance each kind of need must leave. The last steps to an alert may overdraw it.
 URGENT, CONFIRMED, ORDINARY, SPARE = -0.5, -0.3, 0.1, 0.5
 
@@ -85,6 +86,7 @@ class Pursuit:
         self._heat = np.zeros(len(fabric))  # leads that crossed each switch lately
         # Marked bursts at each place, by the flow: quiet, loud, dead, or a dead tour. None may take another's turns.
         self._marked_at, self._wear = np.full((len(fabric), 4), -np.inf), np.zeros((len(fabric), 4))
+        self._stir = np.zeros(len(fabric))  # suspects at each rack in the last moments
         self._hot: set[int] = set()
         self._insisted_at: dict[int | frozenset[int], float] = {}
         self._rerouted_at = np.full(len(fabric), -np.inf)
@@ -117,6 +119,7 @@ class Pursuit:
         """With a `loss`, the flow is already known to lose probes in the network."""
         place = int(self._fabric.nic_switch[flow.nic]) if flow.nic >= 0 else flow.waypoints[len(flow.waypoints) // 2]
         self.counters["suspects"] += 1
+        self._stir[place] += flow.nic >= 0
         if (flow.nic >= 0 and place in self.known.losing) or now < self._admitted_at[place] + LEAD_GAP_S:
             return
         self._admissions.refill(now, self._pace)
@@ -145,7 +148,7 @@ class Pursuit:
                 (lingering.setdefault(looks_s, Focus(looks_s=looks_s)) if looks_s else focus).bursts.extend(bursts)
                 purpose = "cross_checks" if bursts[0].tag else "starved_racks" if looks_s else "rechecks"
                 self.counters[f"marked_for_{purpose}"] += sum(burst.probes for burst in bursts)
-        waiting, self._waiting = sorted(self._waiting, key=lambda lead: (not lead.loss, -lead.born_at)), []
+        waiting, self._waiting = sorted(self._waiting, key=self._promise_of, reverse=True), []
         for lead in waiting:
             if now - lead.born_at > LEAD_LIFE_S:
                 self.shed(not lead.reroutes)
@@ -154,6 +157,14 @@ class Pursuit:
         for at, burst in enumerate(focus.bursts):
             (quick if burst.probes <= QUICK_BURST else long).add(burst, focus.leads.get(at))
         return [part.marked_first() for part in (quick, long, *lingering.values()) if part.bursts]
+
+    def _promise_of(self, lead: Lead) -> tuple[bool, int, float]:
+        """Where not all can be followed: a fault loses more of a burst than the background, and makes more leads."""
+        return (
+            lead.loss > 0,
+            round(min(lead.lost, MOST_TELLING) + min(self._stir[lead.place], MOST_TELLING)),
+            lead.born_at,
+        )
 
     def _advance(self, lead: Lead, focus: Focus, now: float) -> bool:
         """Takes the lead's next step. False if it has to wait for its turn."""
@@ -224,7 +235,8 @@ class Pursuit:
         alone = now - self._crossed_at[above].max(initial=-np.inf) > SAME_CAUSE_S
         siblings = self._siblings(lead) if lead.flow.nic >= 0 and lead.loss >= self._promised_loss and alone else []
         bursts = [Burst(flow, self._length(EVIDENCE_DROPS, lead.loss)) for flow in (lead.flow, *siblings)]
-        reserve = SPARE if worn or explained else CONFIRMED if self._promised_loss <= lead.loss < 1 else ORDINARY
+        is_news = alone and self._promised_loss <= lead.loss < 1
+        reserve = SPARE if worn or explained else CONFIRMED if is_news else ORDINARY
         if not self._pay(bursts, reserve):
             return False
         self._marked_at[turn] = self._crossed_at[above] = now
@@ -279,7 +291,8 @@ class Pursuit:
 
     def age(self, seconds: float, congested: bool) -> None:
         """A congested wire makes false leads, and following those would congest it further."""
-        self._pace = max(0.35, 0.7 * self._pace) if congested else min(1.0, self._pace + 0.25)
+        self._pace = max(0.5, 0.7 * self._pace) if congested else min(1.0, self._pace + 0.25)
+        self._stir *= np.exp(-seconds / STIR_S)
         self._heat *= np.exp(-seconds / HEAT_S)
         self._wear *= np.exp(-seconds / 5)
         # A lead that is shed wastes the scouts that found it, but a long burst on a clear path does their work too.

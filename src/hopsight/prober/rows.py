@@ -38,6 +38,10 @@ class Round:
     looked_over: int = 0
     ended_at: float = np.inf
 
+    @property
+    def next_due_at(self) -> float:
+        return self.starts_at + self.slices_sent * self.slice_s
+
     def lacks_a_train(self, part: int, parts: int) -> bool:
         """Whether many neighbours in that share of it are still out. Then they are more likely slow than lost."""
         return _lacks_a_train(self.plan.segments, part, parts, self.rows)

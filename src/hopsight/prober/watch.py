@@ -1,5 +1,6 @@
 """The steady probes: one prober's share of the census, the scouts and the tours, half a second at a time."""
 
+import math
 from collections import defaultdict
 from itertools import pairwise
 
@@ -51,10 +52,16 @@ class WatchPlanner:
             streams.append((f"solos {run.start}", ROUTES, _solo_rows(run), float(top_up[run.start]) * len(run)))
 
         wanted = sum(rate for *_, rate in streams)
-        pace = min(pace, (most_probes / WATCH_S - census) / max(wanted, 1.0))
+        sweeps = sum(rate for name, *_, rate in streams if name.startswith("sweeps"))
+        room = max(0.0, most_probes / WATCH_S - census)
+        pace = min(pace, room / max(wanted, 1.0))
+        # Sweeps have less to spare than the rest (see rates.py), so they are the last to be shed.
+        sweeps_pace = min(math.sqrt(pace), room / max(sweeps, 1.0))
+        pace = min(pace, (room - sweeps_pace * sweeps) / max(wanted - sweeps, 1.0))
         for share, payload in ((1 - LARGE_SHARE, ID_BYTES), (LARGE_SHARE, MAX_PAYLOAD)):
             for name, kind, items, rate in streams:
-                self._add(name, kind, items, pace * rate * share, False, payload)
+                own_pace = sweeps_pace if name.startswith("sweeps") else pace
+                self._add(name, kind, items, own_pace * rate * share, False, payload)
         return np.array(self._rows, SEGMENT)
 
     def _add(self, name: str, kind: int, items: range, rate: float, marked: bool, payload: int) -> None:
