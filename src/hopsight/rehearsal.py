@@ -64,7 +64,9 @@ def rehearse_analyzer() -> None:
     lacks_copies(PLAN, traces)
     trails_of(fabric, 0, PLAN, traces, silent, True)
     tally_mirrors(traces, silent, routes, fabric.egress, fabric.levels, passed, missed)
-    judge(traces, silent, lost, True, True, fabric.egress, fabric.levels, np.zeros(2, np.int8), np.zeros(4, np.uint8))
+    judge(
+        traces, silent, lost, True, True, 0, fabric.egress, fabric.levels, np.zeros(2, np.int8), np.zeros(4, np.uint8)
+    )
     keep_paths(traces, lost, routes, fabric.levels)
     trains.rehearse()
     tap.rehearse()

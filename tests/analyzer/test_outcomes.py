@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from hopsight.analyzer.capture import Capture
-from hopsight.analyzer.join import Join
+from hopsight.analyzer.join import Join, beat_at
 from hopsight.analyzer.trails import trails_of
 from hopsight.analyzer.verdict import judge, tally_mirrors, working_mirrors
 from hopsight.lab.network.model import Network
@@ -46,7 +46,7 @@ def traces_of(site, packets: list[bytes], counters: Counter | None = None) -> np
     return traces
 
 
-def outcome_of(site, packets: list[bytes], sound: bool = True) -> Outcome:
+def outcome_of(site, packets: list[bytes], sound: bool = True, age_s: float = 2.0) -> Outcome:
     fabric, traces, silent = site.fabric, traces_of(site, packets), np.arange(PROBES) == VICTIM
     (passed, missed), outcomes = np.zeros((2, len(fabric)), np.uint32), np.zeros(1, np.uint8)
     tally_mirrors(traces, silent, PLAN.routes, fabric.egress, fabric.levels, passed, missed)
@@ -57,6 +57,7 @@ def outcome_of(site, packets: list[bytes], sound: bool = True) -> Outcome:
         victims,
         sound,
         sound,
+        beat_at(age_s),
         fabric.egress,
         fabric.levels,
         working_mirrors(passed, missed, 0.01),
@@ -67,6 +68,12 @@ def outcome_of(site, packets: list[bytes], sound: bool = True) -> Outcome:
 
 def cut_short(copies: list[list[bytes]], kept: int) -> list[bytes]:
     return [copy for index, own in enumerate(copies) for copy in (own[:kept] if index == VICTIM else own)]
+
+
+def test_a_reply_seen_only_as_the_report_came_is_not_called_lost(site, copies):
+    on_its_way = cut_short(copies, 8)
+    assert outcome_of(site, on_its_way, age_s=0.1) == Outcome.insufficient_evidence
+    assert outcome_of(site, on_its_way, age_s=1.0) == Outcome.network_timeout
 
 
 def test_order_and_repeats_make_no_difference(site, copies):

@@ -9,7 +9,7 @@ import numpy as np
 
 from hopsight import messages
 from hopsight.analyzer.capture import Capture
-from hopsight.analyzer.join import Join
+from hopsight.analyzer.join import Join, beat_at
 from hopsight.analyzer.paths import MOST_PATHS, PATH, keep_paths
 from hopsight.analyzer.sealer import Sealer
 from hopsight.analyzer.trails import lacks_copies, replies_seen, tracer_paths, trails_of
@@ -52,6 +52,7 @@ class Analyzer:
 
     def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
         """Returns when it next has something to do."""
+        self._join.beat = beat_at(now)
         for _, message in letters:  # before any copy, or the first ones of a round would find no trace to join
             if isinstance(message, messages.Expect):
                 self._expect(message, now)
@@ -176,7 +177,18 @@ class Analyzer:
             change = missed.sum() / due - self._usual_miss_share
             self._usual_miss_share += change * (1.0 if self._usual_miss_share == 1 else 0.3 if change < 0 else 0.001)
         working = working_mirrors(passed, missed, self._usual_miss_share * (self._usual_miss_share < 1))
-        judge(traces, unanswered, lost, report.sound, report.smooth, fabric.egress, fabric.levels, working, outcomes)
+        judge(
+            traces,
+            unanswered,
+            lost,
+            report.sound,
+            report.smooth,
+            self._join.beat,
+            fabric.egress,
+            fabric.levels,
+            working,
+            outcomes,
+        )
         by_network = outcomes[: len(lost)] == Outcome.network_timeout
         changed = np.flatnonzero(traces["checked"] & ~traces["intact"]).astype(np.uint32)
         harmed = np.union1d(lost[by_network], changed)

@@ -21,6 +21,7 @@ from hopsight.wire.probe import digest_as_sent, flow_check
 from hopsight.wire.tokens import slot_of
 
 TRACES_HELD = 16 << 20  # only the part in use takes memory
+BEAT_S, BEATS = 0.25, 256
 AHEAD = 12  # records: a trace is fetched from memory while these are joined
 
 TRACE = np.dtype(
@@ -32,17 +33,23 @@ TRACE = np.dtype(
         ("intact", "u4"),  # where that payload was as sent
         ("tor", "i4"),  # of its target; -1 for a tour
         ("route", "i4"),
-        ("outward_hops", "u2"),
+        ("outward_hops", "u1"),
+        ("reply_beat", "u1"),  # when the latest copy of its reply came
         ("sequence", "u2"),  # of its ingress copy at that ToR
         ("switches", "i4", 2 * MAX_LEVELS),  # those that routing chose: by level going out, then by hop coming back
     ]
 )
 
 
+def beat_at(now: float) -> int:
+    return int(now / BEAT_S) % BEATS
+
+
 class Join:
     def __init__(self, site: Site, counters: Counter[str]) -> None:
         self._site, self._counters = site, counters
         self._ring = Ring(TRACE, TRACES_HELD, len(site.fabric.prober_address))
+        self.beat = 0  # its owner keeps this at `beat_at(now)`
         self.copies = np.zeros(len(site.fabric), np.uint32)  # for each switch, since someone last cleared it
 
     def expect(self, first: int, plan: Plan) -> np.ndarray | None:
@@ -60,7 +67,9 @@ class Join:
         self._ring.release(first)
 
     def add(self, records: np.ndarray) -> None:
-        joined = join_copies(records, self._ring.slots, self._ring.rows, self._site.fabric.level, self.copies)
+        joined = join_copies(
+            records, self._ring.slots, self._ring.rows, self._site.fabric.level, self.beat, self.copies
+        )
         self._counters.update(copies_joined=joined, copies_unmatched=len(records) - joined)
 
 
@@ -80,7 +89,7 @@ def _start_traces(probes, first, prober_address, nic_address, nic_switch, levels
 
 
 @hot
-def join_copies(records, slots, traces, level, copies):
+def join_copies(records, slots, traces, level, beat, copies):
     joined, last_level = 0, signed(level[-1])
     for at in range(len(records)):
         record, coming = records[at], records[min(at + AHEAD, len(records) - 1)]
@@ -97,6 +106,7 @@ def join_copies(records, slots, traces, level, copies):
         if flags & REPLY and trace["tor"] < 0:  # a tour has no way back, and later loops have no room for one
             continue
         if flags & REPLY:
+            trace["reply_beat"] = beat
             hop, chosen = outward + last_level - level[switch], MAX_LEVELS + last_level - level[switch]
         elif trace["route"] >= 0:
             hop = outward - (flags & LAYERS) - egress

@@ -2,13 +2,15 @@
 
 import numpy as np
 
-from hopsight.analyzer.join import hop_count, last_point, mirrors_egress, planned_switch
+from hopsight.analyzer.join import BEATS, hop_count, last_point, mirrors_egress, planned_switch
 from hopsight.jit import hot, signed, step
 from hopsight.records import Outcome
 from hopsight.topology.fabric import EGRESS_NONE
 
 # Where the trace of an unanswered, marked probe ends.
-CHANGED, AT_HOST, BEFORE_SURE_MIRROR, BEFORE_UNSURE_MIRROR, ON_WAY_HOME, AT_PROBER, NEVER_ENTERED = range(7)
+CHANGED, AT_HOST, BEFORE_SURE_MIRROR, BEFORE_UNSURE_MIRROR, ON_WAY_HOME, AT_PROBER, JUST_REPLIED, NEVER_ENTERED = range(
+    8
+)
 OUTCOME_OF = np.array(
     [
         Outcome.network_timeout,  # its payload changed, so the host rightly ignored it
@@ -17,12 +19,13 @@ OUTCOME_OF = np.array(
         Outcome.insufficient_evidence,  # it may have reached the host unseen
         Outcome.network_timeout,  # a reply or a tour was under way, and the prober dropped nothing
         Outcome.insufficient_evidence,  # the prober itself may have dropped it
+        Outcome.insufficient_evidence,  # a late reply may have come home just after the prober's report
         Outcome.insufficient_evidence,  # it and its neighbours left no trace, so it may never have been sent
     ],
     np.uint8,
 )
 SURE_PASSES, SURE_MISS_SHARE, MOST_USUAL_MISS_SHARE = 3, 0.035, 0.15
-COMPANY = 3
+COMPANY, RECENT_BEATS = 3, 2
 FAILING, WORKING, UNTESTED = range(3)
 
 
@@ -66,7 +69,7 @@ def _left_in_company(traces, unanswered, i):
 
 
 @step
-def _ending(traces, unanswered, i, sound, smooth, egress, levels, working):
+def _ending(traces, unanswered, i, sound, smooth, beat, egress, levels, working):
     trace = traces[i]
     last, tor = last_point(trace["seen"]), trace["tor"]
     host_side = 2 * signed(trace["outward_hops"]) - 1
@@ -74,6 +77,8 @@ def _ending(traces, unanswered, i, sound, smooth, egress, levels, working):
         return BEFORE_SURE_MIRROR if sound and smooth and _left_in_company(traces, unanswered, i) else NEVER_ENTERED
     if last_point(trace["checked"]) > last_point(trace["intact"]):
         return CHANGED
+    if tor >= 0 and last > host_side and (beat - signed(trace["reply_beat"])) % BEATS <= RECENT_BEATS:
+        return JUST_REPLIED
     if tor < 0 or last > host_side:
         return ON_WAY_HOME if sound and last < 2 * hop_count(trace, levels) - 1 else AT_PROBER
     sure = working[tor] == WORKING
@@ -86,8 +91,8 @@ def _ending(traces, unanswered, i, sound, smooth, egress, levels, working):
 
 
 @hot
-def judge(traces, unanswered, indexes, sound, smooth, egress, levels, working, outcomes):
+def judge(traces, unanswered, indexes, sound, smooth, beat, egress, levels, working, outcomes):
     """The outcome of each marked probe in `indexes`, none of which was answered."""
     for at in range(len(indexes)):
-        ending = _ending(traces, unanswered, signed(indexes[at]), sound, smooth, egress, levels, working)
+        ending = _ending(traces, unanswered, signed(indexes[at]), sound, smooth, beat, egress, levels, working)
         outcomes[at] = OUTCOME_OF[ending]

@@ -210,7 +210,7 @@ class Detective:
         culprit.share, culprit.belief, culprit.losing_at, culprit.clean_probes = share, MOST_BELIEF, now, 0
         culprit.inherited = False
         self.dossier.close(switch, share)
-        self._surveyor.unlocated_at[[s for clue in finding.clues for s in clue.switches() - {UNKNOWN}]] = -math.inf
+        self._surveyor.unlocated_at[[switch, *self._fabric.above[switch], *self._fabric.below[switch]]] = -math.inf
         for symptom in Symptom:
             self._cases.pop((symptom, switch), None)
         if shown:
