@@ -98,7 +98,8 @@ class TrainSender:
                     whole, following = (whole, [train, done]) if sent == 0 else (False, following)
                     break
                 whole &= taken > 0
-                sent += max(taken, 1)
+                # A refusal is news of an earlier train, and the receiver may be back by now: this one is tried again.
+                sent += taken if taken > 0 else ctypes.get_errno() != errno.ECONNREFUSED
             train, done = following
         return whole
 
