@@ -5,6 +5,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | the main job | |
 | --- | --- |
 | [probe-rate.md](probe-rate.md) | how many probes, and sending a lost probe's flow again |
+| [pursuit-time.md](pursuit-time.md) | halving the time to alert: twice the scouts, and a shorter pursuit |
 | [scouts.md](scouts.md) | unmarked scouts against marking everything; sweeps; what is worth marking |
 | [join.md](join.md) | tokens that index, and copies before replies |
 | [blame.md](blame.md) | naming the switch, and every false alert that a real cluster raised |
@@ -15,7 +16,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [simulator.md](simulator.md) | thousands of faults in virtual time, beside the published rule |
 | [stalled-racks.md](stalled-racks.md) | loss behind stalled hosts: looking again, and what no probe can show |
 | [quiet-beside-loud.md](quiet-beside-loud.md) | the slow tail: what takes a quiet fault's turn |
-| [overload.md](overload.md) | Larkfield on one machine; what gives way first |
+| [overload.md](overload.md) | Larkfield on one machine; what gives way first; a starved machine |
 | [results.md](results.md) | the last runs of every drill, failures included |
 | [first-version.md](first-version.md) | the yardstick commit and its figures |
 

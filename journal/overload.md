@@ -42,3 +42,37 @@ shed. Two things were wrong at first:
 On a small fleet the cost is not packets but waking up. Probers and analyzers now sleep through letters unless they are
 expecting one. Together with fewer follow-ups and ledger polls, that took `bench` from 1.04 to 0.88 cores on a busy
 machine, for up to 15 ms more at each step of a pursuit.
+
+## A starved machine
+
+**How we knew.** Four runs of `larkfield` at `58b5679`, meant to compare headroom 3 with 4, landed on a host that kept
+the machine's cores waiting for 417 to 1,473 s of each run. All four failed, with medians of 1.1 to 5.3 s and up to 39
+faults never alerted. The system had shed two thirds of its scouts and used no more cores than usual. So it was not
+short of cores: it could not stand being stopped for a tenth of a second. That also explains the failures in
+[results.md](results.md) that we had put down to load.
+
+`benchmarks/starved_machine.py` stops every process at random for 30% of the time, 15 ms at the median and 0.4 s at most.
+On half of Larkfield that gave the same picture, and a log of each lead showed the chain:
+
+1. Copies were held up, so a tracer showed no path, and a known fault's leads were no longer explained.
+2. Each was then marked, at 12,000 probes. Trains that were only late made more such leads.
+3. Evidence with a whole analyzer's copies missing settled nothing, and brought cross-checks and second tries.
+4. The marked allowance stayed overdrawn, and a new fault's lead waited for seconds.
+
+| on half of Larkfield, starved; one run each | p50 | worst | marked for leads, by one prober | verdict |
+| --- | --- | --- | --- | --- |
+| before | 1.67 s | 7.3 s | 2.9 M | failed: 23% of switches `partial` |
+| waits that follow the stalls; sweeps shed last | 1.38 s | 4.9 s | 1.1 M | passed |
+| and a lead that shares a switch with another may not overdraw | 1.03 s | 2.7 s | not read | passed |
+
+- An owner puts off summing up a round while some hop has shown under half of what passed it. It waits for three times
+  the longest that it was itself lately kept waiting, so on a quiet machine a dark hop costs almost nothing.
+- A missing train is waited for twice as long as the slowest recent tour took.
+- Sweeps have only the square root of the headroom, and were shed in step with the scouts. So a pace that kept the ToRs
+  covered left every switch above them `partial`. That was wrong at headroom 2 as well.
+- A prober learned that it was behind only when a round ended, up to two seconds later, and had begun three more by
+  then. It now looks before planning each.
+
+The pace used to fall whenever one tour was late, which on a busy machine is always. It now follows the tours' mean
+round trip, and falls from 25 ms on: a pursuit meets that delay about five times, so a tenth of the scouts is worth
+some 20 ms. A prober starts at the promised rate, and keeps its own rate at first when it takes over another's racks.

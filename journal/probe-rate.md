@@ -13,7 +13,7 @@ at most `miss_chance`.
     needed = ln(1 / 1e-4) / (0.001 x (10 s - 2 s) x 0.95) = 1,212 a second
 
 0.95 is the share of first drops whose pursuit succeeds, and 2 s is three times the pursuit's usual length. A switch
-is *healthy* while it gets `needed` in every direction. We send `headroom` (2) times that, for two reasons: the p99 of
+is *healthy* while it gets `needed` in every direction. At first we sent `headroom` (2; [now 4](pursuit-time.md)) times that, for two reasons: the p99 of
 the wait halves, from 3.8 s to 1.9 s; and a rack stays covered while up to half of its hosts are stalled.
 
 ## The pursuit: send the same flow again
