@@ -14,51 +14,19 @@ import hmac
 import time
 from collections import Counter, deque
 from dataclasses import dataclass
-from functools import partial
-from typing import Any
 
 import msgpack
 import numpy as np
 import zmq
 
 from hopsight.config import Config, Service
-from hopsight.messages import ANALYZER, COPY, LOCALIZER, MESSAGES, PROBER, RECORDS
+from hopsight.letters import MALFORMED, decode, encode
+from hopsight.messages import ANALYZER, LOCALIZER, PROBER
 from hopsight.security.curve import Curve
 
 HEARTBEAT_S, LIVE_S, STALE_S = 0.25, 1.2, 3.0
 QUEUE_LETTERS, MAX_LETTER_BYTES, SEAL_BYTES = 1000, 64 << 20, 16
-MAX_NESTING = 8
 STRANDED_S, IN_TOUCH_S, STEADY_S = 2.5, 1.5, 3.0
-MALFORMED = (ValueError, TypeError, LookupError)  # what `decode` raises
-
-_TUPLES = (tuple, *RECORDS, *MESSAGES)
-_DTYPES = [COPY, *map(np.dtype, ("u4", "i4", "f4"))]
-_ARRAY = 127
-
-
-def encode(value: object) -> bytes:
-    return msgpack.packb(value, default=_extend, strict_types=True)
-
-
-def _extend(value: Any) -> object:
-    if isinstance(value, np.ndarray):
-        return msgpack.ExtType(_ARRAY, encode([_DTYPES.index(value.dtype), list(value.shape), value.tobytes()]))
-    if isinstance(value, np.generic):
-        return value.item()
-    return msgpack.ExtType(_TUPLES.index(type(value)), encode(list(value)))
-
-
-def decode(encoded: bytes, depth: int = 0) -> Any:
-    if depth > MAX_NESTING:  # each level takes so much of the C stack that Python's own limit comes too late
-        raise ValueError("nested too deeply")
-    return msgpack.unpackb(encoded, ext_hook=partial(_restore, depth + 1))
-
-
-def _restore(depth: int, code: int, encoded: bytes) -> object:
-    fields = decode(encoded, depth)
-    if code == _ARRAY:
-        return np.frombuffer(bytearray(fields[2]), _DTYPES[fields[0]]).reshape(fields[1])
-    return _TUPLES[code](*fields) if code else tuple(fields)
 
 
 def configured_mailboxes(config: Config) -> dict[str, Service]:
@@ -192,7 +160,7 @@ class Mailbox:
         if label.startswith(LOCALIZER) and self._passed_over(peer, time.monotonic()):
             return None  # it may still take itself to be in charge
         try:
-            return (label.partition("/")[2], decode(letter[body:])) if len(letter) > body else None
+            return (label.partition("/")[2], decode(memoryview(letter)[body:])) if len(letter) > body else None
         except MALFORMED:
             self.counters["letters_malformed"] += 1
             return None
