@@ -109,7 +109,11 @@ class Plan:
 
     @cached_property
     def has_evidence(self) -> bool:
-        return int(np.count_nonzero(self.segments["marked"])) > len(self.tracers)
+        return self._marked_segments > len(self.tracers)
+
+    @cached_property
+    def _marked_segments(self) -> int:
+        return len(self.segments) - self.segments["marked"].tolist().count(0)
 
     @property
     def is_focus(self) -> bool:
@@ -117,15 +121,15 @@ class Plan:
 
     @cached_property
     def starts(self) -> list[int]:
-        return [0, *np.cumsum(self.segments["count"]).tolist()]
+        return list(accumulate(self.segments["count"].tolist(), initial=0))
 
-    @property
+    @cached_property
     def count(self) -> int:
         return self.starts[-1]
 
     @cached_property
     def marked(self) -> int:
-        return self.starts[np.count_nonzero(self.segments["marked"])]
+        return self.starts[self._marked_segments]
 
     def route_table(self, tours: np.ndarray) -> np.ndarray:
         return tours if self.routes is None else self.routes
@@ -149,15 +153,14 @@ class Plan:
 
     def fits(self, fabric: Fabric, tours: np.ndarray) -> bool:
         """Whether every item is in this fabric. Compiled loops rely on it."""
-        if self.topology not in (0, fabric.fingerprint):
+        if self.topology not in (0, fabric.fingerprint) or self.prober >= len(fabric.prober_address):
             return False
-        table, rows = self.route_table(tours), self.segments
-        limits = np.array([len(fabric.nic_address), len(fabric.rack_start) - 1, len(table)])
-        inside = (rows["first"] >= 0) & (rows["span"] > 0) & (rows["first"] + rows["span"] <= limits[rows["kind"]])
-        routes_fit = not self.is_focus or (
-            (table[:, WAYPOINTS:] < len(fabric)).all() and (table[:, NIC] < len(fabric.nic_address)).all()
-        )
-        return bool(inside.all() and routes_fit and self.prober < len(fabric.prober_address))
+        limits = len(fabric.nic_address), len(fabric.rack_start) - 1, len(self.route_table(tours))
+        items = zip(*(self.segments[field].tolist() for field in ("kind", "first", "span")), strict=True)
+        if not all(0 <= first < first + span <= limits[kind] for kind, first, span in items):
+            return False
+        routes = [] if self.routes is None else self.routes.tolist()
+        return all(route[NIC] < limits[NICS] and max(route[WAYPOINTS:]) < len(fabric) for route in routes)
 
 
 def flow_of(probe: np.void, routes: np.ndarray) -> Flow:

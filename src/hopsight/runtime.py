@@ -120,17 +120,28 @@ class Node:
             self._wait(deadline, True)
 
     def _wait(self, until: float, lightly: bool) -> list[tuple[str, tuple]]:
-        seconds = max(0.0, min(until - time.monotonic(), LONGEST_SLEEP_S))
-        if not lightly:
-            time.sleep(seconds)
-        elif self._wake in dict(self._poller.poll(round(seconds * 1000 + 0.4))):
-            os.eventfd_read(self._wake)
+        until = min(until, time.monotonic() + LONGEST_SLEEP_S)
+        if lightly:
+            letters = self._doze(until)
+        else:
+            time.sleep(max(0.0, until - time.monotonic()))
+            letters = self.mailbox.collect()
         for clerk in self._clerks:
             clerk.deliver()
         if time.monotonic() >= self._members_at:
             self._members_at = float("inf")
             self._registrar.ask("members", then=self._meet)
-        return self.mailbox.collect()
+        return letters
+
+    def _doze(self, until: float) -> list[tuple[str, tuple]]:
+        """Until then, or a letter, or an answer from the ledger. A heartbeat is not worth a tick."""
+        while True:
+            ready = dict(self._poller.poll(round(max(0.0, until - time.monotonic()) * 1000 + 0.4)))
+            if answered := self._wake in ready:
+                os.eventfd_read(self._wake)
+            letters = self.mailbox.collect()
+            if letters or answered or not ready or time.monotonic() >= until:
+                return letters
 
     def _meet(self, members: dict[str, str] | LedgerUnavailable) -> None:
         self._members_at = time.monotonic() + MEMBERS_S

@@ -70,7 +70,8 @@ class Join:
         joined = join_copies(
             records, self._ring.slots, self._ring.rows, self._site.fabric.level, self.beat, self.copies
         )
-        self._counters.update(copies_joined=joined, copies_unmatched=len(records) - joined)
+        self._counters["copies_joined"] += joined
+        self._counters["copies_unmatched"] += len(records) - joined
 
 
 @hot

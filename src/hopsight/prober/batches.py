@@ -25,6 +25,7 @@ class Batch:
     id: int
     capacity: int
     asked_at: float
+    analyzers: list[str]  # those that were live then
     owners: list[str]
     rounds: list[Round] = field(default_factory=list)
     used: int = 0
@@ -71,7 +72,8 @@ class Batches:
     def commit(self, plan: Plan, capacity: int, now: float, then: Callable[[Batch], None]) -> None:
         """Only when `ready`. `then` is called if the ledger takes it."""
         assert self._next_id is not None
-        batch = Batch(self._next_id, capacity, now, owners(self._post.live(ANALYZER), self._prober, self._next_id))
+        live = self._post.live(ANALYZER)
+        batch = Batch(self._next_id, capacity, now, live, owners(live, self._prober, self._next_id))
         self._asking, self._next_id = True, batch.id + MAX_BATCH
         if self._next_id // MAX_BATCH % (1 << NUMBER_BITS) == 0:
             self._next_id = None
@@ -94,7 +96,8 @@ class Batches:
         self._for_focus[:] = [
             batch
             for batch in self._for_focus
-            if batch.has_room(1, now) and batch.owners[0] == owners(live, self._prober, batch.id)[0]
+            if batch.has_room(1, now)
+            and (batch.analyzers == live or batch.owners[0] == owners(live, self._prober, batch.id)[0])
         ]
         newest = self._for_focus[-1] if self._for_focus else None
         if (

@@ -271,7 +271,9 @@ class Prober:
     def _is_back(self, sent: Round, part: int, parts: int, least_s: float, now: float) -> bool:
         """Whether that share of a round has had its time. That is measured against later probes' replies, so that a
         slow network or a slow prober raises no suspicion."""
-        sent_at = self._flights.sent_at[slot_of(sent.first, sent.plan.round), sent.slices * (part + 1) // parts - 1]
+        sent_at = self._flights.sent_at.item(
+            slot_of(sent.first, sent.plan.round), sent.slices * (part + 1) // parts - 1
+        )
         if self._clear_until >= sent_at + self._pacer.notice_s - EARLY_S or now >= sent_at + GIVE_UP_S:
             return True
         return now >= sent_at + least_s - EARLY_S and not sent.lacks_a_train(part, parts)
@@ -279,6 +281,8 @@ class Prober:
     def _look_over(self, sent: Round, now: float) -> None:
         suspects, overflow = self._lookout.look_over(sent, now)
         sent.looked_over, self._watched_s = sent.looked_over + 1, self._watched_s + sent.slice_s
+        if not len(suspects):
+            return
         if self._pursuit.swamped:
             suspects = self._lookout.thinned(suspects, self._pursuit.known.loud)
         taken = suspects[:: len(suspects) // MOST_SUSPECTS + 1]

@@ -82,6 +82,8 @@ def list_unanswered(rows, missing, late):
 def unanswered(rows: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     missing, late = np.empty(len(rows), np.uint32), np.empty(len(rows), np.uint32)
     missed, slow = list_unanswered(rows, missing, late)
+    if not slow:
+        return missing[:missed].copy(), late[:0].copy()
     late, late_rows = late[:slow], rows[late[:slow]]
     # No host delays a tour. Where one came late, so did its slice, and the hosts are not to blame.
     held_up = late_rows["slice"][late_rows["target"] < 0]
