@@ -64,3 +64,10 @@ Each lost lead costs a whole new wait.
 
 On half of Larkfield the pursuit went from p50 0.47 s and p99 1.45 s to 0.30 s and 0.48 s. The simulator, in which
 computing takes no time, has 0.16 s: the rest is the lab and the analyzers working through 144,000 copies.
+
+## Faults that begin as an analyzer dies
+
+For a second, until the management path moves, some hops of most paths are dark. Twelve faults were begun in that
+second on half of Larkfield. Eight pursuits took over 1 s, though only a third of the ToRs were dark: known faults hid in
+the paths' gaps, their leads were marked at full price, and second tries for late copies overdrew the allowance. Now a
+lead with a gap goes alone unless it is its rack's second, and second tries yield to new leads. Three took over 1 s.

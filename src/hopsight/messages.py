@@ -150,7 +150,7 @@ class Order(NamedTuple):
 
     bursts: list[Burst]
     looks_s: tuple[float, ...] = ()  # if replies or copies are late: how long after sending to sum up, each time
-    dragging: bool = False  # several rounds have not settled its case, so new leads go first
+    dragging: bool = False  # it will not settle its case soon, so new leads go first
 
 
 KILLING_SHARE = 0.6  # a fault that was measured at less than this is not why a flow loses every probe

@@ -122,7 +122,8 @@ class Detective:
                 self._lingering[trail.flow] = now
                 probes = min(2 * trail.sent, LONGEST_ROUND)
                 self._order(
-                    trail.prober, Order([Burst(trail.flow, probes, True, trail.tag or late[0] + 1)], LATE_COPY_LOOKS_S)
+                    trail.prober,
+                    Order([Burst(trail.flow, probes, True, trail.tag or late[0] + 1)], LATE_COPY_LOOKS_S, True),
                 )
 
     def _note_last_hop(self, path: Path, now: float) -> None:

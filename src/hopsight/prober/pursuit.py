@@ -28,7 +28,7 @@ SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING, FLOOD = 4, 3, 600, 500, 24
 LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, INSIST_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 1.0, 30.0
 LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
 FLOOD_SHARE, REROUTE_GAP_S = 6e-5, 0.5  # leads for each scout; background loss makes a quarter of that
-STIR_S, MOST_TELLING = 1.0, 5
+STIR_S, TWO_LEADS, MOST_TELLING = 1.0, 1.3, 5
 SAME_CAUSE_S = 0.5  # leads that cross one switch within this long most likely have one cause, above their racks
 # How much of an allowance each kind of need must leave. The last steps to an alert may overdraw it.
 URGENT, CONFIRMED, ORDINARY, SPARE = -0.5, -0.3, 0.1, 0.5
@@ -233,6 +233,9 @@ class Pursuit:
             return True
         above = [s for s in lead.path or () if 0 <= s < self._fabric.first_tor and self._fabric.level[s]]
         alone = now - self._crossed_at[above].max(initial=-np.inf) > SAME_CAUSE_S
+        # Known faults can hide in a path's gaps, as when an analyzer is lost. A ToR's own soon makes a second lead.
+        if lead.loss < 1 and self.known.losing and -1 in (lead.path or [-1]):
+            alone = self._stir[lead.place] > TWO_LEADS
         siblings = self._siblings(lead) if lead.flow.nic >= 0 and lead.loss >= self._promised_loss and alone else []
         bursts = [Burst(flow, self._length(EVIDENCE_DROPS, lead.loss)) for flow in (lead.flow, *siblings)]
         is_news = alone and self._promised_loss <= lead.loss < 1
