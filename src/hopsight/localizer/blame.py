@@ -22,6 +22,7 @@ PENALTIES = np.array([7.0, 7.0, 7.0, 7.0, 9.0, 9.0, 12.0, 12.0])
 LARGE_PENALTY, LARGE_BYTES = 1.0, 256
 SHARES = np.array([1e-4, 2.2e-4, 4.7e-4, 1e-3, 2.2e-3, 4.7e-3, 0.01, 0.03, 0.1, 0.3, 0.6, 1.0])
 MOST_FAULTS = 8
+OVERTAKEN = 0.5  # of its gain, when later faults have taken the rest
 VALUES = 1 << 26  # room for any switch or NIC in a packed theory
 
 
@@ -107,12 +108,20 @@ class Inquiry:
     def explain(
         self, allowed: np.ndarray | bool = True, penalty: np.ndarray | None = None, most: int = MOST_FAULTS
     ) -> tuple[float, list[Fault]]:
-        """The best net gain that the allowed theories reach, and the faults that reach it."""
+        """The best net gain that the allowed theories reach, and the faults that reach it.
+
+        Faults are picked one by one, so an early pick may be overtaken by later ones and still cost its penalty.
+        Then the search is also made without its switch."""
         penalty = np.where(allowed, self.penalty if penalty is None else penalty, np.inf)
         score, chosen = best_explanation(
             self.weights, self.exposures, self._counts, self.innocent, penalty, self._shares, most
         )
-        return score, [Fault(int(row), share, int(since), gain) for row, share, since, gain in chosen.tolist()]
+        faults = [Fault(int(row), share, int(since), gain) for row, share, since, gain, _ in chosen.tolist()]
+        for fault, gain_when_picked in zip(faults, chosen[:, 4].tolist(), strict=True):
+            if fault.gain < OVERTAKEN * gain_when_picked:
+                without = self.explain(~self.about(self.switch[fault.theory]), penalty, most)
+                return without if without[0] > score else (score, faults)
+        return score, faults
 
     def strongest(self, allowed: np.ndarray) -> Fault | None:
         """The one theory with the most gain, however far from certain; ties go to the commoner kind of fault."""
@@ -176,7 +185,7 @@ def _best_fit(weights, exposures, counts, rates, shares, totals):
 
 @kernel
 def best_explanation(weights, exposures, counts, innocent, penalty, shares, most):
-    rates, chosen, faults, score = innocent.copy(), np.zeros((most, 4)), 0, 0.0
+    rates, chosen, faults, score = innocent.copy(), np.zeros((most, 5)), 0, 0.0
     ceiling = np.full(len(weights), np.inf)  # a theory's gain only falls as others are added
     totals = np.empty(len(shares))
     while faults < most:
@@ -187,7 +196,7 @@ def best_explanation(weights, exposures, counts, innocent, penalty, shares, most
                 ceiling[row] = gain
                 if gain - penalty[row] > best:
                     best = gain - penalty[row]
-                    chosen[faults, 0], chosen[faults, 1], chosen[faults, 2] = row, share, since
+                    chosen[faults, 0], chosen[faults, 1], chosen[faults, 2], chosen[faults, 4] = row, share, since, gain
         if best <= 0:
             break
         row = int(chosen[faults, 0])
