@@ -11,7 +11,8 @@ REFRESH_S = 1.5
 
 def is_news(firing: AlertEvent, said: AlertEvent) -> bool:
     """Whether it is worth firing again on a switch whose alert is open, and perhaps acknowledged. Only if it cannot be
-    the same fault seen another way: it is of another kind, or away from the link or the chip that was named."""
+    the same fault seen another way: it is of another kind, or away from the link or the chip that was named.
+    Or if it may be the fault of a neighbour, which that alert had cleared."""
     if said.kind == "down":
         return False
     was_killing = said.kind == "blackhole" or (said.loss is not None and said.loss.high >= KILLING_SHARE / 2)
@@ -21,7 +22,9 @@ def is_news(firing: AlertEvent, said: AlertEvent) -> bool:
     link_only = said.peer not in (None, firing.peer) and not said.maybe_wider
     off_link = link_only and any(not {said.peer, None} & {*near} for near in beside)
     corrupts = firing.kind == "corruption" != said.kind  # not the other way round: a spoilt checksum looks like loss
-    return worse or other_chip or off_link or corrupts
+    on_the_wire = all(firing.peer in (probe.last_seen, probe.next) for probe in firing.evidence)
+    new_suspect = said.peer is None and firing.peer is not None and on_the_wire
+    return worse or other_chip or off_link or corrupts or new_suspect
 
 
 class AlertBook:

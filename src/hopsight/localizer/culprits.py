@@ -17,6 +17,7 @@ CLEAN_S, CLEAN_DROPS = 40.0, 10
 IN_FLIGHT_S, LOSING_S, UNSEEN_MEMORY_S = 2.5, 6.0, 10.0
 DROWNING_SPILL = 2e-4  # of a burst's probes; beside so many, 0.1% of loss is no surprise
 SPARED = 10  # times fewer losses than a fault would have caused
+OWN_WEIGHT = 0.5  # a short recheck alone puts the chance of a lost copy at up to a third
 STILL_LOSING, MOST_BELIEF = 7.0, 12.0  # log odds; one background drop is not enough
 
 
@@ -108,8 +109,9 @@ def explain_away(near: list[Culprit], clue: Clue, background: float, now: float)
     """Whether a known fault is the likely cause. If not, what known faults could spill here is added to `innocent`."""
     weights = [(culprit, culprit.weight_in(clue)) for culprit in near]
     likely = [culprit for culprit, weight in weights if weight >= LIKELY]
-    # If two could have done it, neither's alert is kept open by it.
-    if len(likely) == 1 and (likely[0].is_rechecked_by(clue.path) or not likely[0].recheck):
+    # If two could have done it, neither's alert is kept open by it. Nor by what is more likely a new fault beside it.
+    is_its_own = len(likely) == 1 and likely[0].weight_in(clue) >= OWN_WEIGHT
+    if is_its_own and (likely[0].is_rechecked_by(clue.path) or not likely[0].recheck):
         likely[0].saw_loss(clue, background, now)
     if not likely and clue.symptom is Symptom.LOSS:
         clue.innocent += sum(2 * one.share * weight for one, weight in weights if not one.spared(clue.path))
