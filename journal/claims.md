@@ -17,9 +17,13 @@ common: clean crossings were counted for a switch where its drops could not have
 | five ToRs under a leaf's black hole | their leads took every turn, so the tours that would show the leaf were never marked | dead tours have turns of their own, and dead ends at three siblings accuse none |
 | a leaf with two bad links | with hundreds of drops two theories together fit better than one, and the link's far end paid its penalty twice | a link's ends are also compared one theory each |
 | a spine, and a ToR, as a border died | the probes that it dropped were the burst's last, whose copies were mostly still on the way | beside a flood of loss further on, a clue must be a fifth of it, or all of it if the flood is bunched |
+| a spine above two bad leaves, in a fabric of two pods | the rival explanation picked one spine first, and still paid for it when the leaves had taken all its clues | a fault that later picks take over half of is also left out, and the better explanation counts |
 
-Not mended (`quiet`, seen once): in a fabric of two pods, both leaves of a plane began to lose on the way up
-within half a second, beside a known fault on one of its two spines. Two bad spines fit that as well, and the sound one was named.
+We first took that last one for bad luck: two bad spines do fit two bad leaves. But then the margin should have been near 0,
+and it was 9.8. The rival scored 75.1 with an idle fault in it, and 87.9 without; the two spines scored 84.9.
+
+Not mended, the other way round (`quiet`, seen once): with two spines in a plane, one chip of each fitted a leaf's loss
+within 7 of the leaf itself, round after round, since each could choose its own onset. The leaf was never named.
 
 One was our own doing. Keeping closed clues let an inquiry judge a switch whose rivals it had left out. Every switch
 that fits all the clues must now have been weighed.
@@ -59,4 +63,20 @@ alerted while the first was open. An open alert now fires again for a worse kind
 - *Resolve, then fire* would have kept the old order of states, but tells every receiver that the switch is clean.
 - *Any change of kind* fired twice for one fault: a spoilt checksum also looks like loss.
 - *Any other link* fired twice where the first link was only all that could be seen. Hence `maybe_wider`.
+- *Only a worse kind, or away from the link* hid a bad link for good, if it was named from the end whose alert was open.
+  That alert had cleared the far end, so it now fires again. On a replay of the audit's case that takes 3.6 s.
+- The old fault's rechecks can cross the new bad link, and so kept its loss explained. A recheck is short, and puts the chance
+  of a lost copy high. It now keeps a fault alive only with a clue that the fault would leave half of the time.
 - *Ten times the loss* was not built. Estimates of one fault differ by more than that, with the flows that they rest on.
+
+## Notices
+
+The audit gave `last_hop_loss` to three undisturbed racks in four runs. The simulator showed two ways to that.
+
+- **Replies dropped at a leaf with no mirror,** whose one copy from the ToR was late. Each was counted, and the many whose
+  copy did come were not. Now each burst takes off twice what its loss further on should have left, and a count may go below 0.
+- **Stalled hosts.** Dead flows to three NICs of a rack made a notice, and 1% of hosts are stalled at any time. Now a
+  dead flow counts only if another to the same NIC is answered beside it. That pair is sent once a second NIC has had one die.
+
+A ToR with no mirror that ate replies got no notice: its last hop began at a mirror point that shows nothing. It now begins at the
+leaf, and the notice is `unobserved_loss`.

@@ -12,7 +12,7 @@ from hopsight.site import Site
 FRESH_S, LINGER_S = 1.6, 10.0
 SENT, PROMPT, SLOW = range(3)
 TROUBLED_SHARE, STARVED_SHARE = 0.75, 0.7
-LAST_HOP_LOSSES, DEAD_FLOW_LOSSES, MOST_NOTICES = 5.0, 2, 200
+LAST_HOP_LOSSES, MOST_NOTICES = 5, 200
 
 
 class Surveyor:
@@ -28,7 +28,7 @@ class Surveyor:
         self._racks, self._rack_at = np.zeros((racks, 3)), np.full(racks, -np.inf)
         self._troubled_for = np.zeros(racks)
         self._slow_at = np.full(racks, -np.inf)
-        self._last_hop, self._dead_flow_at = np.zeros(len(fabric)), np.full(len(fabric.nic_address), -np.inf)
+        self._last_hop = np.zeros(len(fabric))
         self._last_hop_at, self.unlocated_at = np.full((2, len(fabric)), -np.inf)
         self._rate, self._probed = np.zeros(len(fabric)), np.zeros(len(fabric), bool)
         self.carrying = np.ones(len(fabric), bool)  # some probe that had to cross it was answered
@@ -54,16 +54,11 @@ class Surveyor:
             self._last_hop_at[[fabric.number[n.switch] for n in view.notices if n.kind == "last_hop_loss"]] = now
             self.unlocated_at[view.reasons == Reason.loss_not_located] = now
 
-    def lost_on_last_hop(self, tor: int, probes: int, now: float) -> None:
-        self._last_hop[tor] += probes
-        if self._last_hop[tor] >= LAST_HOP_LOSSES:
+    def lost_on_last_hop(self, tor: int, probes: float, now: float) -> None:
+        """`probes` beyond those that loss elsewhere would account for, so it may be negative."""
+        self._last_hop[tor] = max(-LAST_HOP_LOSSES, self._last_hop[tor] + probes)
+        if probes > 0 and self._last_hop[tor] >= LAST_HOP_LOSSES:
             self._last_hop_at[tor] = now
-
-    def died_on_last_hop(self, tor: int, nic: int, now: float) -> None:
-        """Dead flows to one NIC are a stalled host. To several, in a rack that answers, they may be a black hole."""
-        if now - self._dead_flow_at[nic] > LINGER_S and not self.is_troubled(tor):
-            self._dead_flow_at[nic] = now
-            self.lost_on_last_hop(tor, DEAD_FLOW_LOSSES, now)
 
     def _spread(self, by_rack: np.ndarray) -> np.ndarray:
         """Probes to each rack, dealt evenly over the ways down to it, as multipath hashing does with many flows."""
@@ -148,15 +143,17 @@ class Surveyor:
 
     def _notices(self, unseen_loss: list[int], last_hop: np.ndarray, now: float) -> list[Notice]:
         names, first_tor = self._site.fabric.names, self._site.fabric.first_tor
+        tors = np.flatnonzero(last_hop)[:MOST_NOTICES].tolist()
+        dark = dict.fromkeys([*unseen_loss, *filter(self._mirrors.is_dark, tors)])
         notices = [
             Notice(
                 kind="unobserved_loss",
                 switch=names[s],
                 text=f"probes are lost at or beside {names[s]}, whose mirror shows nothing",
             )
-            for s in unseen_loss
+            for s in dark
         ]
-        for tor in np.flatnonzero(last_hop)[:MOST_NOTICES].tolist():
+        for tor in (tor for tor in tors if tor not in dark):
             text = f"probes or flows vanish between {names[tor]} and its hosts; either could be the cause"
             notices.append(Notice(kind="last_hop_loss", switch=names[tor], text=text))
         for rack in np.flatnonzero(self._troubled_for >= 2.0)[:MOST_NOTICES].tolist():

@@ -12,6 +12,7 @@ from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
 from hopsight.localizer.dossier import Dossier
 from hopsight.localizer.experiments import cross_checks
 from hopsight.localizer.kinds import PATIENCE_S, kind_of
+from hopsight.localizer.last_hops import LastHops
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.silence import Silence
 from hopsight.localizer.verdict import LEAST_PROBES, SURE, Finding, Thresholds, decide
@@ -65,6 +66,7 @@ class Detective:
         self._dying_since: dict[int, float] = {}
         self._lingering: dict[Flow, float] = {}
         self._silence = Silence(surveyor.promised_loss)
+        self._last_hops = LastHops(mirrors, surveyor, order)
         self._random = Random(0)
 
     def read(self, trails: list[Trail], now: float, age_s: float = 0.0) -> None:
@@ -76,6 +78,7 @@ class Detective:
                 if hop.switch >= self._fabric.first_tor:
                     controls[hop.switch] = max(controls.get(hop.switch, 0.0), tour.miss_chance(2 * at))
         self._mirrors.note_life(paths, now - age_s)
+        self._last_hops.read([path for path in paths if not self._silence.has_seen(path)], now)
         first = self.dossier.crossings.written
         clues = sum(self._read(path, controls.get(path.tor, 1.0), now) for path in paths)
         if age_s > STALE_S and not clues:  # or probes sent before a fault began would clear its switch
@@ -87,7 +90,6 @@ class Detective:
         crossed = [self.culprits[switch] for switch in path.by_switch.keys() & self.culprits.keys()]
         if first_look := not self._silence.has_seen(path):
             self._mirrors.watch(path, now)
-            self._note_last_hop(path, now)
             self._wait_for_late_copies(path, now)
             for culprit in crossed:
                 if culprit.is_rechecked_by(path):
@@ -125,20 +127,6 @@ class Detective:
                     trail.prober,
                     Order([Burst(trail.flow, probes, True, trail.tag or late[0] + 1)], LATE_COPY_LOOKS_S, True),
                 )
-
-    def _note_last_hop(self, path: Path, now: float) -> None:
-        trail = path.trail
-        if trail.flow.nic < 0:
-            return
-        host_side = max(point for point in path.points if point < 2 * trail.outward_hops)
-        if path.dead_at == host_side:
-            self._surveyor.died_on_last_hop(path.switch_at(host_side), trail.flow.nic, now)
-        if trail.answered <= trail.sent / 2:
-            return
-        singles = sum(f.runs for f in trail.breaks if f.point == host_side and 2 * f.runs > f.probes)
-        # Heavier loss elsewhere on the path breaks a stalled host's one silence into many.
-        if 2 * singles >= trail.sent - trail.answered:
-            self._surveyor.lost_on_last_hop(path.switch_at(host_side), singles, now)
 
     def work(self, now: float, most_inquiries: int = 40) -> bool:
         """Returns whether more is waiting to be weighed."""

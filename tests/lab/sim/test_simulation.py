@@ -93,6 +93,30 @@ def test_a_black_hole_that_looks_like_the_hosts_leaves_its_tor_not_healthy(rate:
     assert not record.firing
 
 
+def test_hosts_that_stall_side_by_side_are_not_taken_for_a_black_hole() -> None:
+    scenario = scenario_of(duration=15, hosts_per_tor=40)
+    scenario.noise.busy_hosts = 0.1
+    simulation = Simulation(scenario)
+    simulation.run()
+    assert not [switch for kind, switch in simulation.noticed if kind == "last_hop_loss"]
+
+
+def test_replies_lost_at_a_leaf_with_no_mirror_are_not_put_down_to_the_last_hop() -> None:
+    loss = {"at": 1, "kind": "loss", "switch": "leaf-1-0", "rate": 0.005, "direction": "up", "expect": "either"}
+    scenario = scenario_of(loss, duration=20, unmirrored=["leaf-1-0"])
+    scenario.noise.mirror_loss = 0.2
+    simulation = Simulation(scenario)
+    simulation.run()
+    assert simulation.noticed == {("unobserved_loss", "leaf-1-0")}
+
+
+def test_a_tor_with_no_mirror_that_eats_replies_gets_a_notice() -> None:
+    eats = {"at": 1, "kind": "loss", "switch": "tor-1-2", "rate": 0.01, "direction": "up", "eats_mirror": True}
+    simulation = Simulation(scenario_of(eats | {"expect": "either"}, duration=6, unmirrored=["tor-1-2"]))
+    assert not simulation.run().firing
+    assert simulation.noticed == {("unobserved_loss", "tor-1-2")}
+
+
 @pytest.mark.parametrize("leaf_fault", [{"kind": "loss", "rate": 0.002}, {"kind": "blackhole", "rate": 0.02}])
 def test_a_known_fault_on_a_leaf_does_not_excuse_flows_that_die_before_they_reach_it(leaf_fault: dict) -> None:
     hole = {"at": 3, "kind": "blackhole", "switch": "tor-1-2", "rate": 0.05, "direction": "up", "eats_mirror": True}
@@ -128,6 +152,12 @@ def test_a_second_bad_link_of_a_switch_is_alerted_while_the_first_is_open() -> N
     link = {"kind": "loss", "peer": "leaf-1-0", "rate": 0.05, "eats_mirror": True}
     events = link | {"at": 0, "switch": "tor-1-0"}, link | {"at": 4, "switch": "tor-1-2"}
     assert not simulate(scenario_of(*events, duration=14, leaves_per_pod=3)).problems
+
+
+def test_a_bad_link_is_alerted_while_its_other_end_has_an_alert_open() -> None:
+    ended = {"at": 0, "for": 3, "kind": "loss", "switch": "spine-0-0", "rate": 0.02, "direction": "up"}
+    link = {"at": 4, "kind": "loss", "switch": "leaf-1-0", "peer": "spine-0-0", "stage": "egress", "rate": 0.03}
+    assert not simulate(scenario_of(ended, link, duration=14, pods=4, mirror_egress=False)).problems
 
 
 def test_the_fleet_stays_watched_beside_a_dead_spine() -> None:

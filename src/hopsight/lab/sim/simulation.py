@@ -45,6 +45,7 @@ class Simulation:
         self._agenda, self._random = Agenda(BOOT), Random(scenario.seed)
         self._network = Network(scenario, fabric, origin=BOOT)
         self._ledger = MemoryLedger(self._agenda, lambda at, seal: sealed(at - ZERO, seal))
+        self.noticed: set[tuple[str, str]] = set()  # the kind and switch of each notice so far
         self._start_nodes()
         self._plan_events()
 
@@ -86,6 +87,7 @@ class Simulation:
                 view = view.followed_by(self._ledger.read_coverage()[0], now)
             alerting = [name for name, event in self._ledger.latest_alerts().items() if event.state != "resolved"]
             report = console.Picture(self.site.fabric, view, alerting, now).report()
+            self.noticed |= {(notice.kind, notice.switch) for notice in report.notices}
             readings.append(Reading(second, *map(frozenset, (report.faulty, report.unobserved, report.partial))))
         return self._record(np.concatenate(truth), readings)
 
