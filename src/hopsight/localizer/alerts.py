@@ -23,7 +23,8 @@ def is_news(firing: AlertEvent, said: AlertEvent) -> bool:
     off_link = link_only and any(not {said.peer, None} & {*near} for near in beside)
     corrupts = firing.kind == "corruption" != said.kind  # not the other way round: a spoilt checksum looks like loss
     on_the_wire = all(firing.peer in (probe.last_seen, probe.next) for probe in firing.evidence)
-    new_suspect = said.peer is None and firing.peer is not None and on_the_wire
+    # A black hole that ends half way through a burst looks like loss on that burst's link.
+    new_suspect = said.peer is None and firing.peer is not None and on_the_wire and not was_killing
     return worse or other_chip or off_link or corrupts or new_suspect
 
 
