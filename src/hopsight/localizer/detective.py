@@ -24,7 +24,7 @@ from hopsight.topology.fabric import Fabric
 ROUND_DROPS, SHORTEST_ROUND, LONGEST_ROUND = 3, 32, 12_000
 STALE_S = 0.2  # a round that is older when it is summed up may have been overtaken by others
 ROUND_WAIT_S, LINGER_WAIT_S, QUICK_ROUNDS, SLOW_ROUND_S, COLD_S = 0.7, 2.5, 16, 1.0, 6.0
-MOST_LINGERING, SCARCE_ROUNDS, URGENT_ROUNDS, LONE_DROP_ROUNDS = 48, 4, 4, 8
+MOST_LINGERING, SCARCE_ROUNDS, URGENT_ROUNDS = 48, 4, 4
 LATE_COPY_LOOKS_S, SLOW_HOST_LOOKS_S = (1.7,), (0.25, 1.7, 4.0, 6.2)
 
 
@@ -228,8 +228,6 @@ class Detective:
         slow_hosts = trail.flow.nic >= 0 and self._has_slow_host(clue.path)
         # Where the evidence has to wait for scarce replies, several rounds go at once.
         rounds = SCARCE_ROUNDS if slow_hosts and not clue.found.skipped and not dead else 1
-        if rounds > 1 and not repeated and case.rounds >= LONE_DROP_ROUNDS:
-            return  # the later looks at those will find a second drop, if there is a fault
         bursts = [b._replace(probes=min(rounds * b.probes, LONGEST_ROUND)) if b.flow.nic >= 0 else b for b in bursts]
         case.awaited = sum(burst.probes for burst in bursts) / 2
         case.rounds, case.ordered_at = case.rounds + rounds, now

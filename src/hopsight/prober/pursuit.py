@@ -24,7 +24,7 @@ from hopsight.topology.routes import pick, tour_through
 TRACERS, SHORTEST_BURST, GLANCE, QUICK_BURST = 4, 32, 256, 4200
 # Burst lengths, as the probes that a fault at the promised rate would drop from them.
 CONFIRM_DROPS, PATIENT_DROPS, EVIDENCE_DROPS = 4, 16, 2
-SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING, FLOOD = 4, 5, 600, 500, 24
+SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING, FLOOD = 4, 3, 600, 500, 24
 LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, INSIST_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 1.0, 30.0
 LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
 FLOOD_SHARE, REROUTE_GAP_S = 6e-5, 0.5  # leads for each scout; background loss makes a quarter of that
