@@ -10,7 +10,6 @@ from pydantic import BaseModel
 # A probe ID is (epoch, batch number, index). A batch's ID is that of its first probe.
 INDEX_BITS, NUMBER_BITS = 22, 24
 MAX_BATCH = 1 << INDEX_BITS
-FIRST_FOCUS_ROUND = 1  # a watch round is number 0 in its batch, so a token shows which kind it is from
 
 
 def batch_id(epoch: int, number: int) -> int:

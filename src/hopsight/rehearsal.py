@@ -6,7 +6,6 @@ import numpy as np
 
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.join import Join
-from hopsight.analyzer.lots import Lots
 from hopsight.analyzer.paths import keep_paths
 from hopsight.analyzer.trails import lacks_copies, trails_of
 from hopsight.analyzer.verdict import judge, tally_mirrors
@@ -58,7 +57,6 @@ def rehearse_analyzer() -> None:
     capture, join = Capture(site, Counter()), Join(site, Counter())
     capture.read(trains.pack([bytes(100)]))
     capture.shuffle(["analyzer"])
-    Lots(1).take([("analyzer", np.zeros(1, COPY))], 0.0)
     traces = join.expect(0, PLAN)
     assert traces is not None
     join.add(np.zeros(1, COPY))

@@ -10,7 +10,6 @@ import numpy as np
 from hopsight import messages
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.join import Join, beat_at
-from hopsight.analyzer.lots import Lots
 from hopsight.analyzer.paths import MOST_PATHS, PATH, keep_paths
 from hopsight.analyzer.sealer import Sealer
 from hopsight.analyzer.trails import lacks_copies, replies_seen, tracer_paths, trails_of
@@ -41,7 +40,6 @@ class Analyzer:
         self._site, self._receive, self._post = site, receive, post
         self.counters: Counter[str] = Counter(copies_received=0)
         self._capture, self._join = Capture(site, self.counters), Join(site, self.counters)
-        self._lots = Lots(len(site.fabric.prober_address))
         self._sealer = Sealer(post, clerk, self.counters)
         self._owned: dict[int, Owned] = {}
         self._passed, self._missed = np.zeros((2, len(site.fabric)), np.uint32)
@@ -96,7 +94,7 @@ class Analyzer:
                 break
         backlog_s = max(0.0, now - float(packets.trains["arrived_at"][-1])) if packets else 0.0
         self._backlog_s = max(0.9 * self._backlog_s, min(backlog_s, LONGEST_WAIT_S))
-        for owner, records in self._lots.take(self._capture.shuffle(self._post.live(ANALYZER)), now):
+        for owner, records in self._capture.shuffle(self._post.live(ANALYZER)):
             if owner == self._post.name:
                 self._join.add(records)
             else:

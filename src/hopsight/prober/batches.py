@@ -13,7 +13,7 @@ from hopsight.deadlines import OPEN_S, REPORT_AFTER_S, SEND_WITHIN_S
 from hopsight.messages import ANALYZER, Clerk, Post, Report, RoundReport
 from hopsight.plan import Plan
 from hopsight.prober.rows import Round
-from hopsight.records import FIRST_FOCUS_ROUND, MAX_BATCH, NUMBER_BITS, Intent, batch_id
+from hopsight.records import MAX_BATCH, NUMBER_BITS, Intent, batch_id
 from hopsight.shards import owners
 from hopsight.wire.tokens import ROUNDS_PER_BATCH
 
@@ -38,13 +38,9 @@ class Batch:
     def over_at(self) -> float:
         return max([self.asked_at + OPEN_S, *(sent.ended_at + REPORT_AFTER_S for sent in self.rounds)])
 
-    @property
-    def next_round(self) -> int:
-        return FIRST_FOCUS_ROUND + len(self.rounds)
-
     def has_room(self, probes: int, now: float) -> bool:
         return (
-            now < self.asked_at + OPEN_S and self.next_round < ROUNDS_PER_BATCH and self.used + probes <= self.capacity
+            now < self.asked_at + OPEN_S and len(self.rounds) < ROUNDS_PER_BATCH and self.used + probes <= self.capacity
         )
 
 
@@ -107,7 +103,7 @@ class Batches:
         if (
             newest is None
             or now >= newest.asked_at + RENEW_S
-            or newest.next_round > ROUNDS_PER_BATCH - 6
+            or len(newest.rounds) > ROUNDS_PER_BATCH - 6
             or newest.used > newest.capacity // 2
         ):
             self.commit(Plan.of_bursts(self._prober, []), self.focus_capacity, now, self._for_focus.append)

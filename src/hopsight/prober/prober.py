@@ -197,7 +197,7 @@ class Prober:
         slices = min(MAX_SLICES, math.ceil(max(longest / BURST_SLICE, seconds / QUICK_SLICE_S)))
         batch = self._batches.room_for(plan.count, now, newest=seconds > LONG_ROUND_S)
         slice_s, again = max(QUICK_SLICE_S, seconds / slices), len(focus.looks_s) > 1
-        if batch and (sent := self._begin(batch, replace(plan, round=batch.next_round), slices, slice_s, now, again)):
+        if batch and (sent := self._begin(batch, replace(plan, round=len(batch.rounds)), slices, slice_s, now, again)):
             self._errands[sent.first] = Errand(focus)
         else:
             self._pursuit.shed(len(focus.leads))
