@@ -54,7 +54,7 @@ def mirror_a_census(probes: int) -> tuple[Site, Plan, list[Packets]]:
     rows = flights.claim(BATCH, plan)
     assert rows is not None
     sent = Round(BATCH, plan, SLICES, rows)
-    ports, lots = Ports(agenda, Network(scenario, fabric)), []
+    ports, lots = Ports(agenda, Network(scenario, fabric)), list[Packets]()
     for step in range(3 * SLICES):  # and then the slowest mirror's delay
         agenda.now, sent.slices_sent = 0.01 * (step + 1), step
         for packets, _ in flights.write(sent) if step < SLICES else ():
@@ -117,7 +117,7 @@ def main() -> None:
     namespaces.shell(None, ["ip link add switch up type veth peer name analyzer", "ip link set analyzer up"])
     compile_kernels()
     site, plan, lots = mirror_a_census(options.probes)
-    wires = {
+    wires: dict[str, tuple[Callable[[Packets], bool], Tap | TrainReceiver]] = {
         "UDP trains": (TrainSender(UDP_PORT).send, TrainReceiver(UDP_PORT, BUFFER_BYTES, TRAINS_AT_ONCE)),
         "GRE, veth": (UplinkSender([Uplink("switch", 0, 2 << 40)]).send, Tap("analyzer", ONLY_GRE, 1, BUFFER_BYTES)),
     }

@@ -22,7 +22,7 @@ from pathlib import Path
 import httpx
 import numpy as np
 import psutil
-from playwright.sync_api import Browser, sync_playwright
+from playwright.sync_api import Browser, ViewportSize, sync_playwright
 
 from hopsight.records import Reason, Tally
 
@@ -38,7 +38,7 @@ SHAPE = {
 }
 OPEN_ALERTS, CLIENTS, FIRST_VIEWS, NEW_ALERTS = 50, 20, 10, 30
 WORLD_EVERY_S, VIEW_EVERY_S = 0.4, 1.0  # as in the page's main.js
-SCREEN = {"width": 1920, "height": 1080}
+SCREEN: ViewportSize = {"width": 1920, "height": 1080}
 PAINTED = "new Promise((done) => requestAnimationFrame(() => setTimeout(() => done(performance.now()))))"
 
 
@@ -87,10 +87,11 @@ def commit_to_screen_s(browser: Browser, url: str, desk, switches: list[str], sc
         page.evaluate(PAINTED)
         seconds.append(time.monotonic() - started_at)
         desk.append(switch, "resolved")
-    for name in ("overview", "fabric") if screenshots else ():
-        page.goto(f"{url}/#/{name}")
-        page.wait_for_timeout(1000)
-        page.screenshot(path=screenshots / f"{name}.png")
+    if screenshots:
+        for name in ("overview", "fabric"):
+            page.goto(f"{url}/#/{name}")
+            page.wait_for_timeout(1000)
+            page.screenshot(path=screenshots / f"{name}.png")
     return seconds
 
 

@@ -58,7 +58,7 @@ def main(
     seed: int = 1000,
 ) -> None:
     """Hours of the fleet: at the real thresholds and at each loose one, with the usual loss and with ten times that."""
-    lengths = {}
+    lengths: dict[Trial, float] = {}
     for loss, real, loose in ((TENFOLD, tenfold_hours, loose_tenfold_hours), (USUAL, hours, loose_hours)):
         lengths |= {Trial(loss, Thresholds(fault, switch=-1.0)): loose for fault in LOOSE} | {Trial(loss, REAL): real}
     stretches = [

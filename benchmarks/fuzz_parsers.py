@@ -54,7 +54,7 @@ class Traffic:
         route = tuple(tour[WAYPOINTS : WAYPOINTS + tour[LENGTH]].tolist())
         flows = [Flow(20000, 8, 1), Flow(20001, 512, 7), Flow(20002, 1460, 20), Flow(20003, 64, -1, route)]
         self.plan = Plan.of_bursts(0, [Burst(flow, 16) for flow in flows])
-        network, self.copies, self.replies = Network(scenario, self.site.fabric), [], []
+        network, self.copies, self.replies = Network(scenario, self.site.fabric), list[bytes](), list[bytes]()
         for packets in self.take_off()[1]:
             network.carry("prober-0", packets, 1.0)
         for receiver, packets in network.due(2.0):
@@ -62,7 +62,9 @@ class Traffic:
 
     def take_off(self) -> tuple[Flights, list[Packets]]:
         flights = Flights(self.site.fabric, self.site.tours.table, self.site.probing, self.site.tokens, 0)
-        sent = Round(BATCH, self.plan, 1, flights.claim(BATCH, self.plan))
+        rows = flights.claim(BATCH, self.plan)
+        assert rows is not None
+        sent = Round(BATCH, self.plan, 1, rows)
         return flights, [Packets(data.copy(), trains.copy()) for (data, trains), _ in flights.write(sent)]
 
 

@@ -24,7 +24,7 @@ from hopsight.lab.network.control import Lab
 from hopsight.lab.network.dataplane.headers import IP_IN_IP, TCP, write_ip
 from hopsight.lab.network.model import Network
 from hopsight.lab.ports import Ports
-from hopsight.lab.scenario import Scenario
+from hopsight.lab.scenario import ProcessFailure, Scenario
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import build_fabric
 from hopsight.wire.octets import fold, put16, put32, put64, word_sum
@@ -130,6 +130,7 @@ def time_core(fabric: Fabric, kinds: list[Kind], seconds: float) -> None:
     network, now = Network(LARKFIELD, fabric), 0.0
     network.recorder.start(0)
     for index, event in enumerate(LARKFIELD.events):
+        assert not isinstance(event, ProcessFailure)
         network.events.begin(index, event, now)
     for name, some in [*((kind.name, [kind]) for kind in kinds), ("all together", kinds)]:
         slices = [make_slice(fabric, 0, some, number) for number in range(SLICES)]

@@ -18,6 +18,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
+from hopsight.console.client import OutcomePage
 from hopsight.lab.cluster import Cluster
 from hopsight.lab.scenario import SwitchFault, load_scenario
 from hopsight.ledger.client import Ledger
@@ -70,7 +71,7 @@ def main() -> int:
     scenario = load_scenario(arguments.scenario).model_copy(update={"events": [], "duration": 60 * arguments.minutes})
     with tempfile.TemporaryDirectory() as folder, Cluster(scenario, Path(folder)) as cluster:
         cluster.wait_until_ready()
-        stop, pages = threading.Event(), []
+        stop, pages = threading.Event(), list[OutcomePage]()
         follower = threading.Thread(target=lambda: pages.extend(cluster.new_client().follow_outcomes("", stop, SAMPLE)))
         follower.start()
         try:
