@@ -7,9 +7,9 @@ import numpy as np
 from hopsight.analyzer.join import hop_count, last_point, switch_at
 from hopsight.jit import hot, signed, step
 from hopsight.messages import Break, Trail
-from hopsight.plan import TRACER_TAG, Flow, Plan
+from hopsight.plan import ROUTES, TRACER_TAG, Flow, Plan
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.routes import MAX_HOPS, waypoints_of
+from hopsight.topology.routes import MAX_HOPS, NIC, waypoints_of
 
 GLIMPSE = 64  # probes of a burst that are enough to tell whether its copies are in
 IDS_PER_BREAK = 8
@@ -61,11 +61,8 @@ def trails_of(
         span = slice(plan.starts[at], plan.starts[at + 1])
         if not marked or tag == TRACER_TAG or not (path := path_of(traces[span], routes, fabric.levels)):
             continue
-        flow = (
-            Flow(port, payload, int(routes[first, 1]), waypoints_of(routes[first]))
-            if kind
-            else Flow(port, payload, first)
-        )
+        nic, waypoints = (int(routes[first, NIC]), waypoints_of(routes[first])) if kind == ROUTES else (first, ())
+        flow = Flow(port, payload, nic, waypoints)
         earlier = np.zeros(count, bool) if told is None else told[span]
         if earlier.all() or (flow.nic < 0 and earlier.any()):
             continue
@@ -193,11 +190,8 @@ def _tally(traces, unanswered, told, numbered, smooth, points, casualties):
         casualty = casualties[found]
         if changed >> (good + 1):
             first_bad = changed >> (good + 1) << (good + 1)
-            casualty["point"], casualty["until"], casualty["skipped"] = (
-                good,
-                max(1, last_point(first_bad & -first_bad)),
-                False,
-            )
+            until = max(1, last_point(first_bad & -first_bad))
+            casualty["point"], casualty["until"], casualty["skipped"] = good, until, False
         elif unanswered[i]:
             casualty["point"], casualty["until"], casualty["skipped"] = last, 0, skipped
         else:

@@ -23,6 +23,7 @@ LARGE_PENALTY, LARGE_BYTES = 1.0, 256
 SHARES = np.array([1e-4, 2.2e-4, 4.7e-4, 1e-3, 2.2e-3, 4.7e-3, 0.01, 0.03, 0.1, 0.3, 0.6, 1.0])
 MOST_FAULTS = 8
 OVERTAKEN = 0.5  # of its gain, when later faults have taken the rest
+TRAITS = len(PENALTIES)
 VALUES = 1 << 26  # room for any switch or NIC in a packed theory
 
 
@@ -63,7 +64,7 @@ def _support(clue: Clue, traits: Callable[[Hop], tuple[int, ...]]) -> tuple[np.n
         sizes = (0, 1) if is_large(clue.path.trail.flow.payload) else (0,)
         places = [(clue.path.hops[at], side, weight) for at, side, weight in clue.places if weight >= NEGLIGIBLE]
         found = [
-            ((((hop.switch * 2 + side) * 8 + trait) * VALUES + value + VALUES // 2) * 2 + large_only, weight)
+            ((((hop.switch * 2 + side) * TRAITS + trait) * VALUES + value + VALUES // 2) * 2 + large_only, weight)
             for hop, side, weight in places
             for trait, value in enumerate(traits(hop))
             if hop.switch >= 0 and value != UNKNOWN
@@ -97,13 +98,18 @@ class Inquiry:
         if clues[0].symptom is Symptom.DEAD_FLOW:  # these are not among the crossings
             self.exposures += np.cumsum(self.weights[:, ::-1], axis=1)[:, ::-1]
         np.maximum(self.exposures, 1.0, out=self.exposures)
-        self.switch, self.trait, self.value = table[:, 0], table[:, 2], table[:, 3]
-        self.penalty = PENALTIES[self.trait] + LARGE_PENALTY * table[:, 4]
+        self.switch, _, self.trait, self.value, large_only = table.T
+        self.penalty = PENALTIES[self.trait] + LARGE_PENALTY * large_only
         self._counts = np.array([clue.count for clue in clues], np.float64)
         self._shares = SHARES[least_share <= SHARES]
 
     def theory(self, fault: Fault) -> Theory:
         return Theory(*self._table[fault.theory].tolist())
+
+    @property
+    def tie_breaks(self) -> np.ndarray:
+        """Penalties too small to rule a theory out, which still favour the commoner kind of fault."""
+        return self.penalty / 100
 
     def explain(
         self, allowed: np.ndarray | bool = True, penalty: np.ndarray | None = None, most: int = MOST_FAULTS
@@ -124,8 +130,8 @@ class Inquiry:
         return score, faults
 
     def strongest(self, allowed: np.ndarray) -> Fault | None:
-        """The one theory with the most gain, however far from certain; ties go to the commoner kind of fault."""
-        return next(iter(self.explain(allowed, self.penalty / 100, most=1)[1]), None)
+        """The one theory with the most gain, however far from certain."""
+        return next(iter(self.explain(allowed, self.tie_breaks, most=1)[1]), None)
 
     def best_beside(self, fault: Fault, allowed: np.ndarray) -> tuple[float, float]:
         """The most that one allowed theory gains over that fault alone, before any penalty, and at what share."""
@@ -157,7 +163,7 @@ class Inquiry:
 @kernel
 def tabulate(keys, weights, owners, suspects, clues):
     """The suspects' theories among the packed `keys`, unpacked and in order, and each one's weight in each clue."""
-    switches = keys // (2 * 8 * VALUES * 2)
+    switches = keys // (2 * TRAITS * VALUES * 2)
     kept = np.flatnonzero(suspects[np.searchsorted(suspects[:-1], switches)] == switches)
     packed = np.unique(keys[kept])
     table, summed = np.empty((len(packed), 5), np.int64), np.zeros((len(packed), clues))
@@ -165,7 +171,7 @@ def tabulate(keys, weights, owners, suspects, clues):
         summed[np.searchsorted(packed, keys[at]), owners[at]] += weights[at]
     for row, key in enumerate(packed):
         rest, value = divmod(key // 2, VALUES)
-        table[row] = rest // 16, rest // 8 % 2, rest % 8, value - VALUES // 2, key % 2
+        table[row] = rest // (2 * TRAITS), rest // TRAITS % 2, rest % TRAITS, value - VALUES // 2, key % 2
     return table, summed
 
 

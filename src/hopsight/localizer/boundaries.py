@@ -21,7 +21,10 @@ from hopsight.topology.fabric import Fabric
 BEFORE, AFTER = range(2)
 UNKNOWN, PROBER_END, FIRST_NIC = -1, -2, -3  # neighbours that are not switches; NIC n is FIRST_NIC - n
 LIKELY, NEGLIGIBLE = 0.2, 0.004  # chances that the copies in between were lost
-DEAD_FLOW_PROBES, FLOOD_PROBES, FLOOD_SPILL, BUNCHED_SPILL = 16, 20, 0.05, 0.25
+DEAD_FLOW_PROBES = 16  # a shorter burst may be lost whole by chance
+FLOOD_PROBES, FLOOD_SPILL, BUNCHED_SPILL = 20, 0.05, 0.25  # see Path.spill_of_flood
+FEW_PASSES = 30  # too few to measure one mirror point by
+UNMIRRORED_SHARE = 0.9  # of its copies missing, and a switch was not in view
 SURPRISE = 4  # lost probes are a clue only if they are this many times what loss further on would leave here
 
 
@@ -44,6 +47,11 @@ class Place(NamedTuple):
     hop: int
     side: int
     weight: float  # the chance that a probe dropped here would have been last seen where this one was
+
+    @property
+    def number(self) -> int:
+        """That of the mirror point that follows it."""
+        return 2 * self.hop + self.side
 
 
 class Reach(NamedTuple):
@@ -91,12 +99,16 @@ class Path:
     def switch_at(self, point: int) -> int:
         return self.hops[point // 2].switch
 
+    def was_mirrored_by(self, switch: int) -> bool:
+        passed, missed = self.by_switch[switch]
+        return missed < UNMIRRORED_SHARE * passed
+
     def miss_chance(self, point: int) -> float:
         """On the high side. A point with little to go on borrows from the same switch's others. However few replies
         vouch for them, no more copies can have been lost than are missing from the whole burst."""
         trail = self.trail
         passed, missed = trail.passed[point], trail.missed[point]
-        if passed < 30:
+        if passed < FEW_PASSES:
             passed, missed = self.by_switch[self.switch_at(point)]
         vouched = (missed + 3 + 2 * math.sqrt(missed)) / (passed + 3)
         at_most = (trail.sent - trail.copies[point] + 3) / trail.sent if 2 * trail.passed[point] < trail.sent else 1.0
@@ -127,8 +139,8 @@ class Path:
             counts.append(left if place < 2 * self._outward else max(0, left - self.trail.recounted))
         for clue in (clue for clue in clues if clue.symptom is Symptom.LOSS):
             unseen_at = min((point for point in self.points if point > clue.found.point), default=len(counts))
-            for hop, side, weight in clue.places:
-                counts[2 * hop + side] += round(weight * clue.found.probes) * (2 * hop + side > unseen_at)
+            for beyond in (place for place in clue.places if place.number > unseen_at):
+                counts[beyond.number] += round(beyond.weight * clue.found.probes)
         return counts
 
     def reach(self, last_seen: int, miss_chance: Callable[[int], float]) -> Reach:
@@ -148,7 +160,7 @@ class Path:
         return reach
 
     def confused_with(self, hop: int, side: int, least_weight: float) -> range:
-        """The places, numbered as the mirror points that follow them, whose drops this one's that often look like."""
+        """The places, numbered as the mirror points that follow them, that a drop at this one may be put down to."""
         place, weight = 2 * hop + side, 1.0
         first = 2 * self._outward if self.trail.flow.nic >= 0 and hop >= self._outward else 0
         for point in reversed([point for point in self.points if first <= point < place]):
@@ -233,9 +245,8 @@ class Clue:
         """The switches at the last mirror point that showed the probes well, and at the one after."""
         path, point = self.path, self.found.point
         following = self.found.until or next((later for later in path.points if later > point), None)
-        return path.switch_at(point) if point >= 0 else UNKNOWN, UNKNOWN if following is None else path.switch_at(
-            following
-        )
+        last_seen = path.switch_at(point) if point >= 0 else UNKNOWN
+        return last_seen, UNKNOWN if following is None else path.switch_at(following)
 
 
 def _fill_gaps(fabric: Fabric, trail: Trail, is_dark: Callable[[int], bool]) -> list[int]:

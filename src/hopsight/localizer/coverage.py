@@ -11,7 +11,9 @@ from hopsight.site import Site
 
 FRESH_S, LINGER_S = 1.6, 10.0
 SENT, PROMPT, SLOW = range(3)
-TROUBLED_SHARE, STARVED_SHARE = 0.75, 0.7
+TROUBLED_SHARE, SLOW_SHARE = 0.75, 0.02  # of a rack's probes: with fewer prompt replies; with more slow ones
+STARVED_SHARE = 0.7  # of its planned probes: a switch that fewer cross is given tours of its own
+NOTICE_AFTER_S, SLOW_MEMORY_S, LAST_HOP_MEMORY_S = 2.0, 3.0, 5.0
 LAST_HOP_LOSSES, MOST_NOTICES = 5, 200
 
 
@@ -93,8 +95,8 @@ class Surveyor:
         self.top_up = np.minimum(np.ceil(deficit / step) * step, self._goals.max(axis=1)).astype(np.float32)
 
         self._troubled_for = (self._troubled_for + seconds) * (prompt < TROUBLED_SHARE * sent)
-        self._slow_at[slow > 0.02 * sent] = now
-        self._last_hop *= np.exp(-seconds / 5)
+        self._slow_at[slow > SLOW_SHARE * sent] = now
+        self._last_hop *= np.exp(-seconds / LAST_HOP_MEMORY_S)
         self._recent_rates.append(self._rate)
         self.surveyed_at = now
 
@@ -156,8 +158,8 @@ class Surveyor:
         for tor in (tor for tor in tors if tor not in dark):
             text = f"probes or flows vanish between {names[tor]} and its hosts; either could be the cause"
             notices.append(Notice(kind="last_hop_loss", switch=names[tor], text=text))
-        for rack in np.flatnonzero(self._troubled_for >= 2.0)[:MOST_NOTICES].tolist():
-            name, slow = names[first_tor + rack], now - self._slow_at[rack] < 3
+        for rack in np.flatnonzero(self._troubled_for >= NOTICE_AFTER_S)[:MOST_NOTICES].tolist():
+            name, slow = names[first_tor + rack], now - self._slow_at[rack] < SLOW_MEMORY_S
             share = 1 - self._racks[rack, PROMPT] / self._racks[rack, SENT]
             state = "overloaded" if slow else "silent"
             text = f"hosts under {name} are {state}: {share:.0%} of probes get no prompt reply"

@@ -8,6 +8,7 @@ ROWS = 1 << 19  # only the part in use takes memory
 # A row's columns. PROBES and FLOWS are pairs: before and after the switch's ingress copy.
 SWITCH, PROBES, FLOWS, OUTWARD, LARGE, TRAITS = 0, 1, 3, 5, 6, 7
 COLUMNS = TRAITS + 8
+SIDE, TRAIT, VALUE, LARGE_ONLY = range(1, 5)  # a theory's columns after its SWITCH, as in blame.Theory
 BUCKETS = 64
 
 
@@ -40,19 +41,8 @@ class Crossings:
         """For each theory, a column's sum over the crossings that match it, since each of the rising `times`."""
         sums = np.zeros((len(theories), len(times)))
         oldest = max(0, self.written - ROWS)
-        _add_up(
-            theories,
-            times,
-            column,
-            outward_only,
-            oldest,
-            self._rows,
-            self._at,
-            self._age_s,
-            self._earlier,
-            self._newest,
-            sums,
-        )
+        ring = self._rows, self._at, self._age_s, self._earlier, self._newest
+        _add_up(theories, times, column, outward_only, oldest, *ring, sums)
         return sums
 
 
@@ -73,10 +63,10 @@ def _add_up(theories, times, column, outward_only, oldest, rows, at, age_s, earl
     heads, behind = np.empty((COLUMNS - TRAITS, BUCKETS), np.int64), np.empty(len(theories), np.int64)
     counts, totals, stop = np.zeros((len(times), len(theories)), np.int64), np.zeros(len(theories), np.int64), 0
     while stop < len(theories):
-        start, switch = stop, theories[stop, 0]
+        start, switch = stop, theories[stop, SWITCH]
         heads[:] = -1
-        while stop < len(theories) and theories[stop, 0] == switch:
-            trait, bucket = theories[stop, 2], theories[stop, 3] % BUCKETS
+        while stop < len(theories) and theories[stop, SWITCH] == switch:
+            trait, bucket = theories[stop, TRAIT], theories[stop, VALUE] % BUCKETS
             behind[stop], heads[trait, bucket] = heads[trait, bucket], stop
             stop += 1
         following = newest[switch]
@@ -100,6 +90,6 @@ def _count(rows, slot, column, theories, heads, behind, totals):
         value = rows[slot, TRAITS + trait]
         number = heads[trait, value % BUCKETS]
         while number >= 0:
-            if theories[number, 3] == value and rows[slot, LARGE] >= theories[number, 4]:
-                totals[number] += rows[slot, column + theories[number, 1]]
+            if theories[number, VALUE] == value and rows[slot, LARGE] >= theories[number, LARGE_ONLY]:
+                totals[number] += rows[slot, column + theories[number, SIDE]]
             number = behind[number]

@@ -15,6 +15,9 @@ from hopsight.records import Tally
 from hopsight.topology.fabric import Fabric
 
 MEMORY_S, MOST_CLUES = 25.0, 96
+# Chances that a lost probe got unseen to the host or the prober, above which they get the benefit of the doubt.
+DOUBTFUL_END, DOUBTFUL_END_IF_SKIPPED = 0.3, 0.9
+CLEAR_CUT = 1e-4  # a clue that lost copies would leave less often than this is counted as background loss
 # What a healthy switch is taken to lose until its peers have shown otherwise, and how many crossings that counts for.
 PRIOR_LOSS, PRIOR_CROSSINGS, BACKGROUND_MARGIN, BACKGROUND_S = 2e-6, 2e6, 1.5, 300.0
 INNOCENT_CORRUPTION, INNOCENT_DEAD_FLOW, INNOCENT_DEAD_END, DEAD_END_WAIT_S = 1e-6, 1e-4, 0.02, 3.0
@@ -48,7 +51,8 @@ class Dossier:
             # Short of the host, a dead flow's other breaks are only its lost copies.
             # If few of its probes showed even at the furthest point, the next may simply have missed them all.
             seen_well = dead_at < 0 or 4 * trail.copies[dead_at] >= trail.sent
-            clues = [*clues] if at_the_host or not dead.places else [dead] * seen_well
+            if dead.places and not at_the_host:
+                return [dead] if seen_well else []
         return [clue for clue in clues if clue]
 
     def _loss(self, path: Path, found: Break, now: float) -> Clue | None:
@@ -56,8 +60,8 @@ class Dossier:
             places = path.reach(found.point, lambda point: float(point < found.until)).places
             return Clue(Symptom.CORRUPTION, now, path, found, places, INNOCENT_CORRUPTION)
         reach = path.reach(found.point, path.miss_chance)
-        if reach.end > 0.9 or (reach.end > 0.3 and not found.skipped):
-            return None  # the host, or the prober, gets the benefit of the doubt
+        if reach.end > (DOUBTFUL_END_IF_SKIPPED if found.skipped else DOUBTFUL_END):
+            return None
         spill = max(path.spill(reach), path.spill_together(found.point), path.spill_of_flood(found.point))
         if found.skipped:
             spill *= min(1.0, (2 * self._false_skips[path.tor] + 3) / (self._numbered[path.tor] + 1))
@@ -72,7 +76,7 @@ class Dossier:
         if dead and any(_same_flow(dead, old) for switch in dead.switches() for old in self._clues.get(switch, ())):
             return
         # A clue without the probes that it came from would look like loss at a very high rate.
-        sure = {2 * place.hop + place.side for clue in clues for place in clue.places if place.weight == 1}
+        sure = {place.number for clue in clues for place in clue.places if place.weight == 1}
         shadow = shadow - sure
         if dead:  # how far it could have got is not known yet, so beyond its end each inquiry counts it afresh
             shadow |= set(range(dead.found.point + 1, 2 * len(path.hops)))
@@ -89,12 +93,12 @@ class Dossier:
         self.crossings.add(rows, now)
         for clue in clues:
             if clue.symptom is Symptom.LOSS:  # with no crossings to set against it, a theory there would cost nothing
-                clue.places = [place for place in clue.places if 2 * place.hop + place.side not in shadow]
+                clue.places = [place for place in clue.places if place.number not in shadow]
             for switch in clue.possible:
                 self._blameless.pop((clue.symptom, switch), None)
                 self._clues[switch].append(clue)
                 del self._clues[switch][:-MOST_CLUES]
-            if clue.symptom is Symptom.LOSS and clue.innocent < 1e-4:
+            if clue.symptom is Symptom.LOSS and clue.innocent < CLEAR_CUT:
                 self._lost[path.hops[clue.places[0].hop].switch] += clue.count
                 clue.is_background = True
 
@@ -206,7 +210,8 @@ class Dossier:
         if not before or now - clue.at < DEAD_END_WAIT_S:
             return None
         last = path.hops[before[-1].hop]
-        onward, back = (self._fabric.below, self._fabric.above)[:: 1 if last.to_below else -1]
+        above, below = self._fabric.above, self._fabric.below
+        onward, back = (below, above) if last.to_below else (above, below)
         siblings = back[onward[last.switch][0]] if onward[last.switch] else []
         if np.count_nonzero(now - self._dead_end_at[siblings] < 2 * DEAD_END_WAIT_S) >= MANY_DEAD_ENDS:
             return None
@@ -224,4 +229,5 @@ class Dossier:
 
 
 def _same_flow(one: Clue, other: Clue) -> bool:
-    return one.symptom is other.symptom and one.path.trail[:2] == other.path.trail[:2]
+    first, second = one.path.trail, other.path.trail
+    return one.symptom is other.symptom and (first.prober, first.flow) == (second.prober, second.flow)

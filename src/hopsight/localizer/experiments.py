@@ -2,19 +2,19 @@
 
 from random import Random
 
-from hopsight.localizer.boundaries import FIRST_NIC, PROBER_END, UNKNOWN, Clue, Hop, Symptom
+from hopsight.localizer.boundaries import FIRST_NIC, LIKELY, PROBER_END, UNKNOWN, Clue, Hop, Symptom
 from hopsight.plan import LOWEST_PORT, Flow
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import climb
 
-VARIANTS, FRESH_FLOWS = 3, 8
+MOST_SUSPECTS, VARIANTS, FRESH_FLOWS = 3, 3, 8
 
 
 def cross_checks(fabric: Fabric, clue: Clue, accused: int, random: Random) -> list[Flow]:
     flow, hops = clue.path.trail.flow, clue.path.hops
-    suspects = sorted({place.hop for place in clue.places if place.weight >= 0.2 and hops[place.hop].switch >= 0})
+    suspects = sorted({place.hop for place in clue.places if place.weight >= LIKELY and hops[place.hop].switch >= 0})
     flows = []
-    for at in suspects[:3] if len(suspects) > 1 else []:
+    for at in suspects[:MOST_SUSPECTS] if len(suspects) > 1 else []:
         hop = hops[at]
         sources = _others(fabric, hop, hop.source, hop.from_below, random) if at - 1 in suspects else []
         followers = _others(fabric, hop, hop.following, hop.to_below, random) if at + 1 in suspects else []

@@ -10,11 +10,13 @@ import numpy as np
 from hopsight import messages
 from hopsight.localizer.alerts import AlertBook
 from hopsight.localizer.boundaries import Clue
+from hopsight.localizer.cases import SHORTEST_ROUND, SLOW_HOST_LOOKS_S
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import CLEAN_DROPS, UNSEEN_MEMORY_S, Culprit
-from hopsight.localizer.detective import SHORTEST_ROUND, SLOW_HOST_LOOKS_S, Detective
+from hopsight.localizer.detective import Detective
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.publisher import Publisher
+from hopsight.localizer.rechecks import rechecks_of
 from hopsight.localizer.statement import firing
 from hopsight.localizer.verdict import Finding, Thresholds
 from hopsight.localizer.witnesses import witnesses
@@ -27,6 +29,7 @@ from hopsight.wire.probe import ID_BYTES
 
 SURVEY_S, RECHECK_S, WARM_UP_S, ASLEEP_S, HANDOVER_LIFE_S = 0.5, 1.0, 1.2, 5.0, 5.0
 LONGEST_RECHECK, STARVED_RACK_DROPS, MOST_STARVED_RACKS, CONTROL_PROBES = 4000, 3, 40, 200
+IDLE_S, MOST_RECHECK_FLOWS = 0.1, 12
 FEW_STARVED_RACKS = 4  # fewer share the probes of this many
 IDLE_RECHECKS = 0.15  # once a switch has been seen clean; if its fault returns, the scouts say so too
 
@@ -83,7 +86,7 @@ class Localizer:
             self._rechecked_at = now
             self._hand_over(now)
             self._recheck(now)
-        return now if behind else now + 0.1
+        return now if behind else now + IDLE_S
 
     def is_active(self) -> bool:
         """The others are sent no evidence, and need not wake for each heartbeat."""
@@ -119,7 +122,7 @@ class Localizer:
     def _accuse(self, finding: Finding, shown: list[Clue], kind: Kind) -> None:
         event = firing(self._site.fabric, finding, witnesses(finding, shown), kind, time.time())
         culprit = self._detective.culprits[finding.switch]
-        culprit.recheck = [*Culprit.of_alert(self._site.fabric, event, self._now).recheck, *culprit.recheck][:12]
+        culprit.recheck = [*rechecks_of(self._site.fabric, event), *culprit.recheck][:MOST_RECHECK_FLOWS]
         self._book.append(event)
         self._advise(self._now)
 
@@ -204,7 +207,8 @@ class Localizer:
     def _publish(self, now: float) -> None:
         if self._in_charge and now - self._active_since >= WARM_UP_S and not self._publisher.busy:
             culprits, nodes = self._detective.culprits.values(), self._publisher.nodes(dict(self.counters))
-            alerted, unseen = ([c.switch for c in culprits if bool(c.recheck) == named] for named in (True, False))
+            alerted = [culprit.switch for culprit in culprits if culprit.recheck]
+            unseen = [culprit.switch for culprit in culprits if not culprit.recheck]
             coverage = self._surveyor.report(alerted, unseen, self._book.in_maintenance, nodes, now)
             self._publisher.publish(self._with_tallies(coverage), now)
 
@@ -214,9 +218,11 @@ class Localizer:
         return replace(coverage, rechecks=rechecks, peers=self._detective.dossier.tally_without(list(culprits)))
 
     def _advise(self, now: float) -> None:
+        if not self._in_charge:
+            return
         culprits = self._detective.culprits.values()
         losing = [
             (c.switch, c.share) for c in culprits if c.is_losing(now) and (c.recheck or self._mirrors.is_dark(c.switch))
         ]
-        for prober in self._post.live(PROBER) if self._in_charge else ():
+        for prober in self._post.live(PROBER):
             self._post.send(PROBER, prober, messages.Advice(losing, self._surveyor.top_up))

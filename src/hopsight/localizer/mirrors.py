@@ -7,7 +7,8 @@ from hopsight.messages import MirrorHealth
 from hopsight.topology.fabric import Fabric
 
 SILENT_S, HEALTH_LAG_S, MEMORY_S = 3.0, 0.7, 4.0
-LOSSY_SHARE, TELLING_PASSES = 0.6, 16
+TELLING_PASSES, MURKY_SHARE = 16, 0.45  # in one burst: copies due, and the share of them missing
+SOUND_SHARE, LOSSY_SHARE = 0.3, 0.6  # of copies missing in the running counts
 
 
 class Mirrors:
@@ -26,7 +27,7 @@ class Mirrors:
     def watch(self, path: Path, now: float) -> None:
         for switch, (passed, missed) in path.by_switch.items():
             if switch >= 0 and passed >= TELLING_PASSES:
-                (self._murky_at if missed > 0.45 * passed else self._clear_at)[switch] = now
+                (self._murky_at if missed > MURKY_SHARE * passed else self._clear_at)[switch] = now
         if (dead_at := path.dead_at) is not None and dead_at >= 0 and path.trail.copies[dead_at] > path.trail.sent / 2:
             self._clear_at[path.switch_at(dead_at)] = now
 
@@ -47,12 +48,12 @@ class Mirrors:
 
     @property
     def lossy(self) -> np.ndarray:
-        return self._missed > LOSSY_SHARE * self._passed + 2 * np.sqrt(self._passed) * 0.5 + 2
+        return self._missed > LOSSY_SHARE * self._passed + np.sqrt(self._passed) + 2
 
     def is_late(self, switch: int, passed: int, missed: int) -> bool:
         """Whether a burst missed many of its copies that, by the running counts, do arrive in the end."""
-        murky = switch >= 0 and passed >= TELLING_PASSES and missed > 0.45 * passed
-        return murky and not self.is_dark(switch) and self._missed[switch] < 0.3 * self._passed[switch]
+        murky = switch >= 0 and passed >= TELLING_PASSES and missed > MURKY_SHARE * passed
+        return murky and not self.is_dark(switch) and self._missed[switch] < SOUND_SHARE * self._passed[switch]
 
     def is_dark(self, switch: int) -> bool:
         return bool(self.silent[switch] or not self._declared[switch])

@@ -53,11 +53,13 @@ class Silence:
             if point > tor_point:
                 kept.append(clue)
             elif clue.found.skipped or clue.symptom is Symptom.CORRUPTION:
-                kept += [clue] * (not again)
+                if not again:
+                    kept.append(clue)
             elif clue.symptom is Symptom.LOSS and clue.found.bunched:
                 continue  # the mirror may have choked just as the host stalled; the rest of the burst hides how badly
             elif point not in waiting:
-                kept += [clue] * (not doubted)
+                if not doubted:
+                    kept.append(clue)
             elif _stands_out(clue, point in weighed) and (point == tor_point or clue.symptom is Symptom.LOSS):
                 clue.at = since  # the fault may have ended since, and then clean crossings must not clear its switch
                 kept.append(clue)

@@ -9,7 +9,7 @@ from hopsight.localizer.witnesses import Witness
 from hopsight.records import AlertEvent, Evidence, Kind, Loss
 from hopsight.topology.fabric import Fabric
 
-MOST_RECHECKS = 6
+MOST_RECHECKS, MOST_RIVALS_NAMED = 6, 8
 
 
 def firing(fabric: Fabric, finding: Finding, listed: list[Witness], kind: Kind, at: float) -> AlertEvent:
@@ -28,7 +28,7 @@ def firing(fabric: Fabric, finding: Finding, listed: list[Witness], kind: Kind, 
         for clue, probe_id in listed
     ]
     shown = finding.in_view
-    flows = dict.fromkeys(clue.path.trail[:2] for clue in reversed(shown))
+    flows = dict.fromkeys((clue.path.trail.prober, clue.path.trail.flow) for clue in reversed(shown))
     return AlertEvent(
         switch=fabric.names[finding.switch],
         seq=0,
@@ -72,5 +72,6 @@ def _ruled_out(fabric: Fabric, finding: Finding, shown: list[Clue]) -> list[str]
     rivals = set().union(*(clue.switches() for clue in shown)) - {finding.switch, finding.peer}
     if names := sorted(fabric.names[rival] for rival in rivals if rival >= 0):
         odds = f"10^{min(finding.margin / math.log(10), 99):.0f}"
-        reasons.append(f"its neighbours {', '.join(names[:8])}: faults there fit the evidence {odds} times worse")
+        neighbours = ", ".join(names[:MOST_RIVALS_NAMED])
+        reasons.append(f"its neighbours {neighbours}: faults there fit the evidence {odds} times worse")
     return reasons

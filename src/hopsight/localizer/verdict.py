@@ -25,7 +25,7 @@ class Thresholds:
 
 LEAST_PROBES, SURE = 3, 0.9
 LINK_SIGHTINGS, STALLED_SIGHTINGS = 3, 7  # rounds that showed the loss
-FRESH_S = 1.0
+FRESH_S, LIGHTER = 1.0, 5  # loss that is this recent, and at most this many times lighter, is still happening
 
 
 @dataclass
@@ -51,11 +51,12 @@ class Finding:
     @cached_property
     def in_view(self) -> list[Clue]:
         """The clues that may be shown, if enough: the switch is at their boundary, and its mirror worked for them."""
-        shown = []
-        for clue in self.clues:
-            passed, missed = clue.path.by_switch[self.switch]
-            if self.switch in clue.boundary() and (clue.symptom is Symptom.DEAD_FLOW or missed < 0.9 * passed):
-                shown.append(clue)
+        shown = [
+            clue
+            for clue in self.clues
+            if self.switch in clue.boundary()
+            and (clue.symptom is Symptom.DEAD_FLOW or clue.path.was_mirrored_by(self.switch))
+        ]
         return shown if sum(clue.count for clue in shown) >= LEAST_PROBES else []
 
     @property
@@ -91,7 +92,7 @@ class Finding:
         """Once a fault has stopped, clean crossings clear the guilty switch as well as any other. So the loss
         must have been seen again, about as heavy, by a burst that was sent beside the cross-checks."""
         return any(
-            clue.path.trail.tag and clue.found.probes >= self.fault.share * clue.path.trail.sent / 5
+            clue.path.trail.tag and clue.found.probes >= self.fault.share * clue.path.trail.sent / LIGHTER
             for clue in self.clues
             if now - clue.at <= FRESH_S and clue.at > self.clues[0].at
         )
@@ -145,7 +146,7 @@ def decide(
         return None
     wider = inquiry.trait < blame.PORT_IN
     peer, switch = sorted(
-        ends, key=lambda end: inquiry.explain(inquiry.about(end) & wider, inquiry.penalty / 100, 1)[0]
+        ends, key=lambda end: inquiry.explain(inquiry.about(end) & wider, inquiry.tie_breaks, most=1)[0]
     )
     narrow = (inquiry.about(switch) | inquiry.about(peer)) & (inquiry.trait >= blame.CHIP_IN)
     is_narrow = worth(narrow) >= thresholds.detail

@@ -16,7 +16,7 @@ import numpy as np
 from hopsight.analyzer.join import mirrors_egress
 from hopsight.lab.sim.background import LEAD_BURSTS, MISSING_COPIES, STEP_S, Traffic
 from hopsight.localizer.blame import ANY, PENALTIES, SHARES
-from hopsight.localizer.detective import is_worth_pursuing, round_length
+from hopsight.localizer.cases import is_worth_pursuing, round_length
 from hopsight.localizer.dossier import BACKGROUND_MARGIN, LEAST_SHARE, MEMORY_S, PRIOR_LOSS
 from hopsight.localizer.experiments import VARIANTS
 from hopsight.localizer.verdict import LEAST_PROBES, SURE, Thresholds
@@ -24,7 +24,8 @@ from hopsight.topology.fabric import Fabric
 
 LOOKALIKES = 1 + MISSING_COPIES  # a drop at the next switch looks the same if its copy is lost
 MOST_AT_ONCE = 8  # drops in one round
-GRAIN, HOPELESS = 500, 1e-5  # crossings are rounded to the one; a chance times its odds is cut off at the other
+GRAIN = 500  # crossings are rounded to this, so that alike states merge
+HOPELESS = 1e-5  # a state is dropped once its chance, times the odds that it has gained, is less
 
 
 class Suspect(NamedTuple):

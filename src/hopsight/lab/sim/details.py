@@ -18,7 +18,7 @@ def check(record: Record) -> Iterator[str]:
             continue  # a false alert, which another check reports
         # A switch may die half way through a burst, which is loss. The next alert must then put that right.
         soon = [a for a in record.firing if a.switch == alert.switch and 0 <= a.seen_at - alert.seen_at < CORRECTION_S]
-        kinds = {alert.kind} | {a.kind for a in soon} & {"down"}
+        kinds = {alert.kind, "down"} if any(a.kind == "down" for a in soon) else {alert.kind}
         if not any(kinds & _kinds(fault) for fault in faults):
             yield f"{alert} calls {faults[-1].kind} `{alert.kind}`"
         # A link has one chip at each end, and a chip may have only one link.
@@ -36,7 +36,8 @@ def _kinds(fault: SwitchFault) -> set[str]:
     every_packet = fault.rate == 1 and fault.peer is None and fault.chip is None and not fault.min_bytes
     every_way_in = fault.direction == "any" or (tier_of(fault.switch), fault.direction) == ("tor", "down")
     shows_nothing = every_packet and every_way_in and fault.eats_mirror
-    return {"loss", *["blackhole"] * (fault.rate >= NEARLY_ALL), *["down"] * shows_nothing}
+    is_true = {"loss": True, "blackhole": fault.rate >= NEARLY_ALL, "down": shows_nothing}
+    return {kind for kind, true in is_true.items() if true}
 
 
 def _other_links_were_hidden(record: Record, alert: Alert) -> bool:

@@ -60,11 +60,10 @@ def _timing(record: Record, fault: Fault, required: bool) -> Timing:
         if at_host_ports(fault.spec) and fault.spec.switch in surge.switches
         if surge.start < fault.end and fault.start < surge.end
     ]
-    kind = required, bool(surges), any(_is_unwitnessed(fault.spec, surge, record.scenario) for surge in surges)
-    for alert in record.firing:
-        if alert.seen_at >= fault.start and blames(alert, fault):
-            return Timing(fault.spec, alert.seen_at - fault.start, _named(alert), *kind)
-    return Timing(fault.spec, math.inf, "", *kind)
+    unwitnessed = any(_is_unwitnessed(fault.spec, surge, record.scenario) for surge in surges)
+    alert = next((a for a in record.firing if a.seen_at >= fault.start and blames(a, fault)), None)
+    seconds, named = (alert.seen_at - fault.start, _named(alert)) if alert else (math.inf, "")
+    return Timing(fault.spec, seconds, named, required, bool(surges), unwitnessed)
 
 
 def _is_unwitnessed(fault: SwitchFault, surge: HostTrouble, scenario: Scenario) -> bool:
