@@ -17,6 +17,7 @@ from hopsight.wire.trains import Packets
 
 HOST_TIMEOUT_S = 1.0
 MAX_SLICES, RESET_BYTES = 64, IP_BYTES + TCP_BYTES
+TOURS, TOTAL_S, LONGEST_S = range(3)  # of the round trips of the tours that came home lately
 REPLIES_AT_ONCE = 8192  # they stay in a core's cache
 
 # `check` is a reset's source address, or the digest of a tour's payload. A reset's `payload` is 0 bytes.
@@ -32,7 +33,7 @@ class Flights:
         self._firsts = np.zeros(SLOTS, np.int64)
         self.horizon = 0.0  # when the newest answered probe was sent: the network has had time for all before it
         self.slow_tours = 0  # tours that came home overdue; no host delayed them, so the wire itself is slow
-        self._tours_home = np.zeros(3)  # lately: how many, their round trips' sum, and the longest
+        self._tours_home = np.zeros(3)
         self.slow_at = np.full(len(fabric.nic_address), -np.inf)  # each NIC's last reply to an overdue probe
         self.slow_replies = np.zeros(len(fabric.nic_address), np.int32)
         self.write = Writer(fabric, tours, probing, tokens, prober).next_slice
@@ -47,7 +48,7 @@ class Flights:
 
     @property
     def slowest_trip_s(self) -> float:
-        return float(self._tours_home[2])
+        return float(self._tours_home[LONGEST_S])
 
     def take_round_trip_s(self) -> float:
         """The tours' mean since the last call."""
@@ -137,11 +138,9 @@ def _match_replies(tickets, replies, slots, rows, firsts, sent_at, nics, horizon
         elif reply["payload"]:
             slow_tours += state == OVERDUE
             trip_s = min(reply["arrived_at"] - sent, HOST_TIMEOUT_S)
-            tours_home[0], tours_home[1], tours_home[2] = (
-                tours_home[0] + 1,
-                tours_home[1] + trip_s,
-                max(tours_home[2], trip_s),
-            )
+            tours_home[TOURS] += 1
+            tours_home[TOTAL_S] += trip_s
+            tours_home[LONGEST_S] = max(tours_home[LONGEST_S], trip_s)
             if answer == ANSWERED and digest_as_sent(firsts[slot] + index, signed(reply["payload"])) != reply["check"]:
                 answer = CHANGED
         else:

@@ -91,7 +91,8 @@ def _look_over(segments, part, parts, base, rows, slow_at, trusted_before, nics,
                     continue
                 gap, suspect, payload = nic["gap"], -1, nic["gap_payload"]
                 if prompt and gap >= 0 and rows[gap]["state"] == OVERDUE and rows[gap]["target"] == target:
-                    suspect, nic["raised"] = gap if slow_at[target] < trusted_before else -1, rows[gap]["port"]
+                    suspect = gap if slow_at[target] < trusted_before else -1
+                    nic["raised"] = rows[gap]["port"]
                 nic["gap"] = AFTER_PROMPT if prompt else at if gap == AFTER_PROMPT else AFTER_SILENCE
                 nic["gap_payload"], nic["missing"] = segment["payload"], nic["missing"] + (not prompt)
             else:

@@ -1,56 +1,37 @@
-"""A prober: paces out its rounds of probes, and tells the analyzers what came back. It owns no socket or clock."""
+"""A prober: plans its rounds of probes, sees them through, and tells the analyzers what came back. It has no socket."""
 
 import math
 from collections import Counter
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
-from typing import Protocol
 
 import numpy as np
 
 from hopsight import messages
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Post
-from hopsight.plan import TRACER_TAG, Plan
-from hopsight.prober.allowance import Allowance
+from hopsight.plan import Plan
 from hopsight.prober.batches import Batch, Batches
+from hopsight.prober.errands import Errands
 from hopsight.prober.flight import MAX_SLICES, Flights
 from hopsight.prober.known import KnownFaults
+from hopsight.prober.leads import GLANCE, Focus
 from hopsight.prober.lookout import Lookout
 from hopsight.prober.looks import LaterLooks
 from hopsight.prober.pacer import NOTICE_S, Pacer
-from hopsight.prober.pursuit import GLANCE, Focus, Pursuit
+from hopsight.prober.pursuit import Pursuit
 from hopsight.prober.rows import Round, unanswered
+from hopsight.prober.sender import EARLY_S, QUICK_SLICE_S, SLICE_S, Sender, Wire
 from hopsight.prober.watch import WATCH_S, WatchPlanner
 from hopsight.records import MAX_BATCH
 from hopsight.site import Site
-from hopsight.wire.tokens import slot_of
-from hopsight.wire.trains import Packets
 
-SLICE_S, QUICK_SLICE_S = 0.02, 0.01  # waking is most of a small prober's cost, so only focus and large rounds are quick
 BURST_SLICE, WATCH_SLICE = 2000, 40_000  # probes of one flow in a slice; probes that make a watch round's slices quick
 FOCUS_SHARE, LONG_ROUND_S = 0.6, 0.15  # of `max_rate`, for one round; what is long at that rate
 FOCUS_GAP_S = 0.04  # new leads gather for this long; evidence does not wait
 COMMIT_AHEAD_S, SETTLE_S = 0.3, 0.7
-GIVE_UP_S = 0.5  # a probe is overdue after this long, even if nothing sent later has been answered
 MOST_SUSPECTS = 64  # from one slice
-TRACE_WAIT_S = 0.8
-EARLY_S = 0.004  # what is nearly due is done now, to save waking again
-
-
-class Wire(Protocol):
-    def now(self) -> float: ...
-    def send(self, packets: Packets) -> bool: ...
-    def receive(self) -> Packets | None: ...
-    def overflows(self) -> int: ...
-
-
-@dataclass
-class Errand:
-    """A focus round whose leads are waiting for it."""
-
-    focus: Focus
-    due_at: float = np.inf  # when it should be back, if the network is prompt
-    back_at: float = np.inf
+HINTED_LOSS = 3 / GLANCE  # what the bursts are sized for when an analyzer points out a flow
+ADVICE_LIFE_S = 5.0
 
 
 class Prober:
@@ -63,16 +44,16 @@ class Prober:
         self._planner = WatchPlanner(fabric, tours, site.rates)
         self._pursuit = Pursuit(fabric, site.rates, site.promise.loss, site.tokens.seed(number))
         self.counters: Counter[str] = self._pursuit.counters
-        self._batches = Batches(number, post, clerk, self._pursuit.most_at_once, self.counters)
-        self._cap = Allowance(site.probing.max_rate, 0.1)
+        self._batches = Batches(number, post, clerk, self._pursuit.purse.most_at_once, self.counters)
+        self._pacer = Pacer(site.probing.headroom)
+        self._sender = Sender(wire, self._flights, self._pacer, site.probing.max_rate, self.counters)
+        self._errands = Errands(self._pursuit, self._sender, self._later, post)
         self._focus_rate = FOCUS_SHARE * site.probing.max_rate
         self._top_up = np.zeros(len(fabric), np.float32)
         self._rounds: dict[int, Round] = {}  # until they are reported
         self._busy: dict[int, Round] = {}  # those still to be sent, looked over or concluded
-        self._errands: dict[int, Errand] = {}
         self._ready_at = self._watch_ends_at = self._focused_at = self._reported_at = self._advised_at = 0.0
-        self._watched_s, self._pacer = 0.0, Pacer(site.probing.headroom)
-        self._last_sent_at = self._clear_until = 0.0  # the network has had time for all that was sent before the latter
+        self._watched_s = 0.0
         self.winding_down = False  # it begins nothing new
 
     def has_reported_all(self) -> bool:
@@ -80,9 +61,7 @@ class Prober:
 
     def tick(self, letters: list[tuple[str, tuple]]) -> float:
         """Returns when it next has something to do. Replies are read before letters: see messages.Heard."""
-        self._hear()
-        now, horizon = self._wire.now(), self._flights.horizon
-        self._clear_until = now if horizon >= self._last_sent_at else horizon
+        now, horizon = self._sender.hear(), self._flights.horizon
         hiccups = self._flights.slow_tours + self._lookout.vanished_trains
         self._pacer.observe(hiccups, self._flights.slowest_trip_s, horizon, now)
         for sender, message in letters:
@@ -96,47 +75,28 @@ class Prober:
         self._batches.report_finished(now, self._sum_up)
         if now - self._reported_at >= WATCH_S:
             self._report_watch(now)
-        due += [back for errand in self._errands.values() if (back := errand.due_at) > now]
-        return min([now + SLICE_S, *due])
+        return min([now + SLICE_S, *due, *self._errands.due_after(now)])
 
     def expecting(self) -> bool:
-        return any(errand.back_at < np.inf for errand in self._errands.values())
-
-    def _hear(self) -> None:
-        while packets := self._wire.receive():
-            matched, useless = self._flights.hear(packets)
-            self.counters["replies"] += matched
-            self.counters["replies_discarded"] += useless
-
-    def _was_smooth(self, sent: Round) -> bool:
-        return self._pacer.hiccup_at < sent.starts_at - WATCH_S
-
-    def _was_sound(self, sent: Round) -> bool:
-        """Whether every reply that reached this machine was heard."""
-        return self._own_drops() == sent.own_drops and self._pacer.deaf_at <= sent.starts_at + SLICE_S
-
-    def _own_drops(self) -> int:
-        return self._wire.overflows() + self.counters["sends_failed"]
+        return self._errands.awaiting_traces
 
     def _read(self, sender: str, message: tuple, now: float) -> None:
         in_charge = [sender] == self._post.live(LOCALIZER)[:1]
         match message:
             case messages.Traced(first, paths) if sent := self._rounds.get(first) or self._later.get(first):
-                if sent.plan.has_evidence and self._was_sound(sent):
+                if sent.plan.has_evidence and self._sender.was_sound(sent):
                     missing, _ = unanswered(sent.rows[: sent.plan.marked])
-                    self._post.send(ANALYZER, sender, messages.Heard(first, missing, self._was_smooth(sent)))
-                self._conclude(sent, paths)
+                    self._post.send(ANALYZER, sender, messages.Heard(first, missing, self._sender.was_smooth(sent)))
+                self._errands.conclude(sent, paths)
+                self._retire(sent)
             case messages.Hints(flows):
                 for flow in flows:
-                    self._pursuit.suspect(flow, now, loss=3 / GLANCE)
+                    self._pursuit.suspect(flow, now, loss=HINTED_LOSS)
             case messages.Order(bursts) if Plan.of_bursts(0, bursts).fits(self._site.fabric, self._site.tours.table):
                 self._pursuit.order(message, now)
             case messages.Advice(losing, top_up) if in_charge and len(top_up) == len(self._top_up):
-                self._pursuit.known, self._top_up, self._advised_at = (
-                    KnownFaults(self._site.fabric, losing),
-                    top_up,
-                    now,
-                )
+                self._pursuit.known = KnownFaults(self._site.fabric, losing)
+                self._top_up, self._advised_at = top_up, now
 
     # Before a round is sent
 
@@ -172,8 +132,8 @@ class Prober:
         self._pacer.share_out(len(probers))
         if self._site.rates.capped:
             cost = float(top_up.sum()) * WATCH_S / len(probers)
-            self._pursuit.probes.refill(now)
-            top_up = top_up * self._pursuit.probes.spend(cost, reserve=0.8)
+            self._pursuit.purse.probes.refill(now)
+            top_up = top_up * self._pursuit.purse.probes.spend(cost, reserve=0.8)
         most = min(MAX_BATCH - 4096, 0.9 * self._site.probing.max_rate * WATCH_S)
         self._planner.sticky = self._pursuit.swamped
         pace = self._pacer.pace_to_catch_up(self._behind_s(now), WATCH_S)
@@ -198,7 +158,7 @@ class Prober:
         batch = self._batches.room_for(plan.count, now, newest=seconds > LONG_ROUND_S)
         slice_s, again = max(QUICK_SLICE_S, seconds / slices), len(focus.looks_s) > 1
         if batch and (sent := self._begin(batch, replace(plan, round=len(batch.rounds)), slices, slice_s, now, again)):
-            self._errands[sent.first] = Errand(focus)
+            self._errands.begin(sent, focus)
         else:
             self._pursuit.shed(len(focus.leads))
 
@@ -209,7 +169,8 @@ class Prober:
         rows = self._flights.claim(first, plan) if plan.count else None
         if rows is None:
             return None
-        sent = Round(first, plan, slices, rows, slice_s, batch.deadline, starts_at, batch.owners[0], self._own_drops())
+        owner, own_drops = batch.owners[0], self._sender.own_drops()
+        sent = Round(first, plan, slices, rows, slice_s, batch.deadline, starts_at, owner, own_drops)
         self._rounds[first] = self._busy[first] = sent
         batch.rounds.append(sent)
         batch.used += plan.count
@@ -221,62 +182,31 @@ class Prober:
 
     def _send(self, sent: Round, now: float) -> float:
         """Sends the next slice if it is due. Returns when the one after that is."""
-        due = sent.next_due_at
-        self._cap.refill(now)
-        if now < due - EARLY_S or (now < sent.deadline and not self._cap.spend(sent.plan.count / sent.slices)):
-            return max(due, now + 0.001)
-        for packets, probes in self._flights.write(sent):
-            if self._wire.now() > sent.deadline:
-                self.counters["rounds_cut_short"] += 1
-                self._flights.sent_at[slot_of(sent.first, sent.plan.round), sent.slices_sent] = self._wire.now()
-                sent.ended_at, sent.own_drops = now, -1
-                self._retire(sent)
-                return np.inf
-            self.counters["sends_failed"] += not self._wire.send(packets)
-            self.counters["probes_sent"] += probes
-        # Read after sending, so that a pause in the middle cannot make a prompt reply look late.
-        self._flights.sent_at[slot_of(sent.first, sent.plan.round), sent.slices_sent] = sent_at = self._wire.now()
-        sent.slices_sent, self._last_sent_at = sent.slices_sent + 1, sent_at
-        if sent.slices_sent < sent.slices:
-            return due + sent.slice_s
-        sent.ended_at = sent_at
-        if not sent.plan.is_focus:
-            self._watch_ends_at += max(0.0, sent_at - due - WATCH_S)
-        elif not (errand := self._errands[sent.first]).focus.looks_s:
-            errand.due_at = sent_at + QUICK_SLICE_S
+        due, next_at = sent.next_due_at, self._sender.send_slice(sent, now)
+        if sent.ended_at == np.inf:
+            return next_at
+        if sent.slices_sent < sent.slices:  # it was cut short
+            self._retire(sent)
+        elif sent.plan.is_focus:
+            self._errands.note_sent(sent)
+        else:
+            self._watch_ends_at += max(0.0, sent.ended_at - due - WATCH_S)
         return np.inf
 
     # Afterwards
 
     def _follow(self, sent: Round, now: float) -> None:
-        if not sent.plan.is_focus:
-            while sent.looked_over < sent.slices_sent and self._is_back(
-                sent, sent.looked_over, sent.slices, NOTICE_S, now
-            ):
+        if sent.plan.is_focus:
+            is_over = self._errands.follow(sent, now)
+        else:
+            while sent.looked_over < sent.slices_sent and self._next_slice_is_back(sent, now):
                 self._look_over(sent, now)
-            if sent.looked_over == sent.slices:
-                self._retire(sent)
-        elif now >= sent.ended_at + min((errand := self._errands[sent.first]).focus.looks_s, default=0.0):
-            if errand.back_at == np.inf and self._is_back(sent, 0, 1, QUICK_SLICE_S, now):
-                errand.back_at = now
-                self._later.keep(sent, errand.focus.looks_s[1:])
-                if sent.plan.marked:
-                    self._post.send(ANALYZER, sent.owner, messages.Sent(sent.first))
-            if sent.plan.marked and sent.owner not in self._post.live(ANALYZER):
-                self._pursuit.repeat(errand.focus, now)
-                self._conclude(sent, [])
-            elif now >= errand.back_at + TRACE_WAIT_S * bool(sent.plan.marked):
-                self._conclude(sent, [])
+            is_over = sent.looked_over == sent.slices
+        if is_over:
+            self._retire(sent)
 
-    def _is_back(self, sent: Round, part: int, parts: int, least_s: float, now: float) -> bool:
-        """Whether that share of a round has had its time. That is measured against later probes' replies, so that a
-        slow network or a slow prober raises no suspicion."""
-        sent_at = self._flights.sent_at.item(
-            slot_of(sent.first, sent.plan.round), sent.slices * (part + 1) // parts - 1
-        )
-        if self._clear_until >= sent_at + self._pacer.notice_s - EARLY_S or now >= sent_at + GIVE_UP_S:
-            return True
-        return now >= sent_at + least_s - EARLY_S and not sent.lacks_a_train(part, parts)
+    def _next_slice_is_back(self, sent: Round, now: float) -> bool:
+        return self._sender.is_back(sent, sent.looked_over, sent.slices, NOTICE_S, now)
 
     def _look_over(self, sent: Round, now: float) -> None:
         suspects, overflow = self._lookout.look_over(sent, now)
@@ -290,17 +220,8 @@ class Prober:
         for _, target, port, payload in taken.tolist():
             self._pursuit.suspect(self._lookout.flow(target, port, payload), now)
 
-    def _conclude(self, sent: Round, paths: list[list[int]]) -> None:
-        if errand := self._errands.get(sent.first):
-            bursts, leads, starts = errand.focus.bursts, errand.focus.leads, sent.plan.starts
-            path_of = dict(zip((id(leads[at]) for at in sent.plan.tracers), paths, strict=False))
-            for at, lead in leads.items():
-                if bursts[at].tag != TRACER_TAG:
-                    self._pursuit.learn(lead, sent.answered(starts[at], starts[at + 1]), path_of.get(id(lead)))
-        self._retire(sent)
-
     def _retire(self, sent: Round) -> None:
-        self._errands.pop(sent.first, None)
+        self._errands.forget(sent)
         self._busy.pop(sent.first, None)
 
     def _sum_up(self, sent: Round) -> messages.RoundReport:
@@ -308,15 +229,15 @@ class Prober:
         self._retire(sent)
         self._later.release(sent.first)
         del self._rounds[sent.first]
-        sound = self._was_sound(sent)
-        return messages.RoundReport(sent.first, sent.plan.encode(), missing, late, sound, self._was_smooth(sent))
+        sound, smooth = self._sender.was_sound(sent), self._sender.was_smooth(sent)
+        return messages.RoundReport(sent.first, sent.plan.encode(), missing, late, sound, smooth)
 
     def _report_watch(self, now: float) -> None:
         elapsed, self._reported_at = now - self._reported_at, now
         self._pacer.review(self._flights.take_round_trip_s() + self._behind_s(now))
         self._pursuit.age(elapsed, self._pacer.congested)
         self.counters["pace_percent"] = round(100 * self._pacer.pace)
-        if now - self._advised_at > 5:
+        if now - self._advised_at > ADVICE_LIFE_S:
             self._pursuit.known = KnownFaults(self._site.fabric)
         self.counters["replies_overflowed"] = self._wire.overflows()
         counts = self._lookout.take_counts(self._planner.racks, now)

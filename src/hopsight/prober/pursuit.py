@@ -6,7 +6,6 @@ on a path that no known fault explains, is sent marked.
 """
 
 from collections import Counter, deque
-from dataclasses import dataclass, field
 from random import Random
 
 import numpy as np
@@ -15,65 +14,30 @@ from hopsight.messages import Order
 from hopsight.plan import LOWEST_PORT, TRACER_TAG, Burst, Flow
 from hopsight.prober.allowance import Allowance
 from hopsight.prober.detours import detour
+from hopsight.prober.heat import Heat
 from hopsight.prober.known import LOUD_SHARE, KnownFaults
+from hopsight.prober.leads import CONFIRM_DROPS, EVIDENCE_DROPS, GLANCE, PATIENT_DROPS, Focus, Lead
+from hopsight.prober.purse import CONFIRMED, ORDINARY, SPARE, URGENT, Purse
 from hopsight.rates import Rates
-from hopsight.records import MAX_BATCH
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import pick, tour_through
 
-TRACERS, SHORTEST_BURST, GLANCE, QUICK_BURST = 4, 32, 256, 4200
-# Burst lengths, as the probes that a fault at the promised rate would drop from them.
-CONFIRM_DROPS, PATIENT_DROPS, EVIDENCE_DROPS = 4, 16, 2
-SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING, FLOOD = 4, 3, 600, 500, 24
-LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, INSIST_GAP_S, HEAT_S = 2.0, 0.04, 0.2, 1.0, 30.0
+TRACERS, SHORTEST_BURST, QUICK_BURST = 4, 32, 4200  # probes
+SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING = 4, 3, 600, 500
+LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, INSIST_GAP_S, REROUTE_GAP_S = 2.0, 0.04, 0.2, 1.0, 0.5
 LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
-FLOOD_SHARE, REROUTE_GAP_S = 6e-5, 0.5  # leads for each scout; background loss makes a quarter of that
-STIR_S, TWO_LEADS, MOST_TELLING = 1.0, 1.3, 5
+FLOOD, FLOOD_SHARE = 24, 6e-5  # leads a second, and more for each scout; background loss makes a quarter of the latter
+STIR_S, TWO_LEADS, MOST_TELLING = 1.0, 1.3, 5  # suspects fade, so two at one rack count for less than 2
+WEAR_S, WORN_TURNS, WORN_GAP_S = 5.0, 4, 5 * EVIDENCE_GAP_S  # a place that has had many turns lately waits longer
 SAME_CAUSE_S = 0.5  # leads that cross one switch within this long most likely have one cause, above their racks
-# How much of an allowance each kind of need must leave. The last steps to an alert may overdraw it.
-URGENT, CONFIRMED, ORDINARY, SPARE = -0.5, -0.3, 0.1, 0.5
-
-
-@dataclass
-class Lead:
-    flow: Flow
-    place: int  # its rack's ToR, or the middle of its tour
-    born_at: float
-    path: list[int] | None = None
-    tried: int = 0  # unmarked probes so far
-    lost: int = 0  # of those
-    loss: float = 0.0  # the rate to size marked bursts for, once there is reason to send any
-    patient: bool = False
-    reroutes: int = 0
-    insisted: bool = False
-
-
-@dataclass
-class Focus:
-    """The bursts of one round. `leads` has the lead that waits on each unmarked one and each tracer."""
-
-    bursts: list[Burst] = field(default_factory=list)
-    leads: dict[int, Lead] = field(default_factory=dict)
-    looks_s: tuple[float, ...] = ()
-
-    def add(self, burst: Burst, lead: Lead | None = None) -> None:
-        if lead:
-            self.leads[len(self.bursts)] = lead
-        self.bursts.append(burst)
-
-    def marked_first(self) -> "Focus":
-        ordered = Focus(looks_s=self.looks_s)
-        for at in sorted(range(len(self.bursts)), key=lambda at: not self.bursts[at].marked):
-            ordered.add(self.bursts[at], self.leads.get(at))
-        return ordered
+QUIET, LOUD, DEAD, DEAD_TOUR = range(4)  # each sort of flow has its own turns at a place, so none takes another's
 
 
 class Pursuit:
     def __init__(self, fabric: Fabric, rates: Rates, promised_loss: float, seed: int) -> None:
         self._fabric, self._promised_loss, self.random = fabric, promised_loss, Random(seed)
         probers = len(fabric.prober_address)
-        self.probes = Allowance(rates.focus / probers, rates.focus_saved_s)
-        self._marked = Allowance(rates.marked_focus / probers, 1.0)
+        self.purse = Purse(rates, probers)
         self._admissions, self._patience = Allowance(LEADS_PER_S, 0.1), Allowance(PATIENT_PER_S, 1.0)
         self._explained_racks, self._explained_tours = Allowance(4, 1.0), Allowance(0.5, 4.0)  # leads
         self._detours = Allowance(4, 1.0)
@@ -83,11 +47,10 @@ class Pursuit:
         self._orders: deque[tuple[float, Order]] = deque(maxlen=MOST_BURSTS)
         self._waiting: list[Lead] = []
         self._admitted_at, self._crossed_at = np.full((2, len(fabric)), -np.inf)
-        self._heat = np.zeros(len(fabric))  # leads that crossed each switch lately
-        # Marked bursts at each place, by the flow: quiet, loud, dead, or a dead tour. None may take another's turns.
-        self._marked_at, self._wear = np.full((len(fabric), 4), -np.inf), np.zeros((len(fabric), 4))
+        self._heat = Heat(fabric)
+        turns = len(fabric), DEAD_TOUR + 1  # for marked bursts
+        self._marked_at, self._wear = np.full(turns, -np.inf), np.zeros(turns)
         self._stir = np.zeros(len(fabric))  # suspects at each rack in the last moments
-        self._hot: set[int] = set()
         self._insisted_at: dict[int | frozenset[int], float] = {}
         self._rerouted_at = np.full(len(fabric), -np.inf)
         self._taken = self._shed = self._tested = 0  # since the last `age`: leads, leads and probes
@@ -95,11 +58,6 @@ class Pursuit:
         self.followed = 1.0  # what each answered scout is worth, given how leads are being followed up
         self._pace, self._flooded = 1.0, False
         self.urgent = False  # a step towards an alert is waiting
-
-    @property
-    def most_at_once(self) -> int:
-        """Probes that one call of `next_rounds` can ask for."""
-        return min(MAX_BATCH, int(self.probes.capacity) + 100_000)
 
     @property
     def idle(self) -> bool:
@@ -137,17 +95,11 @@ class Pursuit:
         """Long and lingering bursts get rounds of their own, so that they do not hold up the quick ones."""
         self._insisted_at = {turn: at for turn, at in self._insisted_at.items() if now - at < INSIST_GAP_S}
         for_explained = (self._explained_racks, self._explained_tours, self._detours)
-        for allowance in (self.probes, self._marked, self._patience, *for_explained):
+        for allowance in (self.purse.probes, self.purse.marked, self._patience, *for_explained):
             allowance.refill(now, self._pace)
         self._flooded, self.urgent = self._flooded or len(self._waiting) > 4 * FLOOD, False
-        focus, quick, long, lingering = Focus(), Focus(), Focus(), dict[tuple[float, ...], Focus]()
-        while self._orders and len(focus.bursts) < MOST_BURSTS:
-            ordered_at, (bursts, looks_s, dragging) = self._orders.popleft()
-            reserve = SPARE if looks_s and not bursts[0].tag else ORDINARY if dragging else URGENT
-            if now - ordered_at < LEAD_LIFE_S and self._pay(bursts, reserve):
-                (lingering.setdefault(looks_s, Focus(looks_s=looks_s)) if looks_s else focus).bursts.extend(bursts)
-                purpose = "cross_checks" if bursts[0].tag else "starved_racks" if looks_s else "rechecks"
-                self.counters[f"marked_for_{purpose}"] += sum(burst.probes for burst in bursts)
+        focus, quick, long = Focus(), Focus(), Focus()
+        lingering = self._take_orders(focus, now)
         waiting, self._waiting = sorted(self._waiting, key=self._promise_of, reverse=True), []
         for lead in waiting:
             if now - lead.born_at > LEAD_LIFE_S:
@@ -156,15 +108,25 @@ class Pursuit:
                 self._waiting.append(lead)
         for at, burst in enumerate(focus.bursts):
             (quick if burst.probes <= QUICK_BURST else long).add(burst, focus.leads.get(at))
-        return [part.marked_first() for part in (quick, long, *lingering.values()) if part.bursts]
+        return [part.marked_first() for part in (quick, long, *lingering) if part.bursts]
+
+    def _take_orders(self, focus: Focus, now: float) -> list[Focus]:
+        """Adds the localizer's bursts to `focus`, but returns apart those that are to be looked at later."""
+        lingering: dict[tuple[float, ...], Focus] = {}
+        while self._orders and len(focus.bursts) < MOST_BURSTS:
+            ordered_at, (bursts, looks_s, dragging) = self._orders.popleft()
+            purpose = "cross_checks" if bursts[0].tag else "starved_racks" if looks_s else "rechecks"
+            reserve = SPARE if purpose == "starved_racks" else ORDINARY if dragging else URGENT
+            if now - ordered_at < LEAD_LIFE_S and self.purse.pay(bursts, reserve):
+                into = lingering.setdefault(looks_s, Focus(looks_s=looks_s)) if looks_s else focus
+                into.bursts += bursts
+                self.counters[f"marked_for_{purpose}"] += sum(burst.probes for burst in bursts)
+        return list(lingering.values())
 
     def _promise_of(self, lead: Lead) -> tuple[bool, int, float]:
         """Where not all can be followed: a fault loses more of a burst than the background, and makes more leads."""
-        return (
-            lead.loss > 0,
-            round(min(lead.lost, MOST_TELLING) + min(self._stir[lead.place], MOST_TELLING)),
-            lead.born_at,
-        )
+        signs = min(lead.lost, MOST_TELLING) + min(self._stir[lead.place], MOST_TELLING)
+        return lead.loss > 0, round(signs), lead.born_at
 
     def _advance(self, lead: Lead, focus: Focus, now: float) -> bool:
         """Takes the lead's next step. False if it has to wait for its turn."""
@@ -179,9 +141,9 @@ class Pursuit:
         tracer = [Burst(lead.flow, TRACERS, True, TRACER_TAG)] if lead.path is None else []
         confirm = Burst(lead.flow, self._length(CONFIRM_DROPS), False)
         # While the path is unknown, a flood of leads is most likely one known fault: spend little on each.
-        if tracer and (lead.reroutes or self._flooded or not self.probes.covers(confirm.probes, SPARE)):
+        if tracer and (lead.reroutes or self._flooded or not self.purse.probes.covers(confirm.probes, SPARE)):
             confirm = confirm._replace(probes=SHORTEST_BURST if lead.reroutes else min(GLANCE, confirm.probes))
-        if not self._pay([*tracer, confirm], SPARE if lead.reroutes or explained else ORDINARY):
+        if not self.purse.pay([*tracer, confirm], SPARE if lead.reroutes or explained else ORDINARY):
             return False
         for burst in (*tracer, confirm):
             focus.add(burst, lead)
@@ -221,15 +183,15 @@ class Pursuit:
         burst = Burst(lead.flow, self._length(PATIENT_DROPS), False)
         if lead.patient or (lead.reroutes and not lead.lost):
             return
-        if (not self._hot.isdisjoint(lead.path or ()) or self._patience.spend(burst.probes)) and self._pay([burst]):
+        if (self._heat.is_on(lead.path or []) or self._patience.spend(burst.probes)) and self.purse.pay([burst]):
             lead.patient = True
             focus.add(burst, lead)
 
     def _gather(self, lead: Lead, focus: Focus, now: float, explained: bool) -> bool:
         """Sends the flow marked, with others to the same rack: they tell a ToR's fault from its neighbours'."""
-        turn = lead.place, (lead.loss >= LOUD_SHARE) + (lead.loss == 1) * (1 + (lead.flow.nic < 0))
-        worn = self._wear[turn] > 4  # such as a rack whose hosts drop a few probes all the time
-        if now < self._marked_at[turn] + EVIDENCE_GAP_S * (5 if worn else 1):
+        turn = lead.place, _sort_of(lead)
+        worn = self._wear[turn] > WORN_TURNS  # such as a rack whose hosts drop a few probes all the time
+        if now < self._marked_at[turn] + (WORN_GAP_S if worn else EVIDENCE_GAP_S):
             return True
         above = [s for s in lead.path or () if 0 <= s < self._fabric.first_tor and self._fabric.level[s]]
         alone = now - self._crossed_at[above].max(initial=-np.inf) > SAME_CAUSE_S
@@ -240,7 +202,7 @@ class Pursuit:
         bursts = [Burst(flow, self._length(EVIDENCE_DROPS, lead.loss)) for flow in (lead.flow, *siblings)]
         is_news = alone and self._promised_loss <= lead.loss < 1
         reserve = SPARE if worn or explained else CONFIRMED if is_news else ORDINARY
-        if not self._pay(bursts, reserve):
+        if not self.purse.pay(bursts, reserve):
             return False
         self._marked_at[turn] = self._crossed_at[above] = now
         self._wear[turn] += 1
@@ -252,7 +214,8 @@ class Pursuit:
 
     def _siblings(self, lead: Lead) -> list[Flow]:
         fabric, tor = self._fabric, lead.place
-        nics = range(*fabric.rack_start[tor - fabric.first_tor :][:2])
+        rack = tor - fabric.first_tor
+        nics = range(fabric.rack_start[rack], fabric.rack_start[rack + 1])
         flows = [Flow(self._port(), lead.flow.payload, pick(nics, self.random)) for _ in range(SIBLINGS)]
         # With no egress copy, or if the ToR eats replies with their copies, only a bounce tells its loss from a host's.
         bounce = Flow(self._port(), lead.flow.payload, -1, tuple(tour_through(fabric, [tor], self.random)))
@@ -264,31 +227,15 @@ class Pursuit:
     def _port(self) -> int:
         return self.random.randrange(LOWEST_PORT, 65536)
 
-    def _pay(self, bursts: list[Burst], reserve: float = SPARE) -> bool:
-        probes = sum(burst.probes for burst in bursts)
-        marked = sum(b.probes * _mirror_cost(b.flow) for b in bursts if b.marked and b.tag != TRACER_TAG)
-        if not self.probes.covers(probes, reserve) or (marked and not self._marked.spend(marked, reserve)):
-            return False
-        return self.probes.spend(probes, reserve)
-
     def learn(self, lead: Lead, answered: np.ndarray, path: list[int] | None) -> None:
-        """Takes in one unmarked burst. Silence that runs to its end is a host stalling, unless it is total."""
-        if not lead.tried and not lead.reroutes and (seen := path or lead.path):
-            self._heat[[switch for switch in seen if switch >= 0]] += self.known.losing.isdisjoint(seen)
-        lead.path = path or lead.path or []
-        lead.tried += len(answered)
-        replies = int(np.count_nonzero(answered))
-        lost = len(answered) - replies - int(answered[::-1].argmax())
-        self._tested += replies * self.known.losing.isdisjoint(lead.path)
-        # One drop in a long burst may well be background loss. One or two in a glance overstate a quiet fault.
-        lead.lost += lost
-        enough = 3 if len(answered) <= GLANCE else 1 if lead.patient and not self._hot.isdisjoint(lead.path) else 2
-        if not replies:
-            lead.loss = 1.0
-        elif (
-            lead.lost >= enough
-        ):  # a few drops say little about the rate: then assume the one that this burst was sized for
-            lead.loss = 0.6 * lost / len(answered) if lost >= 8 else CONFIRM_DROPS / max(len(answered), GLANCE)
+        """Takes in one unmarked burst."""
+        seen = path or lead.path or []
+        is_clear = self.known.losing.isdisjoint(seen)
+        if is_clear and not lead.tried and not lead.reroutes:
+            self._heat.add(seen)
+        lead.path = seen
+        replies, lost = lead.take_in(answered, self._heat.is_on(seen))
+        self._tested += replies * is_clear
         self.urgent |= (lead.loss > 0 or lost > 0) and not self._explained(lead)
         self._waiting.append(lead)
 
@@ -296,8 +243,8 @@ class Pursuit:
         """A congested wire makes false leads, and following those would congest it further."""
         self._pace = max(0.5, 0.7 * self._pace) if congested else min(1.0, self._pace + 0.25)
         self._stir *= np.exp(-seconds / STIR_S)
-        self._heat *= np.exp(-seconds / HEAT_S)
-        self._wear *= np.exp(-seconds / 5)
+        self._heat.age(seconds)
+        self._wear *= np.exp(-seconds / WEAR_S)
         # A lead that is shed wastes the scouts that found it, but a long burst on a clear path does their work too.
         # An average of shares, since a flood's counts would outweigh the calm after it for half a minute.
         worth = (self._taken + 4) / (self._taken + self._shed + 4) + self._tested / (self._watch_rate * seconds)
@@ -305,12 +252,9 @@ class Pursuit:
         self._flooded = self._taken + self._shed > seconds * (FLOOD + FLOOD_SHARE * self._watch_rate)
         self.swamped = bool(self.known.loud) and (self.swamped or self._shed > seconds * FLOOD)
         self._taken = self._shed = self._tested = 0
-        level, warm = self._fabric.level, self._heat > 0.1
-        usual = (np.bincount(level, self._heat) / np.maximum(np.bincount(level, warm), 1))[level]
-        self._hot = set(np.flatnonzero(self._heat > 2 * usual + 3 * np.sqrt(usual) + 2).tolist())
 
 
-def _mirror_cost(flow: Flow) -> float:
-    """What one marked probe costs the mirrors and the analyzers, where a small one to a host costs 1."""
-    layers = len(flow.waypoints)
-    return max(1.0, layers / 8) * (1 + (flow.payload + 10 * layers) / 512)
+def _sort_of(lead: Lead) -> int:
+    if lead.loss == 1:
+        return DEAD if lead.flow.nic >= 0 else DEAD_TOUR
+    return LOUD if lead.loss >= LOUD_SHARE else QUIET

@@ -22,7 +22,9 @@ from hopsight.localizer.verdict import Thresholds
 from hopsight.messages import Break, MirrorHealth, Order, Trail
 from hopsight.plan import LOWEST_PORT, Burst, Flow
 from hopsight.prober.allowance import Allowance
-from hopsight.prober.pursuit import CONFIRM_DROPS, EVIDENCE_DROPS, ORDINARY, SIBLINGS, URGENT
+from hopsight.prober.leads import CONFIRM_DROPS, EVIDENCE_DROPS
+from hopsight.prober.purse import ORDINARY, URGENT
+from hopsight.prober.pursuit import SIBLINGS
 from hopsight.site import Site
 from hopsight.topology.routes import climb
 from hopsight.wire.probe import ID_BYTES
