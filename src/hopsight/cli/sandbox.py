@@ -48,12 +48,13 @@ def running(scenario: Scenario) -> Iterator[Cluster]:
             with display.waiting("starting the lab and the cluster") as progress:
                 cluster.wait_until_ready(lambda missing: progress.update(f"waiting: {missing}"))
             hopsight = os.path.relpath(Path(sys.executable).with_name("hopsight"))
-            options = "" if folder == LOCAL_CONFIG.parent else f" --config {cluster.config_path}"
+            is_usual = folder == LOCAL_CONFIG.parent
+            options, lab_options = ("", "") if is_usual else (f" --config {cluster.config_path}", f" --folder {folder}")
             display.say(f"{len(cluster.nodes.roles)} nodes are watching {cluster.client.coverage().switches} switches.")
             display.say(f"  console: http://{cluster.addresses[0]}/")
             display.say(f"  logs:    {folder / 'logs'}")
             display.say(f"  status:  {hopsight} status{options}")
-            display.say(f"  faults:  {hopsight} lab inject loss switch=leaf-0-0 rate=0.01 --for 20 --folder {folder}")
+            display.say(f"  faults:  {hopsight} lab inject loss switch=leaf-0-0 rate=0.01 --for 20{lab_options}")
             yield cluster
     except (NotReady, LabError) as error:
         print(error, file=sys.stderr)
