@@ -18,7 +18,7 @@ often enough to tell differences under about 3%.
 | that, with watch slices of 28 ms for 20, and five reroutes for three | 0.76 (0.70 to 0.88) | 1.59 | |
 | the same, and a shuffle every 20 ms for 15 | 0.73 (0.67 to 0.90) | 1.52 | |
 | `d61a08d` with fewer marked probes (`debf096`) | 0.71 (0.64 to 0.79) | 1.62 | |
-| that, with copies gathered into larger letters (`f834908`) | 0.76 (0.73 to 0.80) | 1.61 | |
+| that, with copies gathered into larger letters (`f834908`) | 0.72 (0.51 to 0.80), ten runs | 1.62 | |
 
 ## Where it goes
 
