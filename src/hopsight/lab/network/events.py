@@ -1,7 +1,5 @@
 """Events beginning and ending: each becomes a row of the event table, and takes a slot at every node it touches."""
 
-from functools import cached_property
-
 import numpy as np
 
 from hopsight.inputs import BadInput
@@ -32,6 +30,9 @@ class Events:
         self.garbage_per_second = zeros(1, np.float64, shared=True)
         self._scenario, self._fabric, self._workers, self._tables = scenario, fabric, workers, workers[0]
         self._slots: dict[int, tuple[np.ndarray, np.ndarray]] = {}
+        # These take a second for a million hosts, which would hold up the events after the first surge.
+        self._host_number = {host: nic for nic, host in enumerate(fabric.nic_host)}
+        self._host_of = np.array([self._host_number[host] for host in fabric.nic_host])
 
     def begin(self, index: int, event: LabEvent, now: float) -> None:
         if index in self.active or index >= len(self._tables.events):
@@ -119,11 +120,3 @@ class Events:
         if host not in self._host_number:
             raise BadInput(f"host: its rack is too small to have {host}")
         return np.flatnonzero(self._host_of == self._host_number[host])
-
-    @cached_property
-    def _host_number(self) -> dict[str, int]:
-        return {host: nic for nic, host in enumerate(self._fabric.nic_host)}
-
-    @cached_property
-    def _host_of(self) -> np.ndarray:
-        return np.array([self._host_number[host] for host in self._fabric.nic_host])
