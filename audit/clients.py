@@ -43,6 +43,7 @@ class Clients:
         self._spawn(self._follow_outcomes, self._urls, "ranges", ranges=True)
         for job in (self._look_up_probes, self._list_alerts, self._maintain, self._run_commands, self._ask_wrongly):
             self._spawn(job, self._urls)
+        self._spawn(self._list_switches, self._urls)
         restart_s = scenario.KILL_ALL_AT_S + scenario.KILL_ALL_FOR_S
         self._spawn(self._follow_alerts, self._urls, "again", after_s=restart_s)
         self._spawn(self._follow_outcomes, self._urls, "again", after_s=restart_s, sample=scenario.SAMPLE)
@@ -118,6 +119,12 @@ class Clients:
                     break
                 body = answer.raise_for_status().text if path == "metrics" else answer.raise_for_status().json()
                 self._note(path, node=node, asked_at=asked_at, body=body)
+
+    def _list_switches(self, api: Api) -> None:
+        while not self._stop.wait(3):
+            asked_at, rows = time.time(), api.insist("GET", "/switches").raise_for_status().json()
+            body = {row["switch"]: (row["coverage"], row["reason"], row["floor"]) for row in rows}
+            self._note("switches", asked_at=asked_at, body=body)
 
     def _look_up_probes(self, api: Api) -> None:
         """Only probes whose outcome a feed has given: the newest, and older ones."""

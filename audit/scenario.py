@@ -55,6 +55,11 @@ def looks_like_hosts(fault: dict) -> bool:
     return where == ("tor", "up", "ingress") and fault.get("eats_mirror", False)
 
 
+def _decidable(fault: dict) -> dict:
+    """For a fault whose alert a check waits for."""
+    return fault | {"eats_mirror": False} if looks_like_hosts(fault) else fault
+
+
 def _faults(chance: Random) -> list[dict]:
     def names(tier: str, groups: int, size: int) -> list[str]:
         every = [f"{tier}-{group}-{member}" for group in range(groups) for member in range(size)]
@@ -91,7 +96,7 @@ def _faults(chance: Random) -> list[dict]:
     return [{"at": round(chance.uniform(3, LAST_ONSET_S), 1), "for": 14} | fault for fault in faults] + [
         quiet(tors.pop()) | {"at": KILL_ALL_AT_S - 14, "for": 35},
         quiet(tors.pop()) | {"at": KILL_ALL_AT_S + 1, "for": 23},
-        quiet(MAINTAINED) | {"at": 12, "for": 35, "rate": 0.005, "expect": "either"},
+        _decidable(quiet(MAINTAINED)) | {"at": 12, "for": 35, "rate": 0.005, "expect": "either"},
         *(quiet(switch) | {"at": 40, "for": 20, "rate": 0.01, "expect": "either"} for switch in UNMIRRORED),
         quiet("leaf-18-2") | {"at": 70, "for": 15, "rate": 0.01, "expect": "either"},
     ]

@@ -19,8 +19,12 @@ Every run, each on 8 cores:
 | 793951, mended, and from here with twice the scouts | 42 of 42, passed | one undisturbed rack got a notice |
 | 70207 | 44 of 44, passed | nothing |
 | 332810 and 519120 | 45 of 45 and 44 of 44, passed | no notice for the ToR without a mirror; in the second, two undisturbed racks got one |
+| 530917, at `c723a17` like the next three | **two false alerts** | [two spines above a dead leaf](#a-dead-leaf-and-a-second-without-copies); two undisturbed racks got a notice |
+| 204481 | 44 of 44, passed | no alert after maintenance: the audit's own mistake |
+| 771203 and 66109 | 45 of 45 and 46 of 46, passed | nothing at the time. A new check found wrong directions in all four records |
+| 918273, after `d61a08d` | 42 of 42, passed | two wrong directions; one undisturbed rack got a notice |
 
-No run had a false alert, or lost, repeated or reordered an outcome, an alert or an acknowledgement.
+No other run had a false alert. None lost, repeated or reordered an outcome, an alert or an acknowledgement.
 
 ## What was mended
 
@@ -44,6 +48,8 @@ No run had a false alert, or lost, repeated or reordered an outcome, an alert or
 - It demanded alerts for a ToR that eats replies with their copies, which [no design can decide](../docs/outcomes.md). Those
   were all five faults never alerted in the first two runs. It still draws them, and now demands the notice, and that the
   ToR is not healthy.
+- In 59 seeds of 1,000 it drew that same undecidable fault for the switch in maintenance, and then waited for its alert.
+  That fault no longer eats its copies. Every other draw of every seed is as it was.
 - It allowed no untrue timeout. One lost copy makes one, so it now has bounds: see the table of promises.
 - It called a link's faulty end falsely healthy when the alert was kept under the other end, and counted a fault's 10 s
   from its onset even under maintenance.
@@ -59,3 +65,39 @@ Someone who had written neither the relay nor the audit read them against the pr
 | bounds on untrue outcomes | The 1 s line excuses no `network_timeout`. A dead switch's drops could hide all of a quiet fault's. Calling everything undecided passed | 1 in 100,000; a bound for each fault; at most a tenth of the answered probes undecided (4.2% and 5.1% were) |
 | a link's other end | Any alert that named the switch as its peer, at any time, left neither end checked | the alert must be for that link and during the fault, and its own switch must not be healthy |
 | maintenance | As strict as the promise: the 10 s start when an alert is first allowed | unchanged |
+
+## A dead leaf, and a second without copies
+
+In seed 530917 `leaf-4-5` died at 10.8 s and was named at 12.0 s. An analyzer was killed at 14 s. Tours sent at 14.8 s died at
+that leaf, and had no copies from `spine-5-0` or `spine-5-1`, so they were filed as dead flows between a border and a spine.
+
+A dead flow is read again in the light of later bursts. While the spine's mirror is in doubt, the reading takes in the leaf,
+which is named again. But naming it closes only the clues that were *filed* under it, so these stay, and it is named again
+without end. Once later bursts show the mirror working, it is taken to have worked for these tours too, and only the spine
+fits. The two were named at 16.3 and 25.3 s.
+
+The simulator shows the loop with no process failing: a dead leaf, and `mirror_loss` of 1 on two of its spines for 1.2 s. Seven
+of eight seeds had not finished after 100 s. They take 2 to 7 s if a dead flow is no clue when a known killer lies further along its path.
+
+**Wrong directions.** A tour enters a ToR from above and leaves upwards. Loss that only tours have met may be on the way in or
+out, but the alert says `down`. All ten that we looked up were `up` and `egress`.
+
+## A third look: the checks that changed since `b8887aa`
+
+By someone who had written none of them.
+
+| change | finding | now |
+| --- | --- | --- |
+| an open alert may fire again | Promise 5 and the record's format allow it. But any change of kind, link or chip passed, so one fault could page several times. The audit's copy even let two kinds take turns | each firing of an open alert needs a fault of its own, in drills and simulations. Five kinds of flapping fault are each tested to be one alert |
+| `details`: `loss`, then `down` | This allowance was added after the fault was seen, and hid it: a wrong kind, and two alerts for one fault | removed. `mixed` seed 7011 failed on it, 1 fault of 314 |
+| `details`: loss of nine packets in ten as `blackhole`, and of all with their copies as `down` | Short bursts cannot tell these apart. Between 90% and 100% a longer one could, so this is a choice | kept |
+| `details`: a link and its chip | Any chip passed for a link's fault, and any link for a chip's | checked against the wiring. Our first try forbade a chip without its link, and failed two true alerts |
+| `details`: hidden links | One faulty neighbour, on any side, excused naming any link | every other link on that side must be hidden |
+| the false-alarm tests | The two-sided tests are stricter than the expected failure was. But the old bound had gone, though it holds (2 seen, 3.0 predicted), and the least drops a second had fallen by a sixth | both are back. The monthly budget must hold with the factor of three that the arithmetic is checked to |
+| dating views by revision | As strict. The ledger now keeps one view, so the test of a dead localizer's has rightly become tests of fencing. 3 s is still the limit | unchanged |
+| the pacer | Its figures follow the new design, and its floor has a test now. Nothing checked the slow start | it must start at the promised pace or above |
+| plans | Equal shares were tested only on whole runs; slices had 30 examples for 100, and no check of their marks or sizes | all three are back |
+| rebuilding a probe; the audit's own bounds | a new home for the same comparison; stricter | unchanged |
+| new campaigns, and `unwitnessed` | The old draws are untouched. Faults that no probe can show get a line of their own, and still count as misses | unchanged |
+| the lab's express way | Honest. It reads the real bytes and checks both checksums, each switch's own hash picks the next, and background loss counts the same eight crossings. A marked packet, or one that meets any event or a busy host, goes the general way. But its test began every event before the first packet, when no host is yet known to be calm | events begin and end in mid-traffic, and include dead switches, chips, links and flapping |
+| copies in bulk | The same chances of loss and doubling, and the same delays. A lost copy still uses up its number, and an eaten one does not. A worker now takes a switch's numbers in runs, which we did not measure | unchanged |

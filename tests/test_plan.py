@@ -52,7 +52,7 @@ def test_the_expansion_is_the_plain_one(site, rows):
     )
 
 
-@settings(deadline=None, max_examples=30)
+@settings(deadline=None)
 @given(rows=segments, slices=st.integers(1, 30), sticky_round=st.sampled_from([0, 1, 65535]))
 def test_the_slices_sent_are_together_the_expansion(site, rows, slices, sticky_round):
     plan, fabric, packets = plan_of(rows, sticky_round), site.fabric, []
@@ -61,7 +61,10 @@ def test_the_slices_sent_are_together_the_expansion(site, rows, slices, sticky_r
         Round(0, plan, slices, np.zeros(plan.count, FLIGHT)),
     )
     for sent.slices_sent in range(slices):
-        packets += [packet[-48:] for lot, _ in writer.next_slice(sent) for packet in unpack(lot)]
+        part = [packet for lot, _ in writer.next_slice(sent) for packet in unpack(lot)]
+        assert len(part) <= plan.count // slices + len(rows) * RUN, "the slices are about even"
+        assert all(packet[1] >> 2 == site.probing.dscp for packet in part), "the plan marks them all"
+        packets += [packet[-48:] for packet in part]
     probes = plan.probes(fabric, site.tours.table, 0, plan.count)
     addresses = np.where(probes["nic"] < 0, fabric.prober_address[0], fabric.nic_address[probes["nic"]])
     on_wire = sorted((int.from_bytes(p[40:]), int.from_bytes(p[16:20]), int.from_bytes(p[20:22])) for p in packets)
@@ -73,6 +76,13 @@ def test_racks_get_equal_shares_whatever_their_size(site):
     probes = plan_of([(RACKS, 9600, 0, 6, 0)]).probes(site.fabric, site.tours.table, 0, 9600)
     assert set(Counter(site.fabric.nic_switch[probes["nic"]].tolist()).values()) == {1600}
     assert len(set(probes["nic"].tolist())) == len(site.fabric.nic_address)
+
+
+def test_a_round_that_ends_within_a_run_is_made_up_for_by_the_next(site):
+    plan = plan_of([(RACKS, 6000, 0, 6, 0), (RACKS, 6000, 0, 6, 6000)])
+    racks = site.fabric.nic_switch[plan.probes(site.fabric, site.tours.table, 0, 12000)["nic"]].tolist()
+    assert all(abs(count - 1000) <= RUN / 2 for count in Counter(racks[:6000]).values())
+    assert set(Counter(racks).values()) == {2000}
 
 
 def test_a_burst_keeps_its_flow(site):

@@ -61,7 +61,10 @@ def alerts_describe_their_fault(record: Record) -> Findings:
             for part in ("chip", "peer"):
                 if alert["switch"] == fault["switch"] and alert[part] not in (None, fault.get(part)):
                     yield f"{part} {alert[part]} is blamed, not {fault.get(part)}, on {where}"
-    return f"kind, chip and link of {len(record.firings)} alerts"
+            way = fault.get("direction", "any")
+            if alert["switch"] == fault["switch"] and way != "any" and alert["direction"] not in ("any", way):
+                yield f"loss on the way {way} is called {alert['direction']} on {where}"
+    return f"kind, direction, chip and link of {len(record.firings)} alerts"
 
 
 def every_fault_is_alerted_in_time(record: Record) -> Findings:

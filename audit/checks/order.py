@@ -10,9 +10,12 @@ MAY_FOLLOW = {"resolved": {"firing"}, "firing": {"acknowledged", "resolved"}, "a
 
 def alerts_are_ordered_per_switch(record: Record) -> Findings:
     last: dict[str, dict] = {}
+    told: defaultdict[str, set[tuple]] = defaultdict(set)  # since the switch last resolved
     for event in record.log:
         before = last.get(event["switch"], {"seq": 0, "state": "resolved"})
-        another_fault = event["state"] == "firing" and any(event[p] != before.get(p) for p in ("kind", "peer", "chip"))
+        fault = event["kind"], event["peer"], event["chip"]
+        another_fault = event["state"] == "firing" and fault not in told[event["switch"]]
+        told[event["switch"]] = set() if event["state"] == "resolved" else told[event["switch"]] | {fault}
         if event["seq"] != before["seq"] + 1 or not (event["state"] in MAY_FOLLOW[before["state"]] or another_fault):
             yield f"{event['switch']}: {event['state']} {event['seq']} follows {before['state']} {before['seq']}"
         last[event["switch"]] = event
@@ -58,9 +61,20 @@ def the_feed_continues_the_open_alerts(record: Record) -> Findings:
     return f"{len(record.answers['listings'])} lists with their cursors"
 
 
+def the_open_alerts_come_worst_first(record: Record) -> Findings:
+    events = {(event["switch"], event["seq"]): event for event in record.firings}
+    for row in record.answers["listings"]:
+        latest = {key[0]: events[key] for key in map(tuple, row["listed"]) if key in events}
+        losses = [1 if event["kind"] == "down" else event["loss"]["estimate"] for event in latest.values()]
+        if losses != sorted(losses, reverse=True):
+            yield f"a lesser loss comes before a greater at {record.when(row['seen_at'])}"
+    return f"{len(record.answers['listings'])} lists"
+
+
 CHECKS = [
     alerts_are_ordered_per_switch,
     every_reader_gets_the_same_events_once,
     an_acknowledgement_is_made_once_and_kept,
     the_feed_continues_the_open_alerts,
+    the_open_alerts_come_worst_first,
 ]

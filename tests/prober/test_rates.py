@@ -38,6 +38,7 @@ def paces_under(pacer: Pacer, round_trips_s: list[float]) -> list[float]:
 
 def test_a_lagging_wire_sheds_scouts_until_it_recovers():
     pacer = Pacer(headroom=4)
+    assert pacer.pace > 1 / 4, "the promise holds from the start"
     assert paces_under(pacer, [0] * 5)[-1] == 1.0
     paces = paces_under(pacer, [0, 0.3, 0, 0.3, 0.3, 0.3, *[0] * 20])
     assert paces[:4] == [1.0] * 4 and min(paces) == pytest.approx(0.49) and paces[-1] == 1.0

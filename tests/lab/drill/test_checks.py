@@ -24,6 +24,7 @@ from hopsight.lab.drill.record import (
 )
 from hopsight.lab.drill.verdict import verdict_on
 from hopsight.lab.scenario import ProcessFailure, Scenario
+from hopsight.lab.sim import details
 from hopsight.records import Evidence, Outcome
 
 DURATION_S, PROBES_PER_S, NICS = 80, 3000, 16
@@ -158,6 +159,8 @@ BREAKAGES: list[tuple[object, str, Callable[[Record], object]]] = [
     (ordering, "first reading", lambda r: r.alerts.reverse()),
     (ordering, "first reading", lambda r: r.alerts.append(r.alerts[-1])),
     (ordering, "first reading", lambda r: change(r.alerts, 2, state="firing")),
+    (ordering, "with no other fault", lambda r: change(r.alerts, 2, state="firing", kind="blackhole", seen_at=12)),
+    (ordering, "with no other fault", lambda r: change(r.alerts, 2, state="firing", peer="leaf-0-0", seen_at=12)),
     (ordering, "second reading", lambda r: change(r.final_alerts, 0, state="resolved")),
     (ordering, "#3 was lost", lambda r: r.final_alerts.pop()),
     (ordering, "#1 changed", lambda r: change(r.final_alerts, 0, evidence=[])),
@@ -205,6 +208,21 @@ def test_a_switch_may_be_called_healthy_only_between_its_two_alerts(healthy_at, 
     ]
     change(record.coverage, healthy_at, faulty=frozenset())
     assert bool(list(coverage.check(record))) != rightly
+
+
+def test_an_open_alert_may_fire_again_for_a_second_fault():
+    record = sound_record()
+    record.episodes.append(replace(record.episodes[0], index=3, start=11))
+    change(record.alerts, 2, state="firing", kind="blackhole", seen_at=12)
+    assert not list(ordering.repeated_alerts(record))
+
+
+@pytest.mark.parametrize("claim", [{"kind": "blackhole"}, {"kind": "down"}, {"chip": 1}, {"peer": "leaf-0-0"}])
+def test_an_alert_may_claim_no_more_than_is_so(claim):
+    assert not list(details.check(sound_record()))
+    record = sound_record()
+    change(record.alerts, 0, **claim)
+    assert list(details.check(record))
 
 
 @pytest.mark.parametrize(("failed", "excused"), [(["store-0"], False), (["store-0", "store-2"], True)])

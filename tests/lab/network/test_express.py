@@ -21,6 +21,7 @@ switch_faults = st.fixed_dictionaries(
         "switch": st.sampled_from(SWITCHES),
         "rate": st.just(0.3),
         "direction": st.sampled_from(["any", "down", "up"]),
+        "stage": st.sampled_from(["ingress", "egress"]),
     }
 )
 other_events = st.sampled_from(
@@ -28,6 +29,9 @@ other_events = st.sampled_from(
         {"kind": "host_stall", "rack": "tor-2-0", "share": 0.5, "delay_ms": [20, 1500], "drop": 0.2},
         {"kind": "host_down", "host": "host-1-0-2"},
         {"kind": "mirror_loss", "switch": "spine-*", "rate": 0.5},
+        {"kind": "switch_down", "switch": "leaf-0-1"},
+        {"kind": "loss", "switch": "spine-0-0", "rate": 0.5, "chip": 1, "every": 3, "active": 2},
+        {"kind": "loss", "switch": "leaf-1-0", "rate": 0.5, "peer": "tor-1-0", "min_bytes": 100},
     ]
 )
 noises = st.fixed_dictionaries({"loss": st.sampled_from([0, 0.001, 0.05]), "busy_hosts": st.sampled_from([0, 0.1])})
@@ -76,9 +80,13 @@ def in_trains(probes, sent_at):
 
 
 def all_that_happens(rig, packing, events, lots):
-    seen, indexes = [], [rig.begin(**event) for event in events]
-    for probes, waited_s in lots:
+    seen, indexes = [], []
+    for turn, (probes, waited_s) in enumerate(lots):
         seen.append(rig.wait(1.6))
+        if turn == 1:  # only now has the express way learnt which hosts are calm
+            indexes = [rig.begin(**event) for event in events]
+        if turn == 3 and indexes:
+            rig.network.events.end(indexes[0])
         rig.network.carry("prober-0", packing(probes, rig.now - waited_s), rig.now)
     seen.append(rig.wait(10))
     matched = [rig.network.events.matched(index) for index in indexes]
@@ -95,7 +103,7 @@ def all_that_happens(rig, packing, events, lots):
 @given(st.integers(0, 1000), noises, st.sampled_from([1, 3]), st.lists(switch_faults | other_events, max_size=3))
 def test_a_train_fares_exactly_as_its_packets_would_one_by_one(rig_of, seed, noise, sample, events):
     chance, lots = random.Random(seed), []
-    for waited_s in (0, 0.001, 0, 1.5):
+    for waited_s in (0, 0.001, 0, 0, 1.5):
         probes = [probe for run in runs_of_probes(rig_of) for probe in chance.sample(run, len(run))]
         lots.append(([damaged(probe, chance) if chance.random() < 0.1 else probe for probe in probes], waited_s))
     one_by_one = all_that_happens(rig_of(noise, seed, sample), pack, events, lots)

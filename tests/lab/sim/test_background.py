@@ -37,15 +37,16 @@ def predicted_and_observed(site: Site, weather: Weather, threshold: float, secon
 
 @pytest.mark.parametrize("loss", [2e-6, 2e-5])
 def test_the_thresholds_fit_the_budget_of_one_false_alert_a_month(larkfield: Site, loss: float) -> None:
-    """With all of the allowance for marked probes spent on leads, and as much again on following them up."""
+    """With all of the allowance for marked probes spent on leads, and as much again on following them up.
+    The arithmetic is checked only to within a factor of three, so it must leave that much room."""
     probes = larkfield.rates.marked_focus
     traffic = Traffic(loss, probes / sum(LEAD_BURSTS), probes / max(LEAD_BURSTS), probes)
-    assert alarms_per_s(larkfield.fabric, traffic, Thresholds()) * MONTH_S < 1
+    assert alarms_per_s(larkfield.fabric, traffic, Thresholds()) * MONTH_S < 1 / 3
 
 
-def test_a_loose_threshold_raises_about_the_predicted_alarms(site: Site) -> None:
+def test_a_loose_threshold_raises_about_the_predicted_alarms_and_no_more(site: Site) -> None:
     predicted, observed = predicted_and_observed(site, Weather(2e-6, 10), threshold=-2, seconds=900)
-    assert predicted / 3 <= observed <= 3 * predicted
+    assert predicted / 3 <= observed <= predicted
 
 
 def test_dozens_of_alarms_are_predicted_to_within_a_factor_of_two(site: Site) -> None:
@@ -56,7 +57,7 @@ def test_dozens_of_alarms_are_predicted_to_within_a_factor_of_two(site: Site) ->
 
 def test_ten_times_the_background_raises_no_alert(site: Site) -> None:
     counts = Background(site, Weather(2e-5, 10), Thresholds(), seed=0).run(120)
-    assert counts["drops"] > 1000
+    assert counts["drops"] > 1200
     assert not counts["alarms"]
 
 

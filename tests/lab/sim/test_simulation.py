@@ -148,6 +148,22 @@ def test_an_open_alert_fires_again_only_for_another_kind_of_fault(first: dict, s
     ]
 
 
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"kind": "loss", "rate": 0.02},
+        {"kind": "loss", "rate": 0.5, "peer": "spine-0-1"},
+        {"kind": "blackhole", "rate": 0.05},
+        {"kind": "corruption", "rate": 0.05},
+        {"kind": "switch_down"},
+    ],
+)
+def test_a_flapping_fault_is_one_alert(fault: dict) -> None:
+    flapping = fault | {"at": 1, "switch": "leaf-1-0", "every": 4, "active": 1.3}
+    record = Simulation(scenario_of(flapping, duration=18)).run()
+    assert [alert.state for alert in record.alerts] == ["firing"]
+
+
 def test_a_second_bad_link_of_a_switch_is_alerted_while_the_first_is_open() -> None:
     link = {"kind": "loss", "peer": "leaf-1-0", "rate": 0.05, "eats_mirror": True}
     events = link | {"at": 0, "switch": "tor-1-0"}, link | {"at": 4, "switch": "tor-1-2"}

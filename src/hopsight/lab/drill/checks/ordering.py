@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
+from hopsight.lab.drill.checks.downtime import Downtime
+from hopsight.lab.drill.checks.limits import AFTERMATH_S
 from hopsight.lab.drill.record import Alert, Record
 
 MAY_FOLLOW = {
@@ -17,6 +19,7 @@ MAY_FOLLOW = {
 def check(record: Record) -> Iterator[str]:
     yield from _in_order(record.alerts, "first")
     yield from _in_order(record.final_alerts, "second")
+    yield from repeated_alerts(record)
     kept = {alert.key: alert for alert in record.final_alerts}
     for alert in record.alerts:
         if alert.key not in kept:
@@ -29,6 +32,25 @@ def check(record: Record) -> Iterator[str]:
     fired = {alert.switch for alert in record.firing if alert.seen_at < record.scenario.duration}
     for switch in sorted(fired - {switch for switch, _ in record.acks}):
         yield f"the alert on {switch} could not be acknowledged"
+
+
+def repeated_alerts(record: Record) -> Iterator[str]:
+    """Each firing of an open alert needs a fault of its own: one fault that is told in two ways pages twice."""
+    downtime, open_firings = Downtime(record), defaultdict[str, list[Alert]](list)
+    for alert in record.alerts:
+        firings = open_firings[alert.switch]
+        if alert.state == "resolved":
+            firings.clear()
+        elif alert.state == "firing" and alert.key not in {firing.key for firing in firings}:
+            firings.append(alert)
+            causes = {
+                fault.index
+                for firing in firings
+                for fault in record.blamed_by(firing)
+                if fault.start <= firing.seen_at <= downtime.deadline(fault.end, AFTERMATH_S)
+            }
+            if len(firings) > max(1, len(causes)):
+                yield f"{alert} fires again, as `{alert.kind}` after `{firings[-2].kind}`, with no other fault"
 
 
 def _in_order(alerts: list[Alert], reading: str) -> Iterator[str]:
