@@ -23,6 +23,8 @@ Every run, each on 8 cores:
 | 204481 | 44 of 44, passed | no alert after maintenance: the audit's own mistake |
 | 771203 and 66109 | 45 of 45 and 46 of 46, passed | nothing at the time. A new check found wrong directions in all four records |
 | 918273, after `d61a08d` | 42 of 42, passed | two wrong directions; one undisturbed rack got a notice |
+| 45120 | 45 of 45, passed | three wrong directions; after the full restart a faulty ToR was still healthy at 135.7 s, in 2 readings |
+| 640255 and 12987 | 44 of 44 and 43 of 43, passed | three wrong directions; one, on a leaf |
 
 No other run had a false alert. None lost, repeated or reordered an outcome, an alert or an acknowledgement.
 
