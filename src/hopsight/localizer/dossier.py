@@ -197,6 +197,8 @@ class Dossier:
         if clue.symptom is not Symptom.DEAD_FLOW:
             return clue
         path = clue.path
+        if any(hop.switch in known for hop in path.hops[clue.found.point // 2 + 1 :]):
+            return None  # it may have got there unseen, as when an analyzer is lost, and would have died there anyway
         reach = path.reach(
             clue.found.point, lambda point: float(not self._mirrors.clear(path.switch_at(point), clue.at))
         )

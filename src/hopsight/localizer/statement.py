@@ -57,9 +57,9 @@ def _direction(finding: Finding, shown: list[Clue]):
     }
     if ways == {(True, True)}:
         return "across"
-    if not any(from_below for from_below, _ in ways) or all(to_below for _, to_below in ways):
-        return "down"
-    return "up" if all(from_below for from_below, _ in ways) or not any(to_below for _, to_below in ways) else "any"
+    down = not any(from_below for from_below, _ in ways) or all(to_below for _, to_below in ways)
+    up = all(from_below for from_below, _ in ways) or not any(to_below for _, to_below in ways)
+    return "any" if down == up else "down" if down else "up"  # a bounce comes down and goes up
 
 
 def _ruled_out(fabric: Fabric, finding: Finding, shown: list[Clue]) -> list[str]:

@@ -176,6 +176,22 @@ def test_a_bad_link_is_alerted_while_its_other_end_has_an_alert_open() -> None:
     assert not simulate(scenario_of(ended, link, duration=14, pods=4, mirror_egress=False)).problems
 
 
+@pytest.mark.parametrize(("seed", "dark_at"), [(1, 3.4), (0, 1.1), (2, 2.0)])
+def test_spines_whose_copies_stop_for_a_moment_are_not_blamed_for_a_dead_leaf(seed: int, dark_at: float) -> None:
+    dead = {"at": 1, "kind": "switch_down", "switch": "leaf-1-1"}
+    dark = {"at": dark_at, "for": 1.2, "kind": "mirror_loss", "switch": "spine-1-[01]", "rate": 1}
+    scenario = scenario_of(dead, dark, duration=9, leaves_per_pod=2, spines_per_plane=4, borders=8)
+    record = Simulation(scenario.model_copy(update={"seed": seed})).run()
+    assert [(alert.switch, alert.kind) for alert in record.firing] == [("leaf-1-1", "down")]
+
+
+def test_loss_seen_only_by_bounces_is_given_no_direction() -> None:
+    eaten = {"at": 1, "kind": "loss", "switch": "tor-0-1", "rate": 0.001, "eats_mirror": True}
+    simulation = Simulation(scenario_of(eaten | {"direction": "up", "stage": "egress"}, duration=4))
+    simulation.run()
+    assert [event.direction for _, event in simulation.ledger.alerts] == ["any"]
+
+
 def test_the_fleet_stays_watched_beside_a_dead_spine() -> None:
     fabric = {"pods": 6, "tors_per_pod": 24, "leaves_per_pod": 4, "borders": 4}
     down = {"at": 0, "kind": "switch_down", "switch": "spine-1-1"}

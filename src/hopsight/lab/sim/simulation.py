@@ -44,7 +44,7 @@ class Simulation:
         self.site = Site.of(fabric, Promise(), scenario.system_probing, secret)
         self._agenda, self._random = Agenda(BOOT), Random(scenario.seed)
         self._network = Network(scenario, fabric, origin=BOOT)
-        self._ledger = MemoryLedger(self._agenda, lambda at, seal: sealed(at - ZERO, seal))
+        self.ledger = MemoryLedger(self._agenda, lambda at, seal: sealed(at - ZERO, seal))
         self.noticed: set[tuple[str, str]] = set()  # the kind and switch of each notice so far
         self._start_nodes()
         self._plan_events()
@@ -54,7 +54,7 @@ class Simulation:
         roster: dict[str, dict[str, SimulatedNode]] = {}
 
         def clerk(node: SimulatedNode) -> SimulatedClerk:
-            return SimulatedClerk(agenda, self._ledger, node, self._random)
+            return SimulatedClerk(agenda, self.ledger, node, self._random)
 
         def with_clock(tick: Callable[[Letters, float], float]) -> Callable[[Letters], float]:
             return lambda letters: tick(letters, agenda.now)
@@ -84,8 +84,8 @@ class Simulation:
             for now in np.linspace(ZERO + second - 1, ZERO + second, DRAINS_PER_S + 1)[1:].tolist():
                 self._agenda.run_until(now)
                 truth.append(self._network.recorder.drain())
-                view = view.followed_by(self._ledger.read_coverage()[0], now)
-            alerting = [name for name, event in self._ledger.latest_alerts().items() if event.state != "resolved"]
+                view = view.followed_by(self.ledger.read_coverage()[0], now)
+            alerting = [name for name, event in self.ledger.latest_alerts().items() if event.state != "resolved"]
             report = console.Picture(self.site.fabric, view, alerting, now).report()
             self.noticed |= {(notice.kind, notice.switch) for notice in report.notices}
             readings.append(Reading(second, *map(frozenset, (report.faulty, report.unobserved, report.partial))))
@@ -103,7 +103,7 @@ class Simulation:
         ]
         alerts = [
             Alert(e.switch, e.seq, e.state, e.kind, e.peer, e.chip, e.evidence, at - ZERO)
-            for at, e in self._ledger.alerts
+            for at, e in self.ledger.alerts
         ]
         run = Run(
             started_at=0,
