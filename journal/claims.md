@@ -80,3 +80,13 @@ The audit gave `last_hop_loss` to three undisturbed racks in four runs. The simu
 
 A ToR with no mirror that ate replies got no notice: its last hop began at a mirror point that shows nothing. It now begins at the
 leaf, and the notice is `unobserved_loss`.
+
+## The last two false alerts
+
+- **Spines blamed for a dead leaf while an analyzer was lost** (the audit, seed 530917). Tours that died at the leaf had
+  no copies from the spines, and once those mirrors were back only a spine fitted. A dead flow is now no clue if a switch
+  known to kill flows lay further along its path.
+- **A link's other end named 21 s after its fault had stopped** (`mixed`, seed 7020). A theory has a start but no end, so
+  clues that had never been settled kept their gain, and one stray drop passed for the loss being seen again. An alert
+  for loss now needs three drops from the last 7 s, and from two bursts. That also stops one burst, under way as a
+  border died, from calling it `loss` (seed 7011).

@@ -139,6 +139,8 @@ class Detective:
         if finding.rests_on_clean_probes and not finding.is_still_happening(now):
             return False
         shown = finding.in_view
+        if shown and finding.symptom is Symptom.LOSS and not finding.is_news(now):
+            return False
         if finding.symptom is Symptom.DEAD_FLOW and not mirrors.heard(switch, since):
             # Dead, or only unmirrored? A dead switch also stops carrying the probes that bounce off it.
             down = not self._surveyor.carrying[switch] and not mirrors.bypassed[switch]

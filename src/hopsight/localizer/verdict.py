@@ -26,6 +26,7 @@ class Thresholds:
 LEAST_PROBES, SURE = 3, 0.9
 LINK_SIGHTINGS, STALLED_SIGHTINGS = 3, 7  # rounds that showed the loss
 FRESH_S, LIGHTER = 1.0, 5  # loss that is this recent, and at most this many times lighter, is still happening
+RECENT_S = 7.0  # as long as the last look at a burst to stalled hosts may take
 
 
 @dataclass
@@ -87,6 +88,12 @@ class Finding:
     def rests_on_clean_probes(self) -> bool:
         """Whether every clue would fit some one neighbour too, which only its clean crossings have cleared."""
         return len(set.intersection(*(clue.switches() for clue in self.clues))) > 1
+
+    def is_news(self, now: float) -> bool:
+        """Whether enough of what may be shown is recent, and from more than one burst. A theory has a start but no
+        end, so one stray drop could otherwise revive a fault that is long over."""
+        recent = [clue for clue in self.in_view if now - clue.at <= RECENT_S]
+        return sum(clue.count for clue in recent) >= LEAST_PROBES and len({id(clue.path) for clue in recent}) > 1
 
     def is_still_happening(self, now: float) -> bool:
         """Once a fault has stopped, clean crossings clear the guilty switch as well as any other. So the loss

@@ -231,6 +231,13 @@ def test_a_random_scenario_keeps_the_promises(name: str, seed: int) -> None:
     assert not simulate(CAMPAIGNS[name](seed)).problems
 
 
+@pytest.mark.parametrize(
+    "seed", [pytest.param(7020, id="a fault long over"), pytest.param(7011, id="one burst as a border dies")]
+)
+def test_no_alert_rests_on_old_clues_or_on_one_burst(seed: int) -> None:
+    assert not simulate(CAMPAIGNS["mixed"](seed)).problems
+
+
 def test_the_quiet_campaign_draws_every_decidable_case() -> None:
     scenarios = [CAMPAIGNS["quiet"](seed) for seed in range(100)]
     faults = [(event, s.fabric) for s in scenarios for event in s.events if isinstance(event, SwitchFault)]
