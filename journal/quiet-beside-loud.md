@@ -25,3 +25,19 @@ rounds would name the wrong switch when two neighbours really do fail together, 
 
 In `quiet` seed 5115 both leaves of a pod were at fault, and a ToR below them got its first marked burst after 6.8 s.
 Letting racks that had waited longest go first did not get it named in time, so that was not kept.
+
+## Leads that fed themselves
+
+Two of four audits at `4935cc9` each had a ToR alerted late, after 10.8 and 11.2 s, while one of two probers was away.
+The simulator repeated both with one prober, and its counters showed the marked allowance overdrawn for the whole time.
+
+| change; seconds to alert in each simulated run | beside a dead leaf (seed 972306) | beside 1% loss at an unmirrored leaf (seed 530917) |
+| --- | --- | --- |
+| none | 1.3, 1.6, 3.1, 7.1 | 1.5, 5.1, 8.0, 9.6 |
+| a rack's third lead may always overdraw (a wrong guess; not kept) | 1.6, 1.7, 2.5, 6.6 | 2.5, 2.8, 9.8, 10.9 |
+| the localizer's orders get an allowance of their own | 0.7 to 1.9, in eight | 2.3 to 10.0, in eight |
+| and a known fault explains a gap in a path where it fits | not run | 0.2 to 1.8, in eight |
+
+Leads had starved the cross-checks that would have named their cause, so they went on coming. And a switch with no
+mirror is never on a tracer's path, so its 300 leads a second were never explained. The price is that a flood may now
+have twice as many probes marked. A prober that takes over racks now takes over their allowance too.

@@ -164,3 +164,6 @@ clean crossings since then count against the leaf, while the ToR, which no later
 The leaf's own alert had been open since 8.7 s, so the clue should also have been put down to that known fault, and was
 not. Coverage flickered between 15 and 25 s, as it does when the localizer stalls. The blame has changed much since, and the later runs
 raised none, but this record was never replayed against it.
+
+Since those runs, every switch is `partial` while a capture is overflowing and over a tenth of the fleet's copies are
+missing. That has a unit test, but has not been run at the load that failed, and the tenth is a guess.

@@ -26,7 +26,7 @@ class Rates:
     mirror_tests: float  # for each switch above the ToRs
     across: list[float]  # east-west through each switch, by level
     focus: float  # the fleet's allowance for following up, marked or not
-    marked_focus: float  # how much of that may be marked
+    marked_focus: float  # how much of that may be marked for leads, and as much again by order of the localizer
     focus_saved_s: float  # how long an unspent allowance keeps
     capped: bool  # whether `focus` is all that an operator's budget leaves
 

@@ -104,7 +104,7 @@ class Localizer:
                 trails = [trail for trail in trails if trail.sent and max(trail.switches) < switches]
                 self._detective.read(trails, now, age_s)
             case messages.MirrorHealth() if len(message.copies) == len(self._site.fabric):
-                self._mirrors.count(message, now)
+                self._mirrors.count(sender, message, now)
                 self._publisher.hear(sender, message.counters)
             case messages.Watch():
                 self._surveyor.hear(sender, message, now)

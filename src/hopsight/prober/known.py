@@ -16,7 +16,15 @@ class KnownFaults:
         self.loud = [switch for switch, share in share_of.items() if share >= LOUD_SHARE]
 
     def explains_loss(self, path: list[int]) -> bool:
-        return not self.losing.isdisjoint(path)
+        """Also where a known fault fits a gap in the path, as one at a switch with no mirror always does."""
+        gaps = (at for at, switch in enumerate(path) if switch < 0)
+        return not self.losing.isdisjoint(path) or any(self._fits_gap(path, at) for at in gaps)
+
+    def _fits_gap(self, path: list[int], at: int) -> bool:
+        above, down = self._fabric.above, 1 if at < self._fabric.levels else -1
+        lower, upper = path[at + down], path[at - down] if 0 <= at - down < len(path) else -1
+        fitting = self.losing.intersection(above[lower]) if lower >= 0 else ()
+        return any(upper < 0 or upper in above[switch] for switch in fitting)
 
     def explains_death(self, path: list[int], tor: int | None) -> bool:
         """A flow that loses every probe is put down only to a fault that does so, and only where the flow ended.

@@ -130,6 +130,7 @@ class Prober:
     def _watch_plan(self, now: float) -> Plan:
         probers, top_up = self._post.live(PROBER), self._top_up * (not self._pacer.congested)
         self._pacer.share_out(len(probers))
+        self._pursuit.purse.share_out(len(probers))
         if self._site.rates.capped:
             cost = float(top_up.sum()) * WATCH_S / len(probers)
             self._pursuit.purse.probes.refill(now)

@@ -13,18 +13,31 @@ OVERDRAFT_PROBES = 100_000
 class Purse:
     def __init__(self, rates: Rates, probers: int) -> None:
         self.probes = Allowance(rates.focus / probers, rates.focus_saved_s)
-        self.marked = Allowance(rates.marked_focus / probers, 1.0)
+        # Leads and the localizer's orders each have their own. Out of one, leads starved the cross-checks that would
+        # have named their cause, and so went on coming.
+        self._for_leads = Allowance(rates.marked_focus / probers, 1.0)
+        self._for_orders = Allowance(rates.marked_focus / probers, 1.0)
+        self._probers, self._share = probers, 1.0
+
+    def share_out(self, live_probers: int) -> None:
+        """Those that take over a prober's racks take over its allowance too."""
+        self._share = self._probers / live_probers
+
+    def refill(self, now: float, pace: float) -> None:
+        for allowance in (self.probes, self._for_leads, self._for_orders):
+            allowance.refill(now, pace * self._share)
 
     @property
     def most_at_once(self) -> int:
         """The probes that a focus batch needs room for."""
         return min(MAX_BATCH, int(self.probes.capacity) + OVERDRAFT_PROBES)
 
-    def pay(self, bursts: list[Burst], reserve: float = SPARE) -> bool:
+    def pay(self, bursts: list[Burst], reserve: float = SPARE, ordered: bool = False) -> bool:
         """For all of them, or for none."""
         probes = sum(burst.probes for burst in bursts)
         marked = sum(b.probes * _mirror_cost(b.flow) for b in bursts if b.marked and b.tag != TRACER_TAG)
-        if not self.probes.covers(probes, reserve) or (marked and not self.marked.spend(marked, reserve)):
+        allowance = self._for_orders if ordered else self._for_leads
+        if not self.probes.covers(probes, reserve) or (marked and not allowance.spend(marked, reserve)):
             return False
         return self.probes.spend(probes, reserve)
 

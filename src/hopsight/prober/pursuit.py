@@ -95,7 +95,8 @@ class Pursuit:
         """Long and lingering bursts get rounds of their own, so that they do not hold up the quick ones."""
         self._insisted_at = {turn: at for turn, at in self._insisted_at.items() if now - at < INSIST_GAP_S}
         for_explained = (self._explained_racks, self._explained_tours, self._detours)
-        for allowance in (self.purse.probes, self.purse.marked, self._patience, *for_explained):
+        self.purse.refill(now, self._pace)
+        for allowance in (self._patience, *for_explained):
             allowance.refill(now, self._pace)
         self._flooded, self.urgent = self._flooded or len(self._waiting) > 4 * FLOOD, False
         focus, quick, long = Focus(), Focus(), Focus()
@@ -117,7 +118,7 @@ class Pursuit:
             ordered_at, (bursts, looks_s, dragging) = self._orders.popleft()
             purpose = "cross_checks" if bursts[0].tag else "starved_racks" if looks_s else "rechecks"
             reserve = SPARE if purpose == "starved_racks" else ORDINARY if dragging else URGENT
-            if now - ordered_at < LEAD_LIFE_S and self.purse.pay(bursts, reserve):
+            if now - ordered_at < LEAD_LIFE_S and self.purse.pay(bursts, reserve, ordered=True):
                 into = lingering.setdefault(looks_s, Focus(looks_s=looks_s)) if looks_s else focus
                 into.bursts += bursts
                 self.counters[f"marked_for_{purpose}"] += sum(burst.probes for burst in bursts)

@@ -69,7 +69,7 @@ class Background:
         self._allowance = Allowance(site.rates.marked_focus, 1.0)
         self.counts: Counter[str] = Counter()
         mirrors, everyone = Mirrors(site.fabric), np.ones(len(site.fabric), np.uint32)
-        mirrors.count(MirrorHealth(everyone, everyone, 0 * everyone, {}), 0.0)
+        mirrors.count("analyzer", MirrorHealth(everyone, everyone, 0 * everyone, {}), 0.0)
         mirrors.age(0.0, 0.0, everyone > 0)
         self._detective = Detective(
             site.fabric, mirrors, Surveyor(site, mirrors), self._order, self._accuse, thresholds

@@ -1,0 +1,16 @@
+import numpy as np
+import pytest
+
+from hopsight.localizer.mirrors import Mirrors
+from hopsight.messages import MirrorHealth
+
+
+@pytest.mark.parametrize(
+    ("missed", "overflows", "at", "lossy"), [(20, 9, 1, True), (20, 0, 1, False), (2, 9, 1, False), (20, 9, 4, False)]
+)
+def test_no_mirror_is_sound_while_a_capture_drops_much(site, missed, overflows, at, lossy):
+    mirrors, each = Mirrors(site.fabric), np.ones(len(site.fabric), np.uint32)
+    for now, count in enumerate([0, overflows]):
+        mirrors.count("analyzer-0", MirrorHealth(each, 100 * each, missed * each, {"capture_overflowed": count}), now)
+    mirrors.age(at, 0.5, each > 0)
+    assert mirrors.lossy.tolist() == [lossy] * len(each)
