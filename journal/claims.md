@@ -90,3 +90,13 @@ leaf, and the notice is `unobserved_loss`.
   clues that had never been settled kept their gain, and one stray drop passed for the loss being seen again. An alert
   for loss now needs three drops from the last 7 s, and from two bursts. That also stops one burst, under way as a
   border died, from calling it `loss` (seed 7011).
+
+## One that is not mended
+
+`whisper`, seed 10006, at `4935cc9`: all three ToRs of a pod, and one of its two leaves, lost 0.01% at once. Two of the
+ToRs ate their copies, so their drops were last seen at a leaf, and the sound leaf was named with a margin of 11.9. One
+fault above beats two below by its penalty alone.
+
+Asking twice the margin of loss under 0.03% cured it, but then only 253 of 270 such faults were alerted in 90 s, where
+98% to 100% are now. A ToR with two leaves poses the same question the other way round, and 25 s of evidence do not
+reach that margin. Not kept. It needs a longer memory for faint loss.

@@ -17,6 +17,27 @@ virtual time, against the lab's own data plane.
 
 ## Figures
 
+`python benchmarks/accuracy.py --seed 40000` at `b3a88da`, on seeds that had not been used. The published rule reads the same
+seals. Its healthy switches are counted once in each scenario.
+
+| loss | method | in time | p50 | p99 | healthy switches named |
+| --- | --- | --- | --- | --- | --- |
+| 0.1%, 10 s | **ours** | 3,013 of 3,015 (99.93%) | 0.33 s | 2.20 s | 0 |
+| | published rule | 500 (16.6%) | never | never | 1,597 |
+| | the same, given our marked bursts too | 1,870 (62.0%) | 3.41 s | never | 3,583 |
+| 0.01%, 90 s | **ours** | 300 of 300 | 2.76 s | 32.8 s | 0 |
+| | published rule | 100 (33.3%) | never | never | 514 |
+| | the same, given our marked bursts too | 239 (79.7%) | 10.1 s | never | 890 |
+| 0.02% to 100% | **ours** | 210 of 210 | 0.24 s | 5.19 s | 0 |
+| | published rule | 81 | 49.5 s | never | 254 |
+| | the same, given our marked bursts too | 128 | 3.67 s | never | 394 |
+
+**The goals are met narrowly, and not by every set of seeds.** One commit earlier, seeds from 10000 gave 3,016 of 3,020
+(99.87%), and 295 of 300 with [one healthy switch named](claims.md#one-that-is-not-mended).
+`hopsight campaign innocent`, 1,000 scenarios from each of those two seeds, raised no alert.
+
+## The first figures
+
 `python benchmarks/accuracy.py`, seeds from 0, 62 core-minutes. The published rule reads the same seals. Its
 healthy switches are counted once in each scenario.
 
@@ -36,7 +57,7 @@ healthy switches are counted once in each scenario.
 | | published rule | 95 | 25.8 s | never | 268 |
 | | the same, given our marked bursts too | 129 | 3.90 s | never | 385 |
 
-**The goals of 99.9% and 99% are not met**, and the command exits 1. All but one miss at each of those two rates is the first
+**The goals of 99.9% and 99% were not met**. All but one miss at each of those two rates is the first
 case under "Still wrong". The rule names so many switches that some of its hits must be luck. Its times come
 from when a batch is sealed, which is a little unkind to it where it is given our bursts. These seeds are also
 the ones that the fixes below were found on, for about the first 35 of 0.1% and the first 14 of 0.01%.
