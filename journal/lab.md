@@ -77,3 +77,10 @@ gateway. Such probes never enter the fabric, and `hopsight lab counters` shows t
 - A held reply crosses the fabric as it is when it leaves, so writing `wire.parquet` waits for the last of them.
 - A packet with no route, no TTL left or a bad header checksum is `switch_dropped` without an event, and counted.
 - Delays are rounded to 2 ms, and may be at most 120 s. One switch or NIC can be in 16 events at once.
+
+## A late reply that the ground truth called prompt
+
+`false-leads` failed once at `b3a88da`: 24,768 marked probes to one busy host were `host_timeout`, and `answered` on the wire.
+A held reply's fate was settled by the time at which it was due, not the time at which the lab got round to it, and in
+that run the lab fell 155 ms behind. The record has no arrival times, so that this was the cause is an inference; that
+the lab could do it is shown by a test. The fate now goes by the lab's real clock.

@@ -26,6 +26,13 @@ def test_a_surge_delays_each_reply_by_its_own_draw_or_drops_it(rig):
     assert np.allclose([fates["host_dropped", 0], fates["late", 0]], [1000, 3000], atol=140)
 
 
+def test_a_reply_that_the_lab_itself_delivers_after_a_second_is_late(rig):
+    rig.begin(kind="host_stall", host="host-0-0-0", delay_ms=[950, 950])
+    rig.send([rig.probe()], seconds=0)
+    assert len(rig.wait(1.1)["prober-0"]) == 1
+    assert [fate for fate, *_ in rig.fates()] == ["late"]
+
+
 def test_a_held_reply_meets_the_fabric_as_it_is_when_it_leaves(rig):
     """It is held for longer than one turn of the timing wheel, too."""
     rig.begin(kind="host_stall", host="host-0-0-0", delay_ms=[20_000, 20_000])

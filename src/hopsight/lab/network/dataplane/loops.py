@@ -8,7 +8,7 @@ from hopsight.lab.network.dataplane.forwarding import LATE_AFTER_S, admit, trave
 from hopsight.lab.network.dataplane.headers import IP_BYTES, SMALLEST_PROBE_BYTES, dscp
 from hopsight.lab.network.dataplane.hosts import RESET_BYTES, become_reply
 from hopsight.lab.network.dataplane.mirror import dispatch_copies
-from hopsight.lab.network.dataplane.tables import LANE_PACKETS, MAX_PACKET_BYTES
+from hopsight.lab.network.dataplane.tables import ANSWERED, LANE_PACKETS, LATE, MAX_PACKET_BYTES
 from hopsight.lab.network.dataplane.truth import is_recorded
 from hopsight.lab.network.dataplane.waiting import TICK_S, next_time, take_due
 from hopsight.wire.octets import copy_bytes
@@ -64,6 +64,8 @@ def release_replies(net, now):
             break
         for entry in range(first, stop):
             net.probe[0] = net.held_probes[entry]
+            if net.probe[0].fate == ANSWERED and now - net.probe[0].sent_at >= LATE_AFTER_S:
+                net.probe[0].fate = LATE  # even if it was due sooner, and only the lab is behind
             copy_bytes(net.frame, 0, net.held_resets, entry * RESET_BYTES, RESET_BYTES)
             become_reply(net.current[0])
             travel(net, net.settings[0].first_nic + net.probe[0].nic, net.reply_wheel.state[0].tick * TICK_S)
