@@ -103,3 +103,11 @@ By someone who had written none of them.
 | new campaigns, and `unwitnessed` | The old draws are untouched. Faults that no probe can show get a line of their own, and still count as misses | unchanged |
 | the lab's express way | Honest. It reads the real bytes and checks both checksums, each switch's own hash picks the next, and background loss counts the same eight crossings. A marked packet, or one that meets any event or a busy host, goes the general way. But its test began every event before the first packet, when no host is yet known to be calm | events begin and end in mid-traffic, and include dead switches, chips, links and flapping |
 | copies in bulk | The same chances of loss and doubling, and the same delays. A lost copy still uses up its number, and an eaten one does not. A worker now takes a switch's numbers in runs, which we did not measure | unchanged |
+
+## After the last fix
+
+At `4935cc9` seeds 712196 and 354482 passed, and 972306 and 530917 each had [a late alert](quiet-beside-loud.md#leads-that-fed-themselves).
+At `b3a88da` seeds 530917, 299627 and 267288 passed. Seed 795810 broke one check: a ToR whose loss began around the kill
+of every process read `healthy` once, more than 10 s after onset. The check stands.
+
+A second reader found the change to the fault under maintenance as strict as before.

@@ -32,7 +32,9 @@ seals. Its healthy switches are counted once in each scenario.
 | | published rule | 81 | 49.5 s | never | 254 |
 | | the same, given our marked bursts too | 128 | 3.67 s | never | 394 |
 
-**The goals are met narrowly, and not by every set of seeds.** One commit earlier, seeds from 10000 gave 3,016 of 3,020
+**The goal of 99.9% is not met by every set of seeds.** The command's own, from 0, gave 2,995 of 3,000 (99.83%) and 299 of
+300 on the same system, with no healthy switch named; four of the five misses were behind stalled hosts. There, 3 of
+some 3,500 alerts listed probes that were mostly another's, and 12 faults were told twice. One commit earlier, seeds from 10000 gave 3,016 of 3,020
 (99.87%), and 295 of 300 with [one healthy switch named](claims.md#one-that-is-not-mended).
 `hopsight campaign innocent`, 1,000 scenarios from each of those two seeds, raised no alert.
 
