@@ -16,6 +16,6 @@ axes.stackplot(switches, cores, labels=["probers", "analyzers and localizers", "
 axes.plot(switches, totals, "ko")
 for x, total in zip(switches, totals, strict=True):
     axes.annotate(f"{total:.1f}", (x, total), xytext=(-6, 7), textcoords="offset points", ha="center")
-axes.set(xlabel="switches", ylabel="cores, the lab aside", ylim=(0, 12), title="Measured cost on UDP trains")
+axes.set(xlabel="switches", ylabel="cores, the lab aside", ylim=(0, 14), title="Measured cost on UDP trains")
 axes.legend(loc="upper left")
 figure.savefig(DOCS / "pictures" / "cost.png", dpi=100)
