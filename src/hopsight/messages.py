@@ -153,6 +153,8 @@ class Order(NamedTuple):
     dragging: bool = False  # it will not settle its case soon, so new leads go first
 
 
+PATIENT_LOOKS_S = (0.25,)  # a quick look lacks the slower copies, so a known fault's drops blur its neighbours'
+LOUD_SHARE = 0.01
 KILLING_SHARE = 0.6  # a fault that was measured at less than this is not why a flow loses every probe
 
 

@@ -96,6 +96,12 @@ class Path:
         """Whether its ToR numbered most copies, so that a drop there shows without any reply."""
         return 2 * self.trail.numbered > self.trail.sent
 
+    @property
+    def vouched_by_numbers(self) -> range:
+        """The places at which a drop shows in the ToR's numbers, however many copies were lost."""
+        tor_point = 2 * self._outward - 2
+        return range(tor_point - 1, tor_point + 2) if self.is_numbered else range(0)
+
     def switch_at(self, point: int) -> int:
         return self.hops[point // 2].switch
 
@@ -167,7 +173,8 @@ class Path:
             if (weight := weight * self.miss_chance(point)) < least_weight:
                 first = point + 1
                 break
-        return range(first, place + 1 + (place not in self.points))
+        shown = (point for point in self.points if point >= place and self.miss_chance(point) < UNMIRRORED_SHARE)
+        return range(first, next(shown, place) + 1)
 
     def spill_together(self, point: int) -> float:
         """The same as `spill`, where copies go missing together, as when an analyzer or the management path falls
@@ -190,12 +197,13 @@ class Path:
         """How many probes lost further on are expected to look as if they were lost here.
 
         The host and the prober are each charged one more lost probe than they showed, since a few may hide
-        behind a count of none.
+        behind a count of none. Those last seen at a point include what spilled there, so that is not added again.
         """
-        expected = reach.end / (1 - reach.end)
-        for point, weight in reach.points:
-            expected += self.lost_at[point] * weight / max(1 - self.miss_chance(point), 0.02)
-        return expected
+        unseen = 0.0  # probes that passed the point, and have no copy from it or from any later one
+        for point, _ in reversed(reach.points):
+            chance = self.miss_chance(point)
+            unseen = chance * max(unseen, self.lost_at[point] / max(1 - chance, 0.02))
+        return unseen + reach.end / (1 - reach.end)
 
 
 @dataclass

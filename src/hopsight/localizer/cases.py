@@ -8,9 +8,9 @@ from hopsight.localizer.blame import Fault, Inquiry
 from hopsight.localizer.boundaries import UNKNOWN, Clue, Path, Symptom
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import Culprit
-from hopsight.localizer.experiments import cross_checks
+from hopsight.localizer.experiments import cross_checks, flows_like
 from hopsight.localizer.verdict import SURE, Thresholds
-from hopsight.messages import Order, Trail
+from hopsight.messages import PATIENT_LOOKS_S, Order, Trail
 from hopsight.plan import Burst
 from hopsight.topology.fabric import Fabric
 
@@ -83,13 +83,16 @@ class Cases:
         bursts = self._bursts(clues, switch, fault.share, rounds)
         case = self._open.setdefault((clue.symptom, switch), Case())
         case.awaited = sum(burst.probes for burst in bursts) / 2
+        if slow_host and clue.symptom is Symptom.DEAD_FLOW and clue.likely == {clue.path.tor}:
+            bursts += [Burst(flow, SHORTEST_ROUND) for flow in flows_like(trail.flow, self._random)]
         case.rounds, case.ordered_at = case.rounds + rounds, now
         case.busy_until = now + (SLOW_ROUND_S if case.rounds > QUICK_ROUNDS else ROUND_WAIT_S)
         if case.rounds > QUICK_ROUNDS and fault.gain > self._thresholds.fault:
-            self._surveyor.unlocated_at[list(clue.switches() - {UNKNOWN})] = now
+            self._surveyor.unlocated_at[list(set.intersection(*(each.likely for each in clues)) - {UNKNOWN})] = now
         if bursts:
-            looks_s = SLOW_HOST_LOOKS_S if slow_host else ()
-            self._order(trail.prober, Order(bursts, looks_s, dragging=case.rounds > URGENT_ROUNDS))
+            dragging = case.rounds > URGENT_ROUNDS
+            looks_s = SLOW_HOST_LOOKS_S if slow_host else PATIENT_LOOKS_S if dragging else ()
+            self._order(trail.prober, Order(bursts, looks_s, dragging))
 
     def came_back(self, trail: Trail, now: float) -> None:
         """A burst that was ordered, at its first look."""

@@ -35,6 +35,7 @@ class Surveyor:
         self._rate, self._probed = np.zeros(len(fabric)), np.zeros(len(fabric), bool)
         self.carrying = np.ones(len(fabric), bool)  # some probe that had to cross it was answered
         self.top_up = np.zeros(len(fabric), np.float32)
+        self.hidden: list[int] = []  # switches whose drops would be put down to a known fault
         self.surveyed_at = -np.inf
         self._recent_rates = deque([self._rate], maxlen=3)
 
@@ -124,7 +125,7 @@ class Surveyor:
             (self.starved_racks(), Reason.hosts_not_answering),
             (last_hop, Reason.last_hop_loss),
             (now - self.unlocated_at < LINGER_S, Reason.loss_not_located),
-            (unseen_loss, Reason.loss_not_located),
+            (unseen_loss + self.hidden, Reason.loss_not_located),
             (mirrors.lossy, Reason.mirror_lossy),
             (mirrors.silent, Reason.mirror_silent),
             (~self._probed, Reason.not_probed),

@@ -35,6 +35,7 @@ class Culprit:
     inherited: bool = False  # known only from the ledger, so `losing_at` is just when it was read
     rechecked: int = 0  # probes, for the console's curve
     rechecks_lost: int = 0
+    uncleared: set[int] = field(default_factory=set)  # neighbours whose own link to it would leave the same clues
 
     @classmethod
     def of_alert(cls, fabric: Fabric, alert: AlertEvent, now: float) -> "Culprit":
@@ -100,6 +101,10 @@ class Culprit:
 
     def is_losing(self, now: float) -> bool:
         return now - self.losing_at < LOSING_S
+
+    def may_be_losing(self, at: float) -> bool:
+        """Rechecks can miss a narrow fault. It is found again only once the probers follow its leads anew."""
+        return self.explains(at) or self.is_losing(at - IN_FLIGHT_S)
 
     def is_clean(self, now: float) -> bool:
         return now - self.losing_at >= CLEAN_S and self.clean_probes * self.share >= CLEAN_DROPS

@@ -9,6 +9,7 @@ from hopsight.localizer.cases import LONGEST_ROUND, Cases, tag_of
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
 from hopsight.localizer.dossier import Dossier
+from hopsight.localizer.doubts import before_the_dark
 from hopsight.localizer.kinds import PATIENCE_S, kind_of
 from hopsight.localizer.last_hops import LastHops
 from hopsight.localizer.mirrors import Mirrors
@@ -72,12 +73,16 @@ class Detective:
         known = [culprit for culprit in crossed if culprit.explains(self._silence.first_look_at(path, now))]
         troubled = trail.flow.nic >= 0 and self._surveyor.is_troubled(path.tor)
         every = self.dossier.clues_in(path, now)
-        clues, blind = self._silence.view(path, [c for c in every if not c.is_drowned], troubled, tor_miss_chance, now)
+        clues, blind, corrected = self._silence.view(path, every, troubled, tor_miss_chance, now)
+        clues = [clue for clue in clues if not clue.is_drowned]
         news = [clue for clue in clues if not explain_away(known, clue, self.dossier.background(), now)]
         news = [clue for clue in news if not clue.is_drowned]  # by what known faults may spill there
-        for clue in news:
+        self.dossier.reconsider(corrected)
+        self._surveyor.unlocated_at[before_the_dark(self._fabric, self._mirrors, news)] = now
+        for clue in news + corrected:
             self._due |= dict.fromkeys((clue.symptom, switch) for switch in sorted(clue.switches() - {UNKNOWN}))
         murky = {p.number for clue in every if clue.is_drowned for p in clue.places if p.weight >= LIKELY}
+        murky.difference_update(path.vouched_by_numbers)
         for culprit in known:
             (blind if culprit.kills else murky).update(culprit.shadow(path))
         self.dossier.file(path, news, blind, murky, now)
@@ -107,7 +112,7 @@ class Detective:
                 break
             symptom, switch = key = next(iter(self._due))
             del self._due[key]
-            killing = {culprit.switch for culprit in self.culprits.values() if culprit.kills}
+            killing = [culprit for culprit in self.culprits.values() if culprit.kills]
             if inquiry := self.dossier.inquiry(symptom, switch, killing, now):
                 self._weigh(inquiry, symptom, switch, now)
         return bool(self._due)
@@ -152,7 +157,8 @@ class Detective:
             shown = [clue for clue in shown if not clue.silent_switches() - {switch}]
             if len(shown) < LEAST_PROBES:
                 return False
-        if finding.peer is not None and not mirrors.heard(finding.peer, since):
+        if finding.peer in finding.ends and not mirrors.heard(finding.peer, since):
+            self._surveyor.unlocated_at[switch] = now
             return False
         if not shown and any(clue.path.was_mirrored_by(switch) for clue in finding.clues):
             return False  # it is in view, and more evidence will come
@@ -171,6 +177,7 @@ class Detective:
             culprit.harms |= finding.harms
         if finding.peer is not None:
             culprit.peers.add(finding.peer)
+        culprit.uncleared = finding.ends - {switch, UNKNOWN}
         culprit.corrupts |= finding.symptom is Symptom.CORRUPTION
         culprit.share, culprit.belief, culprit.losing_at, culprit.clean_probes = share, MOST_BELIEF, now, 0
         culprit.inherited = False

@@ -9,6 +9,7 @@ import numpy as np
 from hopsight.localizer.blame import Inquiry, is_large, trait_reader
 from hopsight.localizer.boundaries import NEGLIGIBLE, UNKNOWN, Clue, Path, Place, Symptom
 from hopsight.localizer.crossings import FLOWS, PROBES, Crossings
+from hopsight.localizer.culprits import Culprit
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.messages import Break
 from hopsight.records import Tally
@@ -95,12 +96,18 @@ class Dossier:
             if clue.symptom is Symptom.LOSS:  # with no crossings to set against it, a theory there would cost nothing
                 clue.places = [place for place in clue.places if place.number not in shadow]
             for switch in clue.possible:
-                self._blameless.pop((clue.symptom, switch), None)
                 self._clues[switch].append(clue)
                 del self._clues[switch][:-MOST_CLUES]
             if clue.symptom is Symptom.LOSS and clue.innocent < CLEAR_CUT:
                 self._lost[path.hops[clue.places[0].hop].switch] += clue.count
                 clue.is_background = True
+        self.reconsider(clues)
+
+    def reconsider(self, clues: list[Clue]) -> None:
+        """They are new or have changed, so the switches that could have left them may be blameless no more."""
+        for clue in clues:
+            for switch in clue.possible:
+                self._blameless.pop((clue.symptom, switch), None)
 
     def set_aside(self, clues: list[Clue]) -> None:
         """A likely fault's clues say nothing about the background. Several quiet faults could hide in one they made."""
@@ -153,13 +160,13 @@ class Dossier:
     def tally_without(self, switches: list[int]) -> Tally:
         return Tally(*(float(np.delete(counts, switches).sum()) for counts in (self._lost, self._crossed)))
 
-    def inquiry(self, symptom: Symptom, switch: int, known: set[int], now: float) -> Inquiry | None:
+    def inquiry(self, symptom: Symptom, switch: int, killing: list[Culprit], now: float) -> Inquiry | None:
         """Everything that bears on a switch, on those that could be blamed instead, and on their own rivals."""
         suspects, clues, newest = {switch}, dict[int, Clue](), {switch}
         for ring in range(3):
             for suspect in newest:
                 for clue in self._clues.get(suspect, ()):
-                    if clue.symptom is symptom and id(clue) not in clues and (read := self._reread(clue, known, now)):
+                    if clue.symptom is symptom and id(clue) not in clues and (read := self._reread(clue, killing, now)):
                         clues[id(clue)] = read
             rivals = set().union(*(clue.possible for clue in clues.values())) - suspects if ring < 2 else ()
             if not (newest := {rival for rival in rivals if self._could_be_blamed(symptom, rival)}):
@@ -192,11 +199,11 @@ class Dossier:
         exposure = partial(self.crossings.exposure, column=column, outward_only=symptom is Symptom.CORRUPTION)
         return Inquiry(clues, innocent, suspects, self.traits, exposure, LEAST_SHARE * background)
 
-    def _reread(self, clue: Clue, known: set[int], now: float) -> Clue | None:
+    def _reread(self, clue: Clue, killing: list[Culprit], now: float) -> Clue | None:
         """A dead flow cannot measure the mirrors beyond its end, so it is read in the light of other bursts."""
         if clue.symptom is not Symptom.DEAD_FLOW:
             return clue
-        path = clue.path
+        path, known = clue.path, {culprit.switch for culprit in killing if culprit.may_be_losing(clue.at)}
         if any(hop.switch in known for hop in path.hops[clue.found.point // 2 + 1 :]):
             return None  # it may have got there unseen, as when an analyzer is lost, and would have died there anyway
         reach = path.reach(
@@ -219,7 +226,8 @@ class Dossier:
             return None
         innocent = INNOCENT_DEAD_FLOW
         for candidate in onward[last.switch]:
-            dead = [old.switches() for old in self._clues.get(candidate, ()) if old.symptom is Symptom.DEAD_FLOW]
+            lately = (old for old in self._clues.get(candidate, ()) if old.at > clue.at - 2 * DEAD_END_WAIT_S)
+            dead = [old.switches() for old in lately if old.symptom is Symptom.DEAD_FLOW]
             rivals = [switches for switches in dead if UNKNOWN not in switches]
             if candidate in known or self._mirrors.is_dark(candidate):
                 return None

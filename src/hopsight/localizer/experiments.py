@@ -7,7 +7,7 @@ from hopsight.plan import LOWEST_PORT, Flow
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import climb
 
-MOST_SUSPECTS, VARIANTS, FRESH_FLOWS = 3, 3, 8
+MOST_SUSPECTS, VARIANTS, FRESH_FLOWS, MANY_FLOWS = 3, 3, 8, 96
 
 
 def cross_checks(fabric: Fabric, clue: Clue, accused: int, random: Random) -> list[Flow]:
@@ -30,6 +30,11 @@ def cross_checks(fabric: Fabric, clue: Clue, accused: int, random: Random) -> li
         tors = {hops[at].switch for at in suspects if hops[at].switch >= fabric.first_tor}
         flows += [flow._replace(nic=int(fabric.rack_start[tor - fabric.first_tor]), waypoints=()) for tor in tors]
     return list(dict.fromkeys(flows))
+
+
+def flows_like(flow: Flow, random: Random) -> list[Flow]:
+    """To the same NIC. Behind stalled hosts no scout finds a black hole's other flows, so these have to."""
+    return [flow._replace(port=port, waypoints=()) for port in random.sample(range(LOWEST_PORT, 65536), MANY_FLOWS)]
 
 
 def _others(fabric: Fabric, hop: Hop, usual: int, below: bool, random: Random) -> list[int]:

@@ -14,6 +14,7 @@ from hopsight.localizer.cases import SHORTEST_ROUND, SLOW_HOST_LOOKS_S
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import CLEAN_DROPS, UNSEEN_MEMORY_S, Culprit
 from hopsight.localizer.detective import Detective
+from hopsight.localizer.doubts import beside_known_faults
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.publisher import Publisher
 from hopsight.localizer.rechecks import rechecks_of
@@ -24,12 +25,13 @@ from hopsight.messages import LOCALIZER, PROBER, Clerk, Order, Post
 from hopsight.plan import LOWEST_PORT, Burst, Flow
 from hopsight.records import AlertEvent, Coverage, Kind, Tally
 from hopsight.site import Site
-from hopsight.topology.routes import tour_through
-from hopsight.wire.probe import ID_BYTES
+from hopsight.topology.routes import climb, tour_through
+from hopsight.wire.probe import ID_BYTES, MAX_PAYLOAD
 
 SURVEY_S, RECHECK_S, WARM_UP_S, ASLEEP_S, HANDOVER_LIFE_S = 0.5, 1.0, 1.2, 5.0, 5.0
 LONGEST_RECHECK, STARVED_RACK_DROPS, MOST_STARVED_RACKS, CONTROL_PROBES = 4000, 3, 40, 200
 IDLE_S, MOST_RECHECK_FLOWS = 0.1, 12
+LARGE_PROBES = 64  # to a starved rack, for faults that spare small packets
 FEW_STARVED_RACKS = 4  # fewer share the probes of this many
 IDLE_RECHECKS = 0.15  # once a switch has been seen clean; if its fault returns, the scouts say so too
 
@@ -183,10 +185,14 @@ class Localizer:
         drops = STARVED_RACK_DROPS * np.clip(FEW_STARVED_RACKS / max(len(tors), 1), 1, 2)
         for tor in self._random.sample(tors, min(len(tors), MOST_STARVED_RACKS)):
             nic = self._random.randrange(*fabric.rack_start[tor - fabric.first_tor :][:2].tolist())
-            flow = Flow(self._random.randrange(LOWEST_PORT, 65536), ID_BYTES, nic)
+            # The leaves take turns: drops that came by two of them accuse the ToR with no wait for cross-checks.
+            leaf = fabric.above[tor][round(self._now / RECHECK_S) % len(fabric.above[tor])]
+            way = (*climb(fabric, leaf, self._random)[::-1], tor)
+            flow = Flow(self._random.randrange(LOWEST_PORT, 65536), ID_BYTES, nic, way)
             control = flow._replace(nic=-1, waypoints=tuple(tour_through(fabric, [tor], self._random)))
             orders[tor % len(fabric.prober_names)] += [
                 Burst(flow, int(drops / self._site.promise.loss)),
+                Burst(flow._replace(payload=MAX_PAYLOAD), LARGE_PROBES),
                 Burst(control, CONTROL_PROBES),
             ]
         for prober, bursts in orders.items():
@@ -197,6 +203,7 @@ class Localizer:
     def _survey(self, now: float) -> None:
         seconds, self._surveyed_at = now - self._surveyed_at, now
         self._surveyor.survey(now, seconds)
+        self._surveyor.hidden = beside_known_faults(self._site.fabric, list(self._detective.culprits.values()), now)
         self._detective.dossier.age(now, seconds)
         if now - self._active_since < WARM_UP_S:
             return

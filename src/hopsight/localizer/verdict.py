@@ -84,10 +84,15 @@ class Finding:
             if trait >= blame.CHIP_IN or value == (0, from_below, to_below, from_below and to_below)[trait]
         }
 
+    @cached_property
+    def ends(self) -> set[int]:
+        """The switches that every clue would fit."""
+        return set.intersection(*(clue.likely for clue in self.clues))
+
     @property
     def rests_on_clean_probes(self) -> bool:
         """Whether every clue would fit some one neighbour too, which only its clean crossings have cleared."""
-        return len(set.intersection(*(clue.switches() for clue in self.clues))) > 1
+        return len(self.ends) > 1
 
     def is_news(self, now: float) -> bool:
         """Whether enough of what may be shown is recent, and from more than one burst. A theory has a start but no
@@ -97,12 +102,16 @@ class Finding:
 
     def is_still_happening(self, now: float) -> bool:
         """Once a fault has stopped, clean crossings clear the guilty switch as well as any other. So the loss
-        must have been seen again, about as heavy, by a burst that was sent beside the cross-checks."""
-        return any(
-            clue.path.trail.tag and clue.found.probes >= self.fault.share * clue.path.trail.sent / LIGHTER
-            for clue in self.clues
-            if now - clue.at <= FRESH_S and clue.at > self.clues[0].at
-        )
+        must have been seen again, about as heavy, by a burst that was sent beside the cross-checks. Slow hosts
+        tell of that only seconds later: there it must have been seen beside several rounds of them."""
+        again = [
+            clue
+            for clue in self.inquiry.caused_by(self.fault)
+            if clue.path.trail.tag and clue.found.probes >= self.fault.share * clue.path.trail.sent / LIGHTER
+            if clue.at > self.clues[0].at
+        ]
+        slow_rounds = {clue.at for clue in again if clue.path.trail.burst_id}
+        return len(slow_rounds) >= LINK_SIGHTINGS or any(now - clue.at <= FRESH_S for clue in again)
 
     @property
     def share(self) -> float:
@@ -138,7 +147,8 @@ def decide(
     margin = worth(inquiry.about(switch))
     # With hundreds of drops, two theories together fit the share better than one. A rival must not pay twice for that.
     for end in ends - {switch} if margin >= thresholds.switch else ():
-        own, rival = (inquiry.explain(inquiry.about(one), most=1)[0] for one in (switch, end))
+        others = np.isin(inquiry.switch, list(at_fault - {switch}))  # or the rival would gain by their clues too
+        own, rival = (inquiry.explain(inquiry.about(one) | others, most=len(at_fault))[0] for one in (switch, end))
         margin = min(margin, own - rival)
     if margin >= thresholds.switch:
         on_link = trait >= blame.PORT_IN and value >= 0 and worth(inquiry.port_to(switch, value)) >= thresholds.detail

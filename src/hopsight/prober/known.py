@@ -2,10 +2,8 @@
 
 from collections.abc import Iterable
 
-from hopsight.messages import KILLING_SHARE
+from hopsight.messages import KILLING_SHARE, LOUD_SHARE
 from hopsight.topology.fabric import Fabric
-
-LOUD_SHARE = 0.01
 
 
 class KnownFaults:

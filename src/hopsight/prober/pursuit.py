@@ -10,12 +10,12 @@ from random import Random
 
 import numpy as np
 
-from hopsight.messages import Order
+from hopsight.messages import LOUD_SHARE, PATIENT_LOOKS_S, Order
 from hopsight.plan import LOWEST_PORT, TRACER_TAG, Burst, Flow
 from hopsight.prober.allowance import Allowance
 from hopsight.prober.detours import detour
 from hopsight.prober.heat import Heat
-from hopsight.prober.known import LOUD_SHARE, KnownFaults
+from hopsight.prober.known import KnownFaults
 from hopsight.prober.leads import CONFIRM_DROPS, EVIDENCE_DROPS, GLANCE, PATIENT_DROPS, Focus, Lead
 from hopsight.prober.purse import CONFIRMED, ORDINARY, SPARE, URGENT, Purse
 from hopsight.rates import Rates
@@ -40,7 +40,7 @@ class Pursuit:
         self.purse = Purse(rates, probers)
         self._admissions, self._patience = Allowance(LEADS_PER_S, 0.1), Allowance(PATIENT_PER_S, 1.0)
         self._explained_racks, self._explained_tours = Allowance(4, 1.0), Allowance(0.5, 4.0)  # leads
-        self._detours = Allowance(4, 1.0)
+        self._detours = Allowance(8, 1.0)
         self.known = KnownFaults(fabric)
         self.swamped = False  # loud known faults have raised more leads than can be followed
         self.counters: Counter[str] = Counter()
@@ -99,17 +99,17 @@ class Pursuit:
         for allowance in (self._patience, *for_explained):
             allowance.refill(now, self._pace)
         self._flooded, self.urgent = self._flooded or len(self._waiting) > 4 * FLOOD, False
-        focus, quick, long = Focus(), Focus(), Focus()
+        focus, quick, long, patient = Focus(), Focus(), Focus(), Focus(looks_s=PATIENT_LOOKS_S)
         lingering = self._take_orders(focus, now)
         waiting, self._waiting = sorted(self._waiting, key=self._promise_of, reverse=True), []
         for lead in waiting:
             if now - lead.born_at > LEAD_LIFE_S:
                 self.shed(not lead.reroutes)
-            elif len(focus.bursts) >= MOST_BURSTS or not self._advance(lead, focus, now):
+            elif len(focus.bursts) >= MOST_BURSTS or not self._advance(lead, patient if lead.insisted else focus, now):
                 self._waiting.append(lead)
         for at, burst in enumerate(focus.bursts):
             (quick if burst.probes <= QUICK_BURST else long).add(burst, focus.leads.get(at))
-        return [part.marked_first() for part in (quick, long, *lingering) if part.bursts]
+        return [part.marked_first() for part in (quick, long, patient, *lingering) if part.bursts]
 
     def _take_orders(self, focus: Focus, now: float) -> list[Focus]:
         """Adds the localizer's bursts to `focus`, but returns apart those that are to be looked at later."""
@@ -132,8 +132,8 @@ class Pursuit:
     def _advance(self, lead: Lead, focus: Focus, now: float) -> bool:
         """Takes the lead's next step. False if it has to wait for its turn."""
         explained = self._explained(lead)
-        if explained and not lead.insisted and not self._insist(lead, now):
-            return True
+        if explained and not lead.insisted:
+            return not self._insist(lead, now)
         if lead.loss:
             return self._gather(lead, focus, now, explained)
         if lead.patient or lead.tried >= self._length(CONFIRM_DROPS) * (1 + lead.lost):
@@ -167,7 +167,9 @@ class Pursuit:
                 self._waiting.append(Lead(flow, lead.place, lead.born_at, reroutes=lead.reroutes + 1))
             return False
         # Racks take turns, and so do known faults, or a loud one's leads would take the whole allowance.
-        turn = lead.place if lead.flow.nic >= 0 else frozenset(self.known.losing.intersection(lead.flow.waypoints))
+        # A loud one hides whatever shares a tour with it, so beside it each place has turns of its own.
+        crossed = frozenset(self.known.losing.intersection(lead.flow.waypoints))
+        turn = lead.place if lead.flow.nic >= 0 or not crossed.isdisjoint(self.known.loud) else crossed
         if lead.loss == 1 or turn in self._insisted_at:
             return False
         if lead.flow.nic < 0 and (way := detour(self._fabric, lead.flow.waypoints, self.known.losing, self.random)):
@@ -199,7 +201,8 @@ class Pursuit:
         # Known faults can hide in a path's gaps, as when an analyzer is lost. A ToR's own soon makes a second lead.
         if lead.loss < 1 and self.known.losing and -1 in (lead.path or [-1]):
             alone = self._stir[lead.place] > TWO_LEADS
-        siblings = self._siblings(lead) if lead.flow.nic >= 0 and lead.loss >= self._promised_loss and alone else []
+        siblings = self._siblings(lead) if lead.flow.nic >= 0 and lead.loss >= self._promised_loss else []
+        siblings = siblings if alone else siblings[: lead.insisted]  # the bounce may be all that avoids known faults
         bursts = [Burst(flow, self._length(EVIDENCE_DROPS, lead.loss)) for flow in (lead.flow, *siblings)]
         is_news = alone and self._promised_loss <= lead.loss < 1
         reserve = SPARE if worn or explained else CONFIRMED if is_news else ORDINARY
@@ -219,8 +222,9 @@ class Pursuit:
         nics = range(fabric.rack_start[rack], fabric.rack_start[rack + 1])
         flows = [Flow(self._port(), lead.flow.payload, pick(nics, self.random)) for _ in range(SIBLINGS)]
         # With no egress copy, or if the ToR eats replies with their copies, only a bounce tells its loss from a host's.
-        bounce = Flow(self._port(), lead.flow.payload, -1, tuple(tour_through(fabric, [tor], self.random)))
-        return [bounce, *flows]
+        tour = tuple(tour_through(fabric, [tor], self.random))
+        ways = (detour(fabric, tour, set(known), self.random) for known in (self.known.losing, self.known.loud))
+        return [Flow(self._port(), lead.flow.payload, -1, next(filter(None, ways), tour)), *flows]
 
     def _length(self, drops: int, loss: float = 0.0) -> int:
         return max(SHORTEST_BURST, int(drops / max(loss or self._promised_loss, self._promised_loss / 4)))

@@ -15,9 +15,13 @@ EATEN = DOWN | {"eats_mirror": True}
 PLAIN = {"erspan": 1, "mirror_egress": False}
 
 
-def problems(events: list[dict], fabric: dict) -> list[str]:
+def simulation(events: list[dict], fabric: dict) -> Simulation:
     fields = {"duration": 12, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
-    return findings_of(Simulation(Scenario.model_validate(fields)).run()).problems
+    return Simulation(Scenario.model_validate(fields))
+
+
+def problems(events: list[dict], fabric: dict) -> list[str]:
+    return findings_of(simulation(events, fabric).run()).problems
 
 
 @pytest.mark.parametrize(
@@ -28,6 +32,9 @@ def problems(events: list[dict], fabric: dict) -> list[str]:
         pytest.param(DOWN, [0, 0], 0.1, {}, id="hosts drop without delay"),
         pytest.param(EATEN, [100, 1500], 0.002, PLAIN, id="late replies vouch for the lost copies"),
         pytest.param(EATEN, [0, 50], 0.2, {"erspan": 1}, id="two copies are seldom lost together"),
+        pytest.param(EATEN, [200, 6000], 0.5, {"erspan": 1}, id="and are not counted twice"),
+        pytest.param(DOWN | {"rate": 0.1, "min_bytes": 1000}, [500, 9000], 0.2, {}, id="only large packets"),
+        pytest.param(DOWN | {"kind": "blackhole", "rate": 0.01}, [500, 9000], 0.2, {}, id="few flows"),
         pytest.param(EATEN, [0, 0], 1, {"mirror_egress": False}, id="numbers need no reply at all"),
     ],
 )
@@ -47,3 +54,11 @@ def test_a_mirror_and_its_hosts_choking_together_is_no_fault(fabric: dict, rate:
         )
     ]
     assert not problems([STALL | {"delay_ms": [0, 150]}, *chokes], fabric)
+
+
+def test_loss_that_no_probe_can_show_leaves_the_tor_not_healthy_and_its_rack_with_a_notice() -> None:
+    run = simulation([STALL | {"delay_ms": [200, 6000], "drop": 0.5}, DOWN], {"erspan": 1})
+    record = run.run()
+    assert not record.firing
+    assert all("tor-0-1" in reading.partial for reading in record.coverage if 2 <= reading.seen_at <= 12)
+    assert ("hosts_overloaded", "tor-0-1") in run.noticed

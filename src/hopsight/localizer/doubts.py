@@ -1,0 +1,32 @@
+"""Switches whose own fault could not be named just now, though their mirrors work. None may be called healthy."""
+
+from hopsight.localizer.boundaries import AFTER, BEFORE, UNKNOWN, Clue, Symptom
+from hopsight.localizer.culprits import Culprit
+from hopsight.localizer.mirrors import Mirrors
+from hopsight.messages import LOUD_SHARE
+from hopsight.topology.fabric import Fabric
+
+AT_LOWER_LINKS = {(AFTER, False, True), (BEFORE, True, False)}  # as in Culprit.harms
+
+
+def beside_known_faults(fabric: Fabric, culprits: list[Culprit], now: float) -> list[int]:
+    """Those under a loud fault whose other ways up lose probes just as they would, and the far ends of bad links."""
+    losing = [culprit for culprit in culprits if culprit.explains(now)]
+    loud = {culprit.switch for culprit in losing if culprit.share >= LOUD_SHARE}
+    masking = loud.union(culprit.switch for culprit in losing if culprit.harms & AT_LOWER_LINKS)
+    below = {lower for upper in loud for lower in fabric.below[upper]}
+    far_ends = [end for one in losing for end in one.uncleared if end in one.peers or not one.recheck]
+    return [lower for lower in below if masking.issuperset(fabric.above[lower])] + far_ends
+
+
+def before_the_dark(fabric: Fabric, mirrors: Mirrors, clues: list[Clue]) -> list[int]:
+    """Those at which a flow was last seen before it died, if it may have gone on to a switch with no mirror."""
+    dead_ends = (clue for clue in clues if clue.symptom is Symptom.DEAD_FLOW and UNKNOWN in clue.likely)
+    lasts = (clue.path.hops[clue.places[0].hop] for clue in dead_ends)
+    return [
+        last.switch
+        for last in lasts
+        if last.switch >= 0
+        for onward in (fabric.below if last.to_below else fabric.above)[last.switch]
+        if mirrors.is_dark(onward) and (mirrors.bypassed[onward] or not fabric.erspan[onward])
+    ]
