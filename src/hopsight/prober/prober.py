@@ -20,7 +20,7 @@ from hopsight.prober.looks import LaterLooks
 from hopsight.prober.pacer import NOTICE_S, Pacer
 from hopsight.prober.pursuit import Pursuit
 from hopsight.prober.rows import Round, unanswered
-from hopsight.prober.sender import EARLY_S, QUICK_SLICE_S, SLICE_S, Sender, Wire
+from hopsight.prober.sender import EARLY_S, FOCUS_WINDOW_S, QUICK_SLICE_S, SLICE_S, Sender, Wire
 from hopsight.prober.watch import WATCH_S, WatchPlanner
 from hopsight.records import MAX_BATCH
 from hopsight.site import Site
@@ -112,16 +112,16 @@ class Prober:
             self._batches.keep_focus_room(now)
         gathered = now >= self._focused_at + FOCUS_GAP_S - EARLY_S
         wanted = self._pursuit.urgent or (gathered and not self._pursuit.idle)
-        if wanted and self._batches.room_for(1, now) and not self._backed_up():
+        if wanted and self._batches.room_for(1, now) and not self._backed_up(now):
             self._focused_at = now
             for focus in self._pursuit.next_rounds(now):
                 self._begin_focus(focus, now)
 
-    def _backed_up(self) -> bool:
+    def _backed_up(self, now: float) -> bool:
         """Rounds that share a slow wire would all miss their deadlines, and one cut short is no evidence at all."""
         sending = (sent for sent in self._busy.values() if sent.plan.is_focus and sent.ended_at == np.inf)
         unsent = sum(sent.plan.count * (1 - sent.slices_sent / sent.slices) for sent in sending)
-        return unsent > self._focus_rate * LONG_ROUND_S
+        return unsent > self._focus_rate * LONG_ROUND_S or self._sender.is_clogged(FOCUS_WINDOW_S, now)
 
     def _behind_s(self, now: float) -> float:
         sending = (sent for sent in self._busy.values() if not sent.plan.is_focus and sent.ended_at == np.inf)

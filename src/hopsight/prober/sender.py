@@ -1,13 +1,13 @@
 """A prober's end of the wire: sends each slice when it is due, hears replies, and says when a slice should be back."""
 
-from collections import Counter
+from collections import Counter, deque
 from typing import Protocol
 
 import numpy as np
 
 from hopsight.prober.allowance import Allowance
 from hopsight.prober.flight import Flights
-from hopsight.prober.pacer import Pacer
+from hopsight.prober.pacer import DEAF_S, Pacer
 from hopsight.prober.rows import Round
 from hopsight.prober.watch import WATCH_S
 from hopsight.wire.tokens import slot_of
@@ -17,6 +17,8 @@ SLICE_S, QUICK_SLICE_S = 0.02, 0.01  # waking is most of a small prober's cost, 
 EARLY_S = 0.004  # what is nearly due is done now, to save waking again
 GIVE_UP_S = 0.5  # a probe is overdue after this long, even if nothing sent later has been answered
 CAP_SAVED_S, CAP_RETRY_S = 0.1, 0.001
+# A slice waits while a watch slice of this age has had no answer at all: see `is_clogged`. Scouts give way first.
+WATCH_WINDOW_S, FOCUS_WINDOW_S, LONGEST_HOLD_S, HOLD_RETRY_S = 0.03, 0.06, 0.8, 0.004
 NEVER_SOUND = -1  # as a round's `own_drops`, it matches no count
 
 
@@ -33,6 +35,7 @@ class Sender:
         self._cap = Allowance(max_rate, CAP_SAVED_S)
         self._last_sent_at = 0.0
         self._clear_until = 0.0  # the network has had time for all that was sent before this
+        self._unanswered: deque[float] = deque()  # when each watch slice beyond the horizon was sent
 
     def hear(self) -> float:
         """Reads every reply that is waiting. Returns the time after that."""
@@ -42,12 +45,22 @@ class Sender:
             self._counters["replies_discarded"] += useless
         now, horizon = self._wire.now(), self._flights.horizon
         self._clear_until = now if horizon >= self._last_sent_at else horizon
+        while self._unanswered and self._unanswered[0] <= horizon:
+            self._unanswered.popleft()
         return now
+
+    def is_clogged(self, window_s: float, now: float) -> bool:
+        """Whether probes are queueing on the way out. More would only lengthen the queue, until every reply is overdue
+        and every flow looks dead. A wire that stays silent is cut, not slow, and there is no point in waiting."""
+        return bool(self._unanswered) and window_s < now - self._unanswered[0] < DEAF_S
 
     def send_slice(self, sent: Round, now: float) -> float:
         """Sends the next slice if it is due, and returns when to call again. The last slice ends the round, and so
         does its deadline."""
         due, sent_at = sent.next_due_at, self._flights.sent_at[slot_of(sent.first, sent.plan.round)]
+        window_s = FOCUS_WINDOW_S if sent.plan.is_focus else WATCH_WINDOW_S
+        if now < min(due + LONGEST_HOLD_S, sent.deadline - DEAF_S) and self.is_clogged(window_s, now):
+            return max(due, now + HOLD_RETRY_S)
         self._cap.refill(now)
         if now < due - EARLY_S or (now < sent.deadline and not self._cap.spend(sent.plan.count / sent.slices)):
             return max(due, now + CAP_RETRY_S)
@@ -61,6 +74,8 @@ class Sender:
             self._counters["probes_sent"] += probes
         # Read after sending, so that a pause in the middle cannot make a prompt reply look late.
         sent_at[sent.slices_sent] = self._last_sent_at = self._wire.now()
+        if not sent.plan.is_focus:
+            self._unanswered.append(self._last_sent_at)
         sent.slices_sent += 1
         if sent.slices_sent < sent.slices:
             return due + sent.slice_s
