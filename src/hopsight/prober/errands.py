@@ -53,12 +53,19 @@ class Errands:
             self._later.keep(sent, errand.focus.looks_s[1:])
             if sent.plan.marked:
                 self._post.send(ANALYZER, sent.owner, messages.Sent(sent.first))
+        if errand.back_at == np.inf:
+            return False
         if sent.plan.marked and sent.owner not in self._post.live(ANALYZER):
-            self._pursuit.repeat(errand.focus, now)
+            self.repeat(sent, now)
         elif now < errand.back_at + (TRACE_WAIT_S if sent.plan.marked else 0.0):
             return False
         self.conclude(sent, [])
         return True
+
+    def repeat(self, sent: Round, now: float) -> None:
+        """Its evidence is of no use: its owner is gone, or the prober may have missed some of its replies."""
+        if errand := self._open.get(sent.first):
+            self._pursuit.repeat(errand.focus, now)
 
     def conclude(self, sent: Round, paths: list[list[int]]) -> None:
         """`paths` are its tracers', in their order."""

@@ -40,13 +40,14 @@ class Pacer:
         """For the next round alone, of a prober that is that late with those before it."""
         return self.pace * min(1.0, max(0.2, 1 - (behind_s - CONGESTED_DELAY_S) / round_s))
 
-    def review(self, latest_s: float) -> None:
-        """Twice a second, with the tours' mean round trip plus the prober's own lateness. One slow moment is not
+    def review(self, round_trip_s: float, behind_s: float) -> None:
+        """Twice a second, with the tours' mean round trip and the prober's own lateness. One slow moment is not
         congestion."""
+        latest_s = round_trip_s + behind_s
         delay_s, self._last_delay_s = min(latest_s, self._last_delay_s), latest_s
         self.congested = delay_s > CONGESTED_DELAY_S
         if delay_s > EASY_DELAY_S:
-            spare = self.pace > self._promised_pace or delay_s < CHOKED_DELAY_S
+            spare = self.pace > self._promised_pace or min(delay_s, round_trip_s) < CHOKED_DELAY_S
             least = min(self.pace, self._promised_pace) if spare else SLOWEST_PACE
             self.pace = max(least, self.pace * max(STEEPEST_FALL, (EASY_DELAY_S / delay_s) ** 0.15))
             self._safe_pace = max(self.pace, self._promised_pace)

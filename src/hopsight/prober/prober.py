@@ -53,7 +53,7 @@ class Prober:
         self._rounds: dict[int, Round] = {}  # until they are reported
         self._busy: dict[int, Round] = {}  # those still to be sent, looked over or concluded
         self._ready_at = self._watch_ends_at = self._focused_at = self._reported_at = self._advised_at = 0.0
-        self._watched_s = 0.0
+        self._watched_s, self._full_round = 0.0, 1.0  # the latter in probes, had the last not been cut to catch up
         self.winding_down = False  # it begins nothing new
 
     def has_reported_all(self) -> bool:
@@ -87,6 +87,8 @@ class Prober:
                 if sent.plan.has_evidence and self._sender.was_sound(sent):
                     missing, _ = unanswered(sent.rows[: sent.plan.marked])
                     self._post.send(ANALYZER, sender, messages.Heard(first, missing, self._sender.was_smooth(sent)))
+                elif sent.plan.has_evidence:
+                    self._errands.repeat(sent, now)
                 self._errands.conclude(sent, paths)
                 self._retire(sent)
             case messages.Hints(flows):
@@ -119,13 +121,13 @@ class Prober:
 
     def _backed_up(self, now: float) -> bool:
         """Rounds that share a slow wire would all miss their deadlines, and one cut short is no evidence at all."""
-        sending = (sent for sent in self._busy.values() if sent.plan.is_focus and sent.ended_at == np.inf)
-        unsent = sum(sent.plan.count * (1 - sent.slices_sent / sent.slices) for sent in sending)
+        unsent = sum(sent.unsent for sent in self._busy.values() if sent.plan.is_focus)
         return unsent > self._focus_rate * LONG_ROUND_S or self._sender.is_clogged(FOCUS_WINDOW_S, now)
 
     def _behind_s(self, now: float) -> float:
-        sending = (sent for sent in self._busy.values() if not sent.plan.is_focus and sent.ended_at == np.inf)
-        return max([0.0, *(now - sent.next_due_at for sent in sending)])
+        """By the probes still to send, not by the clock: a round that was cut down to catch up has done its part."""
+        unsent = sum(sent.unsent for sent in self._busy.values() if not sent.plan.is_focus)
+        return max(0.0, WATCH_S * unsent / self._full_round - max(0.0, self._watch_ends_at - now))
 
     def _watch_plan(self, now: float) -> Plan:
         probers, top_up = self._post.live(PROBER), self._top_up * (not self._pacer.congested)
@@ -139,6 +141,7 @@ class Prober:
         self._planner.sticky = self._pursuit.swamped
         pace = self._pacer.pace_to_catch_up(self._behind_s(now), WATCH_S)
         segments = self._planner.segments(probers.index(self._post.name), len(probers), top_up, most, pace)
+        self._full_round = max(1.0, float(segments["count"].sum()) * self._pacer.pace / pace)
         return Plan(
             self._number, self._pursuit.random.getrandbits(56), segments, topology=self._site.fabric.fingerprint
         )
@@ -235,7 +238,7 @@ class Prober:
 
     def _report_watch(self, now: float) -> None:
         elapsed, self._reported_at = now - self._reported_at, now
-        self._pacer.review(self._flights.take_round_trip_s() + self._behind_s(now))
+        self._pacer.review(self._flights.take_round_trip_s(), self._behind_s(now))
         self._pursuit.age(elapsed, self._pacer.congested)
         self.counters["pace_percent"] = round(100 * self._pacer.pace)
         if now - self._advised_at > ADVICE_LIFE_S:

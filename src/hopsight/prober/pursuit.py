@@ -68,7 +68,6 @@ class Pursuit:
         self.urgent |= bool(order.bursts[0].tag)
 
     def repeat(self, focus: Focus, now: float) -> None:
-        """The analyzer that was to trace this round is gone."""
         if evidence := [burst for burst in focus.bursts if burst.marked and burst.tag != TRACER_TAG]:
             self._orders.append((now, Order(evidence, focus.looks_s)))
             self.urgent = True

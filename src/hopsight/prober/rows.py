@@ -42,6 +42,11 @@ class Round:
     def next_due_at(self) -> float:
         return self.starts_at + self.slices_sent * self.slice_s
 
+    @property
+    def unsent(self) -> float:
+        """The probes that it has yet to send."""
+        return self.plan.count * (1 - self.slices_sent / self.slices) * (self.ended_at == np.inf)
+
     def lacks_a_train(self, part: int, parts: int) -> bool:
         """Whether many neighbours in that share of it are still out. Then they are more likely slow than lost."""
         return _lacks_a_train(self.plan.segments, part, parts, self.rows)

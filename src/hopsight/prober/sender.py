@@ -18,7 +18,8 @@ EARLY_S = 0.004  # what is nearly due is done now, to save waking again
 GIVE_UP_S = 0.5  # a probe is overdue after this long, even if nothing sent later has been answered
 CAP_SAVED_S, CAP_RETRY_S = 0.1, 0.001
 # A slice waits while a watch slice of this age has had no answer at all: see `is_clogged`. Scouts give way first.
-WATCH_WINDOW_S, FOCUS_WINDOW_S, LONGEST_HOLD_S, HOLD_RETRY_S = 0.03, 0.06, 0.8, 0.004
+WATCH_WINDOW_S, FOCUS_WINDOW_S = 0.03, 0.06
+HOLD_RETRY_S, LAST_CALL_S = 0.004, 0.2  # nothing is held this near its deadline
 NEVER_SOUND = -1  # as a round's `own_drops`, it matches no count
 
 
@@ -36,6 +37,7 @@ class Sender:
         self._last_sent_at = 0.0
         self._clear_until = 0.0  # the network has had time for all that was sent before this
         self._unanswered: deque[float] = deque()  # when each watch slice beyond the horizon was sent
+        self._moved_at = 0.0  # when the last of them was overtaken
 
     def hear(self) -> float:
         """Reads every reply that is waiting. Returns the time after that."""
@@ -47,19 +49,21 @@ class Sender:
         self._clear_until = now if horizon >= self._last_sent_at else horizon
         while self._unanswered and self._unanswered[0] <= horizon:
             self._unanswered.popleft()
+            self._moved_at = now
         return now
 
     def is_clogged(self, window_s: float, now: float) -> bool:
         """Whether probes are queueing on the way out. More would only lengthen the queue, until every reply is overdue
         and every flow looks dead. A wire that stays silent is cut, not slow, and there is no point in waiting."""
-        return bool(self._unanswered) and window_s < now - self._unanswered[0] < DEAF_S
+        oldest = self._unanswered[0] if self._unanswered else now
+        return now - oldest > window_s and now - max(oldest, self._moved_at) < DEAF_S
 
     def send_slice(self, sent: Round, now: float) -> float:
         """Sends the next slice if it is due, and returns when to call again. The last slice ends the round, and so
         does its deadline."""
         due, sent_at = sent.next_due_at, self._flights.sent_at[slot_of(sent.first, sent.plan.round)]
         window_s = FOCUS_WINDOW_S if sent.plan.is_focus else WATCH_WINDOW_S
-        if now < min(due + LONGEST_HOLD_S, sent.deadline - DEAF_S) and self.is_clogged(window_s, now):
+        if now < sent.deadline - LAST_CALL_S and self.is_clogged(window_s, now):
             return max(due, now + HOLD_RETRY_S)
         self._cap.refill(now)
         if now < due - EARLY_S or (now < sent.deadline and not self._cap.spend(sent.plan.count / sent.slices)):
