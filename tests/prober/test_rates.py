@@ -31,7 +31,7 @@ def test_a_budget_holds_with_all_of_the_focus_spent(site, budget):
 def paces_under(pacer: Pacer, round_trips_s: list[float]) -> list[float]:
     paces = []
     for round_trip_s in round_trips_s:
-        pacer.review(round_trip_s, 0.0)
+        pacer.review(round_trip_s, behind_s=0.0, reply_rate=1e6)
         paces.append(pacer.pace)
     return paces
 

@@ -7,6 +7,7 @@ LAGGING_S, DEAF_S = 0.15, 0.4
 # A pursuit meets the delay about five times, so a tenth of the scouts is worth some 20 ms of it.
 EASY_DELAY_S, CONGESTED_DELAY_S, CHOKED_DELAY_S = 0.025, 0.1, 0.25
 SLOWEST_PACE, QUICK_RISE, SLOW_RISE, STEEPEST_FALL = 0.05, 0.15, 0.03, 0.7
+WIRE_RISE = 1.2
 
 
 class Pacer:
@@ -19,6 +20,7 @@ class Pacer:
         self.hiccup_at = -np.inf  # the last sign that probes were held up or dropped before the first switch
         self.deaf_at = -np.inf  # when nothing at all had come back for a while, as when the prober is cut off
         self.congested = False
+        self.wire_rate, self._reply_rate = np.inf, 0.0  # what a congested wire was last seen to carry, and slowly more
         self._hiccups, self._probers, self._last_delay_s = 0, 0, 0.0
 
     def observe(self, hiccups: int, slowest_trip_s: float, horizon: float, now: float) -> None:
@@ -40,12 +42,14 @@ class Pacer:
         """For the next round alone, of a prober that is that late with those before it."""
         return self.pace * min(1.0, max(0.2, 1 - (behind_s - CONGESTED_DELAY_S) / round_s))
 
-    def review(self, round_trip_s: float, behind_s: float) -> None:
+    def review(self, round_trip_s: float, behind_s: float, reply_rate: float) -> None:
         """Twice a second, with the tours' mean round trip and the prober's own lateness. One slow moment is not
         congestion."""
         latest_s = round_trip_s + behind_s
         delay_s, self._last_delay_s = min(latest_s, self._last_delay_s), latest_s
         self.congested = delay_s > CONGESTED_DELAY_S
+        self._reply_rate += (reply_rate - self._reply_rate) / 3
+        self.wire_rate = self._reply_rate if self.congested else self.wire_rate * WIRE_RISE
         if delay_s > EASY_DELAY_S:
             spare = self.pace > self._promised_pace or min(delay_s, round_trip_s) < CHOKED_DELAY_S
             least = min(self.pace, self._promised_pace) if spare else SLOWEST_PACE

@@ -20,7 +20,7 @@ from hopsight.prober.looks import LaterLooks
 from hopsight.prober.pacer import NOTICE_S, Pacer
 from hopsight.prober.pursuit import Pursuit
 from hopsight.prober.rows import Round, unanswered
-from hopsight.prober.sender import EARLY_S, FOCUS_WINDOW_S, QUICK_SLICE_S, SLICE_S, Sender, Wire
+from hopsight.prober.sender import EARLY_S, QUICK_SLICE_S, SLICE_S, Sender, Wire
 from hopsight.prober.watch import WATCH_S, WatchPlanner
 from hopsight.records import MAX_BATCH
 from hopsight.site import Site
@@ -122,7 +122,7 @@ class Prober:
     def _backed_up(self, now: float) -> bool:
         """Rounds that share a slow wire would all miss their deadlines, and one cut short is no evidence at all."""
         unsent = sum(sent.unsent for sent in self._busy.values() if sent.plan.is_focus)
-        return unsent > self._focus_rate * LONG_ROUND_S or self._sender.is_clogged(FOCUS_WINDOW_S, now)
+        return unsent > self._focus_rate * LONG_ROUND_S or self._sender.is_clogged(now, for_focus=True)
 
     def _behind_s(self, now: float) -> float:
         """By the probes still to send, not by the clock: a round that was cut down to catch up has done its part."""
@@ -238,7 +238,8 @@ class Prober:
 
     def _report_watch(self, now: float) -> None:
         elapsed, self._reported_at = now - self._reported_at, now
-        self._pacer.review(self._flights.take_round_trip_s(), self._behind_s(now))
+        self._pacer.review(self._flights.take_round_trip_s(), self._behind_s(now), self._sender.take_replies() / elapsed)
+        self._pursuit.purse.fit(self._pacer.wire_rate)
         self._pursuit.age(elapsed, self._pacer.congested)
         self.counters["pace_percent"] = round(100 * self._pacer.pace)
         if now - self._advised_at > ADVICE_LIFE_S:

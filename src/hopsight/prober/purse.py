@@ -8,6 +8,7 @@ from hopsight.records import MAX_BATCH
 # How much of an allowance each kind of need must leave. The last steps to an alert may overdraw it.
 URGENT, CONFIRMED, ORDINARY, SPARE = -0.5, -0.3, 0.1, 0.5
 OVERDRAFT_PROBES = 100_000
+WIRE_SHARE, LEAST_RATE = 0.4, 20_000
 
 
 class Purse:
@@ -18,10 +19,15 @@ class Purse:
         self._for_leads = Allowance(rates.marked_focus / probers, 1.0)
         self._for_orders = Allowance(rates.marked_focus / probers, 1.0)
         self._probers, self._share = probers, 1.0
+        self._full_rate = self.probes.per_second
 
     def share_out(self, live_probers: int) -> None:
         """Those that take over a prober's racks take over its allowance too."""
         self._share = self._probers / live_probers
+
+    def fit(self, wire_rate: float) -> None:
+        """Following up may take only a share of a wire that is known to carry no more than that."""
+        self.probes.resize(min(self._full_rate, max(WIRE_SHARE * wire_rate / self._share, LEAST_RATE)))
 
     def refill(self, now: float, pace: float) -> None:
         for allowance in (self.probes, self._for_leads, self._for_orders):

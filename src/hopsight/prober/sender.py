@@ -17,9 +17,8 @@ SLICE_S, QUICK_SLICE_S = 0.02, 0.01  # waking is most of a small prober's cost, 
 EARLY_S = 0.004  # what is nearly due is done now, to save waking again
 GIVE_UP_S = 0.5  # a probe is overdue after this long, even if nothing sent later has been answered
 CAP_SAVED_S, CAP_RETRY_S = 0.1, 0.001
-# A slice waits while a watch slice of this age has had no answer at all: see `is_clogged`. Scouts give way first.
-WATCH_WINDOW_S, FOCUS_WINDOW_S = 0.03, 0.06
-HOLD_RETRY_S, LAST_CALL_S = 0.004, 0.2  # nothing is held this near its deadline
+# All waits while a watch slice has had no answer at all for this long, and the watch itself while so many have had none.
+WINDOW_S, WINDOW_SLICES, HOLD_RETRY_S = 0.06, 3, 0.004
 NEVER_SOUND = -1  # as a round's `own_drops`, it matches no count
 
 
@@ -34,36 +33,43 @@ class Sender:
     def __init__(self, wire: Wire, flights: Flights, pacer: Pacer, max_rate: int, counters: Counter[str]) -> None:
         self._wire, self._flights, self._pacer, self._counters = wire, flights, pacer, counters
         self._cap = Allowance(max_rate, CAP_SAVED_S)
-        self._last_sent_at = 0.0
+        self._last_sent_at = self._heard_at = 0.0
+        self._replies = 0
         self._clear_until = 0.0  # the network has had time for all that was sent before this
         self._unanswered: deque[float] = deque()  # when each watch slice beyond the horizon was sent
-        self._moved_at = 0.0  # when the last of them was overtaken
 
     def hear(self) -> float:
         """Reads every reply that is waiting. Returns the time after that."""
+        before = self._replies
         while packets := self._wire.receive():
             matched, useless = self._flights.hear(packets)
+            self._replies += matched + useless
             self._counters["replies"] += matched
             self._counters["replies_discarded"] += useless
         now, horizon = self._wire.now(), self._flights.horizon
+        self._heard_at = now if self._replies > before else self._heard_at
         self._clear_until = now if horizon >= self._last_sent_at else horizon
         while self._unanswered and self._unanswered[0] <= horizon:
             self._unanswered.popleft()
-            self._moved_at = now
         return now
 
-    def is_clogged(self, window_s: float, now: float) -> bool:
+    def take_replies(self) -> int:
+        """How many have come since the last call, in time or not."""
+        replies, self._replies = self._replies, 0
+        return replies
+
+    def is_clogged(self, now: float, for_focus: bool = False) -> bool:
         """Whether probes are queueing on the way out. More would only lengthen the queue, until every reply is overdue
         and every flow looks dead. A wire that stays silent is cut, not slow, and there is no point in waiting."""
-        oldest = self._unanswered[0] if self._unanswered else now
-        return now - oldest > window_s and now - max(oldest, self._moved_at) < DEAF_S
+        if not self._unanswered or now - max(self._unanswered[0], self._heard_at) >= DEAF_S:
+            return False
+        return now - self._unanswered[0] > WINDOW_S or (len(self._unanswered) >= WINDOW_SLICES and not for_focus)
 
     def send_slice(self, sent: Round, now: float) -> float:
         """Sends the next slice if it is due, and returns when to call again. The last slice ends the round, and so
         does its deadline."""
         due, sent_at = sent.next_due_at, self._flights.sent_at[slot_of(sent.first, sent.plan.round)]
-        window_s = FOCUS_WINDOW_S if sent.plan.is_focus else WATCH_WINDOW_S
-        if now < sent.deadline - LAST_CALL_S and self.is_clogged(window_s, now):
+        if now < sent.deadline and self.is_clogged(now, sent.plan.is_focus):
             return max(due, now + HOLD_RETRY_S)
         self._cap.refill(now)
         if now < due - EARLY_S or (now < sent.deadline and not self._cap.spend(sent.plan.count / sent.slices)):
@@ -91,7 +97,9 @@ class Sender:
         slow network or a slow prober raises no suspicion."""
         last_slice = sent.slices * (part + 1) // parts - 1
         sent_at = self._flights.sent_at.item(slot_of(sent.first, sent.plan.round), last_slice)
-        if self._clear_until >= sent_at + self._pacer.notice_s - EARLY_S or now >= sent_at + GIVE_UP_S:
+        if self._clear_until >= sent_at + self._pacer.notice_s - EARLY_S:
+            return True
+        if now >= sent_at + GIVE_UP_S and not self.is_clogged(now, for_focus=True):
             return True
         return now >= sent_at + least_s - EARLY_S and not sent.lacks_a_train(part, parts)
 

@@ -1,0 +1,72 @@
+"""Probers behind a wire that suddenly carries less than they have planned, and queues the rest."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim import simulation
+from hopsight.lab.sim.findings import findings_of
+from hopsight.lab.sim.nodes import SimulatedNode
+from hopsight.lab.sim.ports import Ports, SimulatedWire
+from hopsight.messages import ANALYZER
+from hopsight.prober.leads import Lead
+from hopsight.wire.trains import Packets
+
+FABRIC = {"pods": 2, "tors_per_pod": 24, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
+WIDE, NARROW, NARROWS_AT = 2e6, 110_000, 2.0  # packets a second; the plan is for about 280,000
+
+
+@pytest.fixture
+def waits_s(monkeypatch: pytest.MonkeyPatch) -> list[float]:
+    waits: list[float] = []
+
+    class NarrowWire(SimulatedWire):
+        def __init__(self, ports: Ports, prober: str) -> None:
+            super().__init__(ports, prober)
+            self._free_at = 0.0
+
+        def send(self, packets: Packets) -> bool:
+            now, count = self.now(), int(packets.trains["count"].sum())
+            self._free_at = max(self._free_at, now) + count / (NARROW if now > simulation.ZERO + NARROWS_AT else WIDE)
+            waits.append(self._free_at - now)
+            queued = Packets(packets.data.copy(), packets.trains.copy())
+            self._ports.agenda.at(self._free_at, partial(super().send, queued))
+            return True
+
+    monkeypatch.setattr(simulation, "SimulatedWire", NarrowWire)
+    return waits
+
+
+def scenario(analyzers: int = 1) -> Scenario:
+    faults = [
+        {"at": 2 + turn, "for": 10, "kind": "loss", "switch": f"tor-{turn % 2}-{turn}", "rate": 0.001}
+        for turn in range(4)
+    ]
+    cluster = {"probers": 1, "analyzers": analyzers}
+    return Scenario.model_validate({"duration": 15, "fabric": FABRIC, "cluster": cluster, "events": faults})
+
+
+def test_the_queue_stays_short_and_faults_are_still_found(waits_s: list[float]) -> None:
+    findings = findings_of(simulation.Simulation(scenario()).run())
+    assert max(waits_s) < 0.4
+    assert not findings.false_alerts and not any(timing.late for timing in findings.timings)
+
+
+@pytest.mark.usefixtures("waits_s")
+def test_a_round_whose_owner_goes_is_not_taken_for_a_dead_flow(monkeypatch: pytest.MonkeyPatch) -> None:
+    replies, live, take_in = [], SimulatedNode.live, Lead.take_in
+
+    def now_and_then(node: SimulatedNode, role: str) -> list[str]:
+        names = live(node, role)
+        return [names[int(node._agenda.now * 2) % 2]] if role == ANALYZER and node.name == "prober-0" else names
+
+    def noted(lead: Lead, answered: np.ndarray, on_hot_path: bool) -> tuple[int, int]:
+        replies.append(answered.mean())
+        return take_in(lead, answered, on_hot_path)
+
+    monkeypatch.setattr(SimulatedNode, "live", now_and_then)
+    monkeypatch.setattr(Lead, "take_in", noted)
+    simulation.Simulation(scenario(analyzers=2)).run()
+    assert len(replies) > 10 and min(replies) > 0
