@@ -3,6 +3,8 @@ BIN := .venv/bin
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 # The requirements files pin every package, so pip has nothing to resolve.
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-deps
+# On every core, unlike pip. A node that may not write its own bytecode would otherwise take three times as long to load.
+BYTECODE := $(BIN)/python -m compileall -qq -j 0 .venv/lib src
 
 # Many tests run a whole cluster against the clock, so each worker gets ten cores.
 TEST_WORKERS ?= $(shell expr $$(nproc) / 10)
@@ -46,10 +48,12 @@ fuzz: runtime
 .venv/installed: requirements.txt pyproject.toml
 	test -x $(BIN)/pip || sh scripts/toolchain.sh venv $(PYTHON)
 	$(INSTALL) --no-compile -r requirements.txt -e .
+	$(BYTECODE)
 	touch $@
 
 .venv/dev-installed: requirements-dev.txt .venv/installed
 	$(INSTALL) --no-compile -r requirements-dev.txt
+	$(BYTECODE)
 	touch $@
 
 $(BIN)/etcd: | .venv/installed
