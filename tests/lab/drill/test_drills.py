@@ -1,3 +1,4 @@
+import json
 import subprocess
 import sys
 from pathlib import Path
@@ -5,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from hopsight.lab.drill import files
+from hopsight.lab.drill.runner import copies_received
 from hopsight.lab.scenario import load_scenario
 
 DRILLS = Path(__file__).parents[3] / "drills"
@@ -30,3 +32,10 @@ def test_a_bad_scenario_gets_one_line_and_exit_code_2(tmp_path):
     scenario.write_text((DRILLS / "first.yaml").read_text().replace("leaf-1-0", "leaf-9-0"))
     finished = drill(scenario, "--out", tmp_path / "out")
     assert (finished.returncode, finished.stderr) == (2, f"{scenario}: events.2.switch: no switch leaf-9-0\n")
+
+
+def test_copies_are_counted_to_the_very_end_and_over_every_life_of_an_analyzer(tmp_path):
+    readings = [(9, 1, 100), (11, 1, 300), (12, 1, 400), (17, 2, 50), (19, 2, 60), (21, 2, 1060), (25, 3, 7)]
+    rows = ({"seen_at": at, "nodes": {"a": {"started_at": life, "copies_received": n}}} for at, life, n in readings)
+    (tmp_path / files.COUNTERS).write_text("".join(json.dumps(row) + "\n" for row in rows))
+    assert copies_received(tmp_path / files.COUNTERS, 10, 20) == (400 - 200) + 560

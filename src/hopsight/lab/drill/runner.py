@@ -3,6 +3,7 @@
 import json
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
@@ -10,6 +11,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
+import numpy as np
 import yaml
 
 from hopsight.lab.cluster import Cluster
@@ -129,15 +131,12 @@ class _Drill:
 
 
 def copies_received(counters_file: Path, started_at: float, ended_at: float) -> int:
-    """Each life of each analyzer counts from 0, and is last heard of shortly before it is killed."""
-    first: dict[tuple[str, float], float] = {}
-    last: dict[tuple[str, float], float] = {}
+    """Each life of each analyzer counts from 0, and is last heard of shortly before it is killed. Readings are a
+    second apart, in which a burst of evidence may be a fifth of a small drill's copies, so they are interpolated."""
+    lives: defaultdict[tuple[str, float], list[tuple[float, float]]] = defaultdict(list)
     for row in read_rows(counters_file):
-        counts = {
-            (name, n["started_at"]): n["copies_received"] for name, n in row["nodes"].items() if "copies_received" in n
-        }
-        if row["seen_at"] <= started_at:
-            first |= counts
-        if row["seen_at"] <= ended_at:
-            last |= counts
-    return round(sum(last.values()) - sum(first.values()))
+        for name, counters in row["nodes"].items():
+            if "copies_received" in counters:
+                lives[name, counters["started_at"]].append((row["seen_at"], counters["copies_received"]))
+    ends = (np.interp([started_at, ended_at], at, copies, left=0) for at, copies in map(np.transpose, lives.values()))
+    return round(sum(last - first for first, last in ends))
