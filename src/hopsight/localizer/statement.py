@@ -2,9 +2,10 @@
 
 import math
 
+from hopsight.localizer.blame import ACROSS
 from hopsight.localizer.boundaries import BEFORE, LIKELY, Clue, Symptom
 from hopsight.localizer.rechecks import recheck_rows
-from hopsight.localizer.verdict import Finding
+from hopsight.localizer.verdict import Finding, Thresholds
 from hopsight.localizer.witnesses import Witness
 from hopsight.records import AlertEvent, Evidence, Kind, Loss
 from hopsight.topology.fabric import Fabric
@@ -56,10 +57,17 @@ def _direction(finding: Finding, shown: list[Clue]):
         if hop.switch == finding.switch and place.weight >= LIKELY
     }
     if ways == {(True, True)}:
-        return "across"
+        return "across" if _spares_through_traffic(finding) else "any"
     down = not any(from_below for from_below, _ in ways) or all(to_below for _, to_below in ways)
     up = all(from_below for from_below, _ in ways) or not any(to_below for _, to_below in ways)
     return "any" if down == up else "down" if down else "up"  # a bounce comes down and goes up
+
+
+def _spares_through_traffic(finding: Finding) -> bool:
+    """A probe that goes across also enters from below and leaves downwards, so either fault would harm it too."""
+    inquiry, own = finding.inquiry, finding.inquiry.about(finding.switch)
+    across, wider = (inquiry.explain(own & ((inquiry.trait == ACROSS) == it_is), most=1)[0] for it_is in (True, False))
+    return across - wider >= Thresholds.detail
 
 
 def _ruled_out(fabric: Fabric, finding: Finding, shown: list[Clue]) -> list[str]:

@@ -1,0 +1,16 @@
+import pytest
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 6, "tors_per_pod": 4, "leaves_per_pod": 6, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 6}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_loss_that_tours_met_first_is_not_said_to_spare_the_traffic_to_and_from_hosts(seed: int) -> None:
+    loss = {"at": 0.5, "kind": "loss", "rate": 0.005, "direction": "up"}
+    events = [loss | {"switch": f"leaf-{pod}-{pod}"} for pod in range(6)]
+    simulation = Simulation(Scenario.model_validate({"seed": seed, "duration": 3, "fabric": FABRIC, "events": events}))
+    simulation.run()
+    assert len(simulation.ledger.alerts) == len(events)
+    assert {alert.direction for _, alert in simulation.ledger.alerts} <= {"up", "any"}
