@@ -46,6 +46,7 @@ class Analyzer:
         self._shuffle_at = self._health_at = 0.0
         self._usual_miss_share = 1.0  # of copies, fleet-wide; 1 until it has been measured
         self._backlog_s = 0.0  # the longest that copies have lately waited at any capture
+        self._least_backlog_s = np.inf  # at this capture, since it last told of its health
         self._stall_s = 0.0  # the longest that this process was lately kept waiting; others may be, too
         self._sent: list[tuple[float, float, str, int]] = []  # rounds to set aside once their copies can be in
         self._unheard = 0  # rounds set aside lately whose prober has not yet said what it heard
@@ -94,6 +95,7 @@ class Analyzer:
                 break
         backlog_s = max(0.0, now - float(packets.trains["arrived_at"][-1])) if packets else 0.0
         self._backlog_s = max(0.9 * self._backlog_s, min(backlog_s, LONGEST_WAIT_S))
+        self._least_backlog_s = min(self._least_backlog_s, backlog_s)
         for owner, records in self._capture.shuffle(self._post.live(ANALYZER)):
             if owner == self._post.name:
                 self._join.add(records)
@@ -209,6 +211,8 @@ class Analyzer:
             self._post.send(PROBER, prober, messages.Hints(flows))
 
     def _tell_health(self) -> None:
+        if self._least_backlog_s < np.inf:
+            self.counters["capture_behind_ms"], self._least_backlog_s = round(1000 * self._least_backlog_s), np.inf
         self._tell_localizers(messages.MirrorHealth(self._join.copies, self._passed, self._missed, dict(self.counters)))
         self._join.copies, self._passed, self._missed = np.zeros((3, len(self._passed)), np.uint32)
 

@@ -48,4 +48,7 @@ COUNTERS = {
 }
 
 # These go down as well as up.
-GAUGES = {"pace_percent": "The share of its planned scouts that a prober sends; less while its wire is congested."}
+GAUGES = {
+    "pace_percent": "The share of its planned scouts that a prober sends; less while its wire is congested.",
+    "capture_behind_ms": "The least that copies waited at the capture in the last half second; 0 if it caught up.",
+}

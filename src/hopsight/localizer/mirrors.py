@@ -9,7 +9,9 @@ from hopsight.topology.fabric import Fabric
 SILENT_S, HEALTH_LAG_S, MEMORY_S = 3.0, 0.7, 4.0
 TELLING_PASSES, MURKY_SHARE = 16, 0.45  # in one burst: copies due, and the share of them missing
 SOUND_SHARE, LOSSY_SHARE = 0.3, 0.6  # of copies missing in the running counts
-SWAMPED_SHARE, OVERFLOW_S = 0.1, 2.0  # of the whole fleet's copies missing, so soon after a capture overflowed
+# Measured in journal/healthy.md.
+SWAMPED_SHARE, SWAMPED_S = 0.1, 2.0  # of the whole fleet's copies missing, so soon after a capture overflowed
+FAR_BEHIND_MS = 800  # no burst waits longer for its copies
 
 
 class Mirrors:
@@ -20,13 +22,15 @@ class Mirrors:
         self.silent = np.ones(len(fabric), bool)
         self.bypassed = np.zeros(len(fabric), bool)  # packets have crossed it since it fell silent
         self._overflows: dict[str, float] = {}
-        self._overflowed_at, self._swamped = -np.inf, False
+        self._overflowed_at, self._behind_at, self._swamped = -np.inf, -np.inf, False
 
     def count(self, analyzer: str, health: MirrorHealth, now: float) -> None:
         overflows = health.counters.get("capture_overflowed", 0)
         if overflows > self._overflows.get(analyzer, overflows):
             self._overflowed_at = now
         self._overflows[analyzer] = overflows
+        if health.counters.get("capture_behind_ms", 0) > FAR_BEHIND_MS:
+            self._behind_at = now
         self._heard_at[health.copies > 0] = now - HEALTH_LAG_S
         self._passed += health.passed
         self._missed += health.missed
@@ -51,14 +55,13 @@ class Mirrors:
         self._passed *= np.exp(-seconds / MEMORY_S)
         self._missed *= np.exp(-seconds / MEMORY_S)
         self.silent = self._heard_at < now - SILENT_S - HEALTH_LAG_S
-        self._swamped = (
-            now - self._overflowed_at < OVERFLOW_S and self._missed.sum() > SWAMPED_SHARE * self._passed.sum()
-        )
+        dropping = now - self._overflowed_at < SWAMPED_S and self._missed.sum() > SWAMPED_SHARE * self._passed.sum()
+        self._swamped = dropping or now - self._behind_at < SWAMPED_S
         self.bypassed = self.silent & (self.bypassed | carrying)
 
     @property
     def lossy(self) -> np.ndarray:
-        """A full capture drops whole bursts' copies, and nearly every path needs it, so then no mirror is sound."""
+        """A swamped capture costs whole bursts their copies, and nearly every path needs it: no mirror is sound."""
         return (self._missed > LOSSY_SHARE * self._passed + np.sqrt(self._passed) + 2) | self._swamped
 
     def is_late(self, switch: int, passed: int, missed: int) -> bool:
