@@ -16,7 +16,7 @@ def test_nested_records_keep_their_types():
 
 def test_arrays_keep_their_shape_and_can_be_written():
     racks, records = np.arange(12, dtype=np.float32).reshape(3, 4).T, np.ones(5, COPY)
-    watch = decode(encode(Watch(0, racks, racks[:0], racks, 1.0, 1.0, {"replies": 3})))
+    watch = decode(encode(Watch(0.5, 0, racks, racks[:0], racks, 1.0, 1.0, {"replies": 3})))
     assert np.array_equal(watch.racks, racks)
     assert (watch.sweeps.shape, watch.counters) == ((0, 3), {"replies": 3})
     copies = decode(encode(Copies(records)))

@@ -134,8 +134,9 @@ class MirrorHealth(NamedTuple):
 
 
 class Watch(NamedTuple):
-    """Prober to localizers: probes a second over the last while."""
+    """Prober to localizers: probes a second over the last `seconds`."""
 
+    seconds: float
     first_rack: int
     racks: np.ndarray  # for each of its racks: sent, promptly answered, answered late
     sweeps: np.ndarray  # for each switch: answered sweeps that crossed it down, up and across
@@ -163,6 +164,7 @@ class Advice(NamedTuple):
 
     losing: list[tuple[int, float]]  # switches known to be dropping packets, each with its Culprit.share
     top_up: np.ndarray  # for each switch, solo tours a second
+    boost: np.ndarray  # for each rack, how many times its usual scouts
 
 
 class Handover(NamedTuple):

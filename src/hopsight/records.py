@@ -142,13 +142,13 @@ class Reason(IntEnum):
 
 
 _REASONS = {
-    Reason.watched: ("healthy", "its mirror works and enough probes cross it"),
+    Reason.watched: ("healthy", "its mirror works and enough probes have crossed it, for long enough"),
     Reason.alert_open: ("faulty", "it has an open alert"),
     Reason.no_mirror_session: ("unobserved", "the topology gives it no mirror session"),
     Reason.mirror_silent: ("unobserved", "no copies are arriving from it"),
     Reason.not_probed: ("unobserved", "no prober is reporting on it"),
     Reason.mirror_lossy: ("partial", "too many of its copies are lost or late"),
-    Reason.too_few_probes: ("partial", "too few probes cross it to keep the promise"),
+    Reason.too_few_probes: ("partial", "too few probes have lately crossed it to keep the promise"),
     Reason.hosts_not_answering: ("partial", "its hosts are overloaded or silent, so their ports are not tested"),
     Reason.last_hop_loss: ("partial", "probes vanish between it and its hosts, and either could be the cause"),
     Reason.loss_not_located: ("partial", "probes vanish near it, and the evidence names no switch"),

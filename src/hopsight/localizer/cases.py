@@ -12,6 +12,7 @@ from hopsight.localizer.experiments import cross_checks, flows_like
 from hopsight.localizer.verdict import SURE, Thresholds
 from hopsight.messages import PATIENT_LOOKS_S, Order, Trail
 from hopsight.plan import Burst
+from hopsight.rates import PURSUIT_S
 from hopsight.topology.fabric import Fabric
 
 ROUND_DROPS, SHORTEST_ROUND, LONGEST_ROUND = 3, 32, 12_000  # the drops that a burst is sized for; probes; probes
@@ -46,6 +47,7 @@ def _switch_of(tag: int) -> int:
 class Case:
     """A switch that more probes were ordered for."""
 
+    opened_at: float
     rounds: int = 0
     busy_until: float = 0.0  # its order is under way
     ordered_at: float = 0.0
@@ -81,13 +83,13 @@ class Cases:
         needs_replies = not clue.found.skipped and clue.symptom is not Symptom.DEAD_FLOW
         rounds = SCARCE_ROUNDS if slow_host and needs_replies else 1
         bursts = self._bursts(clues, switch, fault.share, rounds)
-        case = self._open.setdefault((clue.symptom, switch), Case())
+        case = self._open.setdefault((clue.symptom, switch), Case(now))
         case.awaited = sum(burst.probes for burst in bursts) / 2
         if slow_host and clue.symptom is Symptom.DEAD_FLOW and clue.likely == {clue.path.tor}:
             bursts += [Burst(flow, SHORTEST_ROUND) for flow in flows_like(trail.flow, self._random)]
         case.rounds, case.ordered_at = case.rounds + rounds, now
         case.busy_until = now + (SLOW_ROUND_S if case.rounds > QUICK_ROUNDS else ROUND_WAIT_S)
-        if case.rounds > QUICK_ROUNDS and fault.gain > self._thresholds.fault:
+        if now - case.opened_at > PURSUIT_S and fault.gain > self._thresholds.fault:
             self._surveyor.unlocated_at[list(set.intersection(*(each.likely for each in clues)) - {UNKNOWN})] = now
         if bursts:
             dragging = case.rounds > URGENT_ROUNDS

@@ -1,13 +1,15 @@
-"""How well each switch is watched, from what the probers say was answered, and where to add tours."""
+"""How well each switch is watched, from what the probers say was answered, and where to add probes."""
 
 from collections import deque
 
 import numpy as np
 
 from hopsight.localizer.mirrors import Mirrors
+from hopsight.localizer.vigil import Vigil
 from hopsight.messages import Watch
 from hopsight.records import Coverage, Notice, Reason
 from hopsight.site import Site
+from hopsight.topology.multipath import Multipath
 
 FRESH_S, LINGER_S = 1.6, 10.0
 SENT, PROMPT, SLOW = range(3)
@@ -15,19 +17,18 @@ TROUBLED_SHARE, SLOW_SHARE = 0.75, 0.02  # of a rack's probes: with fewer prompt
 STARVED_SHARE = 0.7  # of its planned probes: a switch that fewer cross is given tours of its own
 NOTICE_AFTER_S, SLOW_MEMORY_S, LAST_HOP_MEMORY_S = 2.0, 3.0, 5.0
 LAST_HOP_LOSSES, MOST_NOTICES = 5, 200
+MOST_BOOST = 4  # makes up for one dead switch of two
 
 
 class Surveyor:
     def __init__(self, site: Site, mirrors: Mirrors) -> None:
         fabric, self._site, self._mirrors = site.fabric, site, mirrors
         self.promised_loss = site.promise.loss
-        links = [(upper, lower, 1 / len(above)) for lower, above in enumerate(fabric.above) for upper in above]
-        upper, lower, share = (np.array(column) for column in zip(*links, strict=True))
-        levels = [fabric.level[upper] == level for level in reversed(range(fabric.levels - 1))]
-        self._links = [(upper[on], lower[on], share[on]) for on in levels]
+        self._multipath, self._vigil = Multipath(fabric), Vigil(site.promise.seconds, len(fabric))
         self._watches: dict[str, tuple[float, Watch]] = {}
         racks, self._tors = len(fabric) - fabric.first_tor, slice(fabric.first_tor, None)
         self._racks, self._rack_at = np.zeros((racks, 3)), np.full(racks, -np.inf)
+        self._new_tours, self._new_replies = np.zeros((len(fabric), 3)), np.zeros(racks)  # since the last survey
         self._troubled_for = np.zeros(racks)
         self._slow_at = np.full(racks, -np.inf)
         self._last_hop = np.zeros(len(fabric))
@@ -36,11 +37,13 @@ class Surveyor:
         self.carrying = np.ones(len(fabric), bool)  # some probe that had to cross it was answered
         self.top_up = np.zeros(len(fabric), np.float32)
         self.hidden: list[int] = []  # switches whose drops would be put down to a known fault
+        self.boost = np.ones(racks, np.float32)  # how many times their usual scouts racks need, behind dead switches
+        self._cut_off = np.zeros(racks, bool)  # it is troubled by dead switches, and not by its hosts
         self.surveyed_at = -np.inf
         self._recent_rates = deque([self._rate], maxlen=3)
 
         goal, planned = site.rates.needed * site.probing.headroom, site.rates.rack_rate(np.diff(fabric.rack_start))
-        through = np.minimum(goal, self._spread(planned)) if site.rates.capped else np.full(len(fabric), goal)
+        through = np.minimum(goal, self._multipath.spread(planned)) if site.rates.capped else np.full(len(fabric), goal)
         self._goals = np.stack([through, through, np.array([*site.rates.across, 0.0])[fabric.level]], axis=1)
 
     def hear(self, prober: str, watch: Watch, now: float) -> None:
@@ -49,6 +52,8 @@ class Surveyor:
             self._watches[prober] = now, watch
             probed = watch.racks[:, SENT] > 0
             self._racks[racks][probed], self._rack_at[racks][probed] = watch.racks[probed], now
+            self._new_tours += (watch.sweeps + watch.solos) * (watch.seconds * watch.followed)
+            self._new_replies[racks] += watch.racks[:, PROMPT] * (watch.seconds * watch.followed)
 
     def inherit(self, view: Coverage, now: float) -> None:
         """Loss that raised no alert is in no ledger but the last view. It stays in doubt until it can be seen again."""
@@ -63,15 +68,15 @@ class Surveyor:
         if probes > 0 and self._last_hop[tor] >= LAST_HOP_LOSSES:
             self._last_hop_at[tor] = now
 
-    def _spread(self, by_rack: np.ndarray) -> np.ndarray:
-        """Probes to each rack, dealt evenly over the ways down to it, as multipath hashing does with many flows."""
-        rate = np.zeros(len(self._site.fabric))
-        rate[self._tors] = by_rack
-        for upper, lower, share in self._links:
-            rate += np.bincount(upper, rate[lower] * share, len(rate))
-        return rate
+    def _crossings(self, tours: np.ndarray, by_rack: np.ndarray) -> np.ndarray:
+        """Down, up and across each switch, by these tours and by these probes to hosts."""
+        crossings = tours.copy()
+        crossings[:, :2] += self._multipath.spread(by_rack)[:, None]
+        crossings[self._tors] = by_rack[:, None]  # a bounce does not test a ToR's ports to its hosts
+        return crossings
 
-    def survey(self, now: float, seconds: float) -> None:
+    def survey(self, killing: list[int], in_maintenance: list[int], now: float, seconds: float) -> None:
+        """`killing` are known to drop every probe of some flows."""
         self._watches = {name: heard for name, heard in self._watches.items() if now - heard[0] < FRESH_S}
         watches, fresh = [watch for _, watch in self._watches.values()], now - self._rack_at < 2 * FRESH_S
         sent, prompt, slow = (self._racks * fresh[:, None]).T
@@ -81,25 +86,39 @@ class Surveyor:
             solos += watch.solos
         self.carrying = ((steady + solos).sum(axis=1) > 0) | (not watches)
         self.carrying[self._tors] |= prompt > 0
-        steady[:, :2] += self._spread(prompt)[:, None]
-        steady[self._tors] = prompt[:, None]  # a bounce does not test a ToR's ports to its hosts
+        steady = self._crossings(steady, prompt)
 
         self._rate = (steady + solos).min(axis=1) * np.mean([watch.followed for watch in watches] or [1.0])
         self._rate[self._tors] = prompt
         for watch in watches:
             self._rate[self._tors][watch.first_rack :][: len(watch.racks)] *= watch.followed
-        self._probed = (self._spread(sent) > 0) & bool(watches)
-        pace = min((watch.pace for watch in watches), default=1.0)  # more tours are no help to an overloaded prober
-        starved = (steady < STARVED_SHARE * pace * self._goals) & self._probed[:, None]
-        step = self._site.rates.needed / 4  # in a few sizes, so that neighbours share a row of the plan
-        deficit = (starved * (self._goals - steady)).max(axis=1)
-        self.top_up = np.minimum(np.ceil(deficit / step) * step, self._goals.max(axis=1)).astype(np.float32)
+        self._probed = (self._multipath.spread(sent) > 0) & bool(watches)
+        survival = self._multipath.survival([switch for switch in killing if not self.carrying[switch]])
+        self._make_up(steady, survival, min((watch.pace for watch in watches), default=1.0))
+        self._keep_vigil(in_maintenance, now)
 
-        self._troubled_for = (self._troubled_for + seconds) * (prompt < TROUBLED_SHARE * sent)
+        self._cut_off = (survival[self._tors] < TROUBLED_SHARE) & (prompt > TROUBLED_SHARE * (prompt + slow))
+        self._troubled_for = (self._troubled_for * ~self._cut_off + seconds) * (prompt < TROUBLED_SHARE * sent)
         self._slow_at[slow > SLOW_SHARE * sent] = now
         self._last_hop *= np.exp(-seconds / LAST_HOP_MEMORY_S)
         self._recent_rates.append(self._rate)
         self.surveyed_at = now
+
+    def _make_up(self, steady: np.ndarray, survival: np.ndarray, pace: float) -> None:
+        """More probes are no help to an overloaded prober, so they are held to its `pace`."""
+        rates = self._site.rates
+        boost = np.floor(np.minimum(1 / np.where(survival > 0, survival, 1), 1 if rates.capped else MOST_BOOST) + 0.01)
+        starved = (steady < STARVED_SHARE * pace * self._goals) & self._probed[:, None]
+        step = rates.needed / 4  # in a few sizes, so that neighbours share a row of the plan
+        deficit = (starved * (self._goals - steady)).max(axis=1)
+        top_up = np.minimum(np.ceil(deficit / step) * step, self._goals.max(axis=1))
+        top_up[: self._tors.start] *= boost[: self._tors.start]
+        self.top_up, self.boost = top_up.astype(np.float32), boost[self._tors].astype(np.float32)
+
+    def _keep_vigil(self, in_maintenance: list[int], now: float) -> None:
+        out_of_view = np.union1d(np.flatnonzero(self._mirrors.silent | self._mirrors.lossy), in_maintenance)
+        self._vigil.add(self._crossings(self._new_tours, self._new_replies), out_of_view.astype(int), now)
+        self._new_tours[:] = self._new_replies[:] = 0
 
     def is_troubled(self, tor: int) -> bool:
         return bool(self._troubled_for[tor - self._site.fabric.first_tor] > 0)
@@ -114,15 +133,16 @@ class Surveyor:
         return np.union1d(self.starved_racks(), np.flatnonzero(now - self._last_hop_at < FRESH_S))
 
     def report(
-        self, alerted: list[int], unseen_loss: list[int], in_maintenance: set[str], nodes: dict, now: float
+        self, alerted: list[int], unseen_loss: list[int], in_maintenance: list[int], nodes: dict, now: float
     ) -> Coverage:
         fabric, mirrors, needed = self._site.fabric, self._mirrors, self._site.rates.needed
         last_hop = now - self._last_hop_at < LINGER_S
         rate = np.max(self._recent_rates, axis=0)  # one count falls short whenever probers hand racks over
+        rate, starved = np.minimum(rate, self._vigil.rate(now)), self.starved_racks()
         reasons = np.zeros(len(fabric), np.uint8)
         for where, reason in (  # the last that applies is the one given
             (rate < needed, Reason.too_few_probes),
-            (self.starved_racks(), Reason.hosts_not_answering),
+            (starved[~self._cut_off[starved - fabric.first_tor]], Reason.hosts_not_answering),
             (last_hop, Reason.last_hop_loss),
             (now - self.unlocated_at < LINGER_S, Reason.loss_not_located),
             (unseen_loss + self.hidden, Reason.loss_not_located),
@@ -131,7 +151,7 @@ class Surveyor:
             (~self._probed, Reason.not_probed),
             (fabric.erspan == 0, Reason.no_mirror_session),
             (alerted, Reason.alert_open),
-            ([fabric.number[name] for name in in_maintenance if name in fabric.number], Reason.maintenance),
+            (in_maintenance, Reason.maintenance),
         ):
             reasons[where] = reason
         floors = np.minimum(1.0, self._site.promise.loss * needed / np.maximum(rate, 1e-9))

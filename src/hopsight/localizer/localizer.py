@@ -202,8 +202,9 @@ class Localizer:
 
     def _survey(self, now: float) -> None:
         seconds, self._surveyed_at = now - self._surveyed_at, now
-        self._surveyor.survey(now, seconds)
         self._surveyor.hidden = beside_known_faults(self._site.fabric, list(self._detective.culprits.values()), now)
+        killing = [culprit.switch for culprit in self._detective.culprits.values() if culprit.kills]
+        self._surveyor.survey(killing, self._in_maintenance(), now, seconds)
         self._detective.dossier.age(now, seconds)
         if now - self._active_since < WARM_UP_S:
             return
@@ -216,8 +217,12 @@ class Localizer:
             culprits, nodes = self._detective.culprits.values(), self._publisher.nodes(dict(self.counters))
             alerted = [culprit.switch for culprit in culprits if culprit.recheck]
             unseen = [culprit.switch for culprit in culprits if not culprit.recheck]
-            coverage = self._surveyor.report(alerted, unseen, self._book.in_maintenance, nodes, now)
+            coverage = self._surveyor.report(alerted, unseen, self._in_maintenance(), nodes, now)
             self._publisher.publish(self._with_tallies(coverage), now)
+
+    def _in_maintenance(self) -> list[int]:
+        number = self._site.fabric.number
+        return [number[name] for name in self._book.in_maintenance if name in number]
 
     def _with_tallies(self, coverage: Coverage) -> Coverage:
         culprits, names = self._detective.culprits, self._site.fabric.names
@@ -232,4 +237,4 @@ class Localizer:
             (c.switch, c.share) for c in culprits if c.is_losing(now) and (c.recheck or self._mirrors.is_dark(c.switch))
         ]
         for prober in self._post.live(PROBER):
-            self._post.send(PROBER, prober, messages.Advice(losing, self._surveyor.top_up))
+            self._post.send(PROBER, prober, messages.Advice(losing, self._surveyor.top_up, self._surveyor.boost))

@@ -96,9 +96,9 @@ class Prober:
                     self._pursuit.suspect(flow, now, loss=HINTED_LOSS)
             case messages.Order(bursts) if Plan.of_bursts(0, bursts).fits(self._site.fabric, self._site.tours.table):
                 self._pursuit.order(message, now)
-            case messages.Advice(losing, top_up) if in_charge and len(top_up) == len(self._top_up):
+            case messages.Advice(losing, top_up, boost) if in_charge and len(top_up) == len(self._top_up):
                 self._pursuit.known = KnownFaults(self._site.fabric, losing)
-                self._top_up, self._advised_at = top_up, now
+                self._top_up, self._planner.boost, self._advised_at = top_up, boost, now
 
     # Before a round is sent
 
@@ -238,7 +238,9 @@ class Prober:
 
     def _report_watch(self, now: float) -> None:
         elapsed, self._reported_at = now - self._reported_at, now
-        self._pacer.review(self._flights.take_round_trip_s(), self._behind_s(now), self._sender.take_replies() / elapsed)
+        self._pacer.review(
+            self._flights.take_round_trip_s(), self._behind_s(now), self._sender.take_replies() / elapsed
+        )
         self._pursuit.purse.fit(self._pacer.wire_rate)
         self._pursuit.age(elapsed, self._pacer.congested)
         self.counters["pace_percent"] = round(100 * self._pacer.pace)
@@ -250,6 +252,7 @@ class Prober:
         seconds = np.float32(self._watched_s if abs(self._watched_s - elapsed) < 4 * SLICE_S else elapsed)
         racks, sweeps, solos = (count / seconds for count in counts)
         watch = messages.Watch(
+            float(seconds),
             self._planner.racks.start,
             racks,
             sweeps,

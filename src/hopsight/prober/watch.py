@@ -30,6 +30,7 @@ class WatchPlanner:
         # Whether each NIC's scouts keep to one flow for a while. A known fault then raises one lead, or none, for
         # each flow that it harms, and the other flows watch their racks as well as ever.
         self.sticky = False
+        self.boost = np.ones(len(fabric) - fabric.first_tor, np.float32)  # see messages.Advice
 
     def segments(self, position: int, probers: int, top_up: np.ndarray, most_probes: float, pace: float) -> np.ndarray:
         """`pace`, from 0 to 1, and `most_probes` hold back everything but the census."""
@@ -42,7 +43,10 @@ class WatchPlanner:
         self._add("census", NICS, nics, census, True, CENSUS_PAYLOAD)
         self._add("mirror tests", ROUTES, _solo_rows(upper), rates.mirror_tests * len(upper), True, ID_BYTES)
 
-        streams = [("scouts", RACKS, self.racks, rates.scouts * len(self.racks))]
+        streams = [
+            (f"scouts {run.start}", RACKS, run, rates.scouts * float(self.boost[run.start]) * len(run))
+            for run in _equal_runs(self.boost, self.racks)
+        ]
         for level, rows in enumerate(self._tours.sweeps):
             mine, switches = share_of(rows, position, probers), np.count_nonzero(fabric.level == level)
             rate = rates.across[level] * int(switches) / self._tours.crossings_per_sweep[level] * len(mine) / len(rows)
@@ -77,7 +81,7 @@ def _solo_rows(switches: range) -> range:
 
 
 def _equal_runs(rates: np.ndarray, switches: range) -> list[range]:
-    """The stretches of neighbouring switches that want the same rate, other than none."""
+    """The stretches of neighbouring switches, or racks, that want the same rate, other than none."""
     if not switches:
         return []
     edges = switches.start + 1 + np.flatnonzero(np.diff(rates[switches.start : switches.stop]))

@@ -57,14 +57,16 @@ class Tours:
             crossings, first = min(longest_sweep, (MAX_HOPS - 2 * level - 3) // 2), len(tours)
             for siblings in self._sibling_groups(level):
                 for start in range(len(siblings) * SWEEPS_PER_SWITCH):
-                    tours.append(self._across([siblings[(start + i) % len(siblings)] for i in range(crossings)]))
+                    middle = self._across([siblings[(start + i) % len(siblings)] for i in range(crossings)])
+                    tours.append(tour_through(fabric, middle, self._random))
             self.sweeps.append(range(first, len(tours)))
             self.crossings_per_sweep.append(crossings)
         self.table = route_table([(-1, tour) for tour in tours])
 
     def _solo(self, switch: int, variant: int) -> list[int]:
-        if self._fabric.below[switch]:
-            return self._across([switch])
+        if self._fabric.below[switch]:  # home by the way that it came, so that a dead switch above spoils few of them
+            way_up = climb(self._fabric, switch, self._random)[1:]
+            return [*way_up[::-1], *self._across([switch]), *way_up]
         above = self._fabric.above[switch]
         entry, leaving = above[variant % len(above)], above[(variant + 1) % len(above)]
         return tour_through(self._fabric, [entry, switch, leaving], self._random)
@@ -79,7 +81,7 @@ class Tours:
         middle = [siblings[0], pick(self._fabric.below[siblings[0]], self._random)]
         for switch in siblings:
             middle += [switch, self._way_out(switch, middle[-1])]
-        return tour_through(self._fabric, [*middle, siblings[-1]], self._random)
+        return [*middle, siblings[-1]]
 
     def _way_out(self, switch: int, entry: int) -> int:
         """The neighbour below that makes the least used pair of line chips with the entry's."""

@@ -153,6 +153,7 @@ BREAKAGES: list[tuple[object, str, Callable[[Record], object]]] = [
     (coverage, "could not be read", lambda r: r.coverage.__delitem__(slice(20, 25))),
     (coverage, "is not called unobserved", lambda r: change_coverage(r, unobserved=frozenset())),
     (coverage, "has an open alert", lambda r: change_coverage(r, faulty=frozenset())),
+    (coverage, "longer than its alert may take", lambda r: change(r.coverage, 16, faulty=frozenset())),
     (coverage, "nothing is watching", lambda r: [fail(r, f"prober-{n}", 40, 55) for n in range(2)]),
     (coverage, "undisturbed switches", lambda r: change_coverage(r, partial=frozenset(r.layout.switches))),
     (coverage, "for each ToR called healthy", lambda r: put(r.wire.sent_at, slice(None, None, 2), -5)),

@@ -38,6 +38,7 @@ def _always_readable(record: Record, downtime: Downtime) -> Iterator[str]:
 def _never_wrongly_healthy(record: Record, downtime: Downtime) -> Iterator[str]:
     alerted, everything = {alert.switch for alert in record.firing}, set(record.layout.switches)
     dark = downtime.all_analyzers | downtime.all_probers
+    must_alert = list(filter(record.must_alert, record.faults))
     for reading in record.coverage:
         if (now := reading.seen_at) < 0:
             continue
@@ -48,10 +49,13 @@ def _never_wrongly_healthy(record: Record, downtime: Downtime) -> Iterator[str]:
                 unseen |= silence.switches
         moments = (now - ALERT_LAG_S, now, now + ALERT_LAG_S)  # between the outer two it may resolve and fire again
         open_now = {s for s in healthy & alerted if all(record.is_open(s, at) for at in moments)}
+        overdue = (f for f in must_alert if f.start + f.spec.within < now < f.end)  # no outage excuses this
+        unfound = {fault.spec.switch for fault in overdue if fault.ends <= healthy}
         for wrong, why in (
             (unseen - reading.unobserved - (reading.faulty & alerted), "has no mirror but is not called unobserved"),
             (healthy & record.layout.unmirrored, "has no mirror but is called healthy"),
             (open_now, "has an open alert but is called healthy"),
+            (unfound, "has been faulty for longer than its alert may take, but is called healthy"),
             (healthy if dark.near(now, -NOTICE_S, 0) else set(), "is called healthy while nothing is watching"),
         ):
             if wrong:

@@ -1,0 +1,61 @@
+"""What `healthy` takes. Each test is a timeline of one prober's reports, two a second."""
+
+import numpy as np
+import pytest
+
+from hopsight.localizer.coverage import Surveyor
+from hopsight.localizer.mirrors import Mirrors
+from hopsight.messages import MirrorHealth, Watch
+from hopsight.records import Reason
+from hopsight.site import Site
+
+STEP_S = 0.5
+
+
+class Timeline:
+    def __init__(self, site: Site) -> None:
+        self._site, self._mirrors, self._now = site, Mirrors(site.fabric), 100.0
+        self._surveyor = Surveyor(site, self._mirrors)
+
+    def run(self, seconds: float, headroom: float, copies: bool = True, maintained: bool = False) -> list[bool]:
+        """Whether the last ToR is healthy after each step. With no `headroom`, the prober is not heard at all."""
+        fabric, rate, healthy = self._site.fabric, headroom * self._site.rates.needed, []
+        racks, tours = np.tile([rate, rate, 0], (len(fabric) - fabric.first_tor, 1)), np.full((len(fabric), 3), rate)
+        each, in_maintenance = np.full(len(fabric), copies, np.uint32), [len(fabric) - 1] * maintained
+        for _ in range(round(seconds / STEP_S)):
+            self._now = now = self._now + STEP_S
+            if headroom:
+                self._surveyor.hear("prober-0", Watch(STEP_S, 0, racks, tours, 0 * tours, 1.0, 1.0, {}), now)
+            self._mirrors.count("analyzer-0", MirrorHealth(each, each, 0 * each, {}), now)
+            self._mirrors.age(now, STEP_S, self._surveyor.carrying)
+            self._surveyor.survey([], in_maintenance, now, STEP_S)
+            healthy.append(self._surveyor.report([], [], in_maintenance, {}, now).reasons[-1] == Reason.watched)
+        return healthy
+
+
+def first_healthy_s(readings: list[bool]) -> float:
+    first = readings.index(True)
+    assert all(readings[first:])
+    return (first + 1) * STEP_S
+
+
+@pytest.mark.parametrize(("headroom", "earned_s"), [(4.1, 3), (2.1, 5), (1.1, 8.5)])
+def test_after_a_start_healthy_takes_the_probes_that_the_promise_needs(site, headroom, earned_s):
+    assert first_healthy_s(Timeline(site).run(20, headroom)) == earned_s
+
+
+@pytest.mark.parametrize(
+    "gap", [{"headroom": 0}, {"headroom": 4.1, "copies": False}, {"headroom": 4.1, "maintained": True}], ids=str
+)
+def test_after_a_long_gap_it_is_earned_again(site, gap):
+    timeline = Timeline(site)
+    timeline.run(15, 4.1)
+    assert not timeline.run(9, **gap)[-1]
+    assert first_healthy_s(timeline.run(15, 4.1)) == 3
+
+
+def test_a_gap_that_the_headroom_covers_costs_nothing_afterwards(site):
+    timeline = Timeline(site)
+    timeline.run(15, 4.1)
+    timeline.run(5, 0)
+    assert all(timeline.run(15, 4.1))
