@@ -38,7 +38,7 @@ class Surveyor:
         self.top_up = np.zeros(len(fabric), np.float32)
         self.hidden: list[int] = []  # switches whose drops would be put down to a known fault
         self.boost = np.ones(racks, np.float32)  # how many times their usual scouts racks need, behind dead switches
-        self._cut_off = np.zeros(racks, bool)  # it is troubled by dead switches, and not by its hosts
+        self._cut_off = np.zeros(racks, bool)  # if it is troubled, that is by dead switches and not its hosts
         self.surveyed_at = -np.inf
         self._recent_rates = deque([self._rate], maxlen=3)
 
@@ -97,7 +97,7 @@ class Surveyor:
         self._make_up(steady, survival, min((watch.pace for watch in watches), default=1.0))
         self._keep_vigil(in_maintenance, now)
 
-        self._cut_off = (survival[self._tors] < TROUBLED_SHARE) & (prompt > TROUBLED_SHARE * (prompt + slow))
+        self._cut_off = prompt > TROUBLED_SHARE * np.maximum(prompt + slow, self._fewest_alive(survival) * sent)
         self._troubled_for = (self._troubled_for * ~self._cut_off + seconds) * (prompt < TROUBLED_SHARE * sent)
         self._slow_at[slow > SLOW_SHARE * sent] = now
         self._last_hop *= np.exp(-seconds / LAST_HOP_MEMORY_S)
@@ -114,6 +114,11 @@ class Surveyor:
         top_up = np.minimum(np.ceil(deficit / step) * step, self._goals.max(axis=1))
         top_up[: self._tors.start] *= boost[: self._tors.start]
         self.top_up, self.boost = top_up.astype(np.float32), boost[self._tors].astype(np.float32)
+
+    def _fewest_alive(self, survival: np.ndarray) -> np.ndarray:
+        """The share of each rack's scouts. Each NIC's keep to one flow, so it may be far from the mean."""
+        mean = survival[self._tors]
+        return mean - 3 * np.sqrt(mean * (1 - mean) / np.diff(self._site.fabric.rack_start))
 
     def _keep_vigil(self, in_maintenance: list[int], now: float) -> None:
         out_of_view = np.union1d(np.flatnonzero(self._mirrors.silent | self._mirrors.lossy), in_maintenance)
