@@ -5,8 +5,8 @@ import numpy as np
 NOTICE_S, LONGEST_NOTICE_S = 0.03, 0.45
 LAGGING_S, DEAF_S = 0.15, 0.4
 # A pursuit meets the delay about five times, so a tenth of the scouts is worth some 20 ms of it.
-EASY_DELAY_S, CONGESTED_DELAY_S, CHOKED_DELAY_S = 0.025, 0.1, 0.25
-SLOWEST_PACE, QUICK_RISE, SLOW_RISE, STEEPEST_FALL = 0.05, 0.15, 0.03, 0.7
+EASY_DELAY_S, CONGESTED_DELAY_S, CHOKED_DELAY_S = 0.04, 0.1, 0.25
+SLOWEST_PACE, QUICK_RISE, SLOW_RISE, STEEPEST_FALL = 0.05, 0.15, 0.08, 0.7
 WIRE_RISE = 1.2
 
 
