@@ -201,7 +201,8 @@ class Pursuit:
         if lead.loss < 1 and self.known.losing and -1 in (lead.path or [-1]):
             alone = self._stir[lead.place] > TWO_LEADS
         siblings = self._siblings(lead) if lead.flow.nic >= 0 and lead.loss >= self._promised_loss else []
-        siblings = siblings if alone else siblings[: lead.insisted]  # the bounce may be all that avoids known faults
+        if not alone:  # under leaves that are all at fault, the bounce may be the only way to see the ToR's loss
+            siblings = siblings[: self.known.losing.issuperset(self._fabric.above[lead.place])]
         bursts = [Burst(flow, self._length(EVIDENCE_DROPS, lead.loss)) for flow in (lead.flow, *siblings)]
         is_news = alone and self._promised_loss <= lead.loss < 1
         reserve = SPARE if worn or explained else CONFIRMED if is_news else ORDINARY
