@@ -183,6 +183,7 @@ class Coverage:
     topology: int = 0  # the fingerprint of that fabric; 0 for any of that size
     after_revision: int = 0  # the ledger's revision as its writer had last seen it
     after_s: float = 0.0  # how long after seeing that it was made
+    clean_s: dict[str, float] = field(default_factory=dict)  # for each open alert, how long it has been seen clean
 
 
 class Publication(NamedTuple):

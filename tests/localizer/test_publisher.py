@@ -12,8 +12,10 @@ from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.publisher import Publisher
+from hopsight.localizer.rechecks import recheck_rows
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER
-from hopsight.records import Coverage, Notice
+from hopsight.plan import Flow
+from hopsight.records import AlertEvent, Coverage, Notice
 from hopsight.site import Site
 from hopsight.topology.load import build_fabric
 
@@ -44,21 +46,35 @@ def test_a_localizer_that_returns_from_a_cut_publishes_no_counters_older_than_it
     assert publish(first, 3, started_at=2) == (False, 3)
 
 
-def test_a_restarted_localizer_keeps_its_predecessors_doubts_for_a_while():
-    shape = Shape(pods=1, tors_per_pod=2, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=1)
-    fabric = build_fabric(topology_of(Scenario(duration=1, fabric=shape)))
+SHAPE = Shape(pods=1, tors_per_pod=2, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=1)
+FABRIC = build_fabric(topology_of(Scenario(duration=1, fabric=SHAPE)))
+
+
+def restart_after(pause: tuple[float, float] = (0, 0), **said: object) -> tuple[Agenda, MemoryLedger]:
+    """A localizer that starts at second 100, on a ledger whose last view said that."""
     agenda, roster = Agenda(100), {PROBER: {}, ANALYZER: {}}
-    ledger, notice = (
-        MemoryLedger(agenda, lambda at, seal: None),
-        Notice(kind="last_hop_loss", switch="tor-0-1", text=""),
-    )
-    ledger.publish_coverage(Coverage(*np.zeros((2, len(fabric))), [notice], topology=fabric.fingerprint))
+    ledger = MemoryLedger(agenda, lambda at, seal: None)
+    ledger.publish_coverage(Coverage(*np.zeros((2, len(FABRIC))), topology=FABRIC.fingerprint, **said))
     node = SimulatedNode(agenda, roster, LOCALIZER, "a")
     clerk = SimulatedClerk(agenda, ledger, node, Random(0))
-    localizer = Localizer(Site.of(fabric, Promise(), Probing(), b"secret"), node, clerk, clerk)
-    node.serve(lambda letters: localizer.tick(letters, agenda.now))
+    localizer = Localizer(Site.of(FABRIC, Promise(), Probing(), b"secret"), node, clerk, clerk)
+    node.serve(lambda letters: np.inf if pause[0] < agenda.now < pause[1] else localizer.tick(letters, agenda.now))
+    return agenda, ledger
+
+
+def test_a_restarted_localizer_keeps_its_predecessors_doubts_for_a_while():
+    agenda, ledger = restart_after(notices=[Notice(kind="last_hop_loss", switch="tor-0-1", text="")])
     for now, noticed in ((103, ["tor-0-1"]), (110, ["tor-0-1"]), (115, [])):
         agenda.run_until(now)
         view = ledger.read_coverage()[0].view
         assert view.after_revision
         assert [notice.switch for notice in view.notices] == noticed
+
+
+def test_an_alerts_clean_spell_outlives_a_restart_and_a_pause_but_does_not_grow_in_them():
+    agenda, ledger = restart_after(pause=(105, 125), clean_s={"tor-0-1": 20.0})
+    recheck = recheck_rows(FABRIC, [(0, Flow(20000, 8, 1))])
+    ledger.append_alert(AlertEvent(switch="tor-0-1", seq=1, state="firing", kind="loss", at=0, recheck=recheck))
+    for now, watched_s in ((105, 5), (130, 10)):
+        agenda.run_until(now)
+        assert 20 + watched_s / 2 < ledger.read_coverage()[0].view.clean_s["tor-0-1"] < 20 + watched_s

@@ -55,11 +55,11 @@ def encode_coverage(coverage: Coverage) -> bytes:
     reasons, floors = coverage.reasons.astype(np.uint8).tobytes(), coverage.floors.astype("<f4").tobytes()
     notices = [notice.model_dump() for notice in coverage.notices]
     tallies, date = (coverage.rechecks, coverage.peers), (coverage.after_revision, coverage.after_s)
-    return _pack(reasons, floors, notices, coverage.nodes, *tallies, coverage.topology, *date)
+    return _pack(reasons, floors, notices, coverage.nodes, *tallies, coverage.topology, *date, coverage.clean_s)
 
 
 def decode_coverage(data: bytes) -> Coverage:
-    reasons, floors, notices, nodes, rechecks, peers, topology, *date = _unpack(data)
+    reasons, floors, notices, nodes, rechecks, peers, topology, *rest = _unpack(data)
     return Coverage(
         np.frombuffer(reasons, np.uint8),
         np.frombuffer(floors, "<f4"),
@@ -68,5 +68,5 @@ def decode_coverage(data: bytes) -> Coverage:
         {switch: Tally(*counts) for switch, counts in rechecks.items()},
         Tally(*peers),
         topology,
-        *date,
+        *rest,
     )

@@ -45,12 +45,13 @@ class Localizer:
         self.counters: Counter[str] = Counter()
         self._book = AlertBook(notary, self._alert_changed)
         self._handed_over: dict[int, tuple[float, float]] = {}  # for each switch: when told, and when it last lost
-        self._random, self._publisher = Random(0), Publisher(post, clerk)
+        self._random, self._clerk = Random(0), clerk
         self._now = self._surveyed_at = self._rechecked_at = 0.0
         self._start_afresh()
 
     def _start_afresh(self) -> None:
         """After a pause, or a spell out of use, what was known may be false by now."""
+        self._publisher = Publisher(self._post, self._clerk)  # its first view is refused, which fetches the last one
         self._mirrors = Mirrors(self._site.fabric)
         self._surveyor = Surveyor(self._site, self._mirrors)
         self._detective = Detective(
@@ -70,7 +71,7 @@ class Localizer:
             self._start_afresh()
         for _, message in letters:
             if isinstance(message, messages.Handover):
-                self._handed_over |= {switch: (now, now - clean_s) for switch, clean_s in message.clean_s}
+                self._take_over(message.clean_s, now)
         if not active:
             return now + SURVEY_S
         if self._active_since == np.inf:
@@ -80,6 +81,8 @@ class Localizer:
         behind = self._detective.work(now)
         self._book.tick(now)
         if predecessor := self._publisher.refused_for(now):
+            number = self._site.fabric.number
+            self._take_over([(number[name], s) for name, s in predecessor.clean_s.items() if name in number], now)
             self._surveyor.inherit(predecessor, now)
             self._publish(now)
         if now - self._surveyed_at >= SURVEY_S:
@@ -138,6 +141,10 @@ class Localizer:
         elif switch not in culprits or not culprits[switch].recheck:
             culprits[switch] = replace(Culprit.of_alert(self._site.fabric, event, self._now), inherited=True)
             self._detective.dossier.close(switch, culprits[switch].share)
+
+    def _take_over(self, clean_s: list[tuple[int, float]], now: float) -> None:
+        """Clean spells go on from where they were. The time in which nobody watched does not count."""
+        self._handed_over |= {switch: (now, now - seconds) for switch, seconds in clean_s}
 
     def _hand_over(self, now: float) -> None:
         culprits = self._detective.culprits
@@ -218,16 +225,18 @@ class Localizer:
             alerted = [culprit.switch for culprit in culprits if culprit.recheck]
             unseen = [culprit.switch for culprit in culprits if not culprit.recheck]
             coverage = self._surveyor.report(alerted, unseen, self._in_maintenance(), nodes, now)
-            self._publisher.publish(self._with_tallies(coverage), now)
+            self._publisher.publish(self._with_tallies(coverage, now), now)
 
     def _in_maintenance(self) -> list[int]:
         number = self._site.fabric.number
         return [number[name] for name in self._book.in_maintenance if name in number]
 
-    def _with_tallies(self, coverage: Coverage) -> Coverage:
+    def _with_tallies(self, coverage: Coverage, now: float) -> Coverage:
         culprits, names = self._detective.culprits, self._site.fabric.names
         rechecks = {names[c.switch]: Tally(c.rechecks_lost, c.rechecked) for c in culprits.values() if c.recheck}
-        return replace(coverage, rechecks=rechecks, peers=self._detective.dossier.tally_without(list(culprits)))
+        clean_s = {names[c.switch]: now - c.losing_at for c in culprits.values() if c.recheck}
+        peers = self._detective.dossier.tally_without(list(culprits))
+        return replace(coverage, rechecks=rechecks, peers=peers, clean_s=clean_s)
 
     def _advise(self, now: float) -> None:
         if not self._in_charge:
