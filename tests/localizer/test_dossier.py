@@ -46,6 +46,5 @@ def test_no_spine_is_named_for_loss_that_two_bad_leaves_fit_as_well() -> None:
     inquiry = dossier.inquiry(Symptom.LOSS, OTHER_SPINE, set(), 0.0)
     assert inquiry
     score, faults = inquiry.explain()
-    at_fault = {inquiry.theory(fault).switch for fault in faults}
     assert inquiry.explain(~inquiry.about(OTHER_SPINE))[0] > score - 1
-    assert not any(decide(FABRIC, inquiry, score, fault, at_fault, Thresholds()) for fault in faults)
+    assert not any(decide(FABRIC, inquiry, score, fault, faults, Thresholds()) for fault in faults)

@@ -12,7 +12,7 @@ app = typer.Typer()
 
 PROBLEMS_SHOWN = 20
 
-Campaign = StrEnum("Campaign", "quiet whisper rates stalled loud mixed innocent flicker")
+Campaign = StrEnum("Campaign", "quiet whisper rates huddle murmur stalled loud mixed innocent flicker")
 
 
 @app.command(rich_help_panel=PANEL)

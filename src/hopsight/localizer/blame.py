@@ -22,6 +22,7 @@ PENALTIES = np.array([7.0, 7.0, 7.0, 7.0, 9.0, 9.0, 12.0, 12.0])
 LARGE_PENALTY, LARGE_BYTES = 1.0, 256
 SHARES = np.array([1e-4, 2.2e-4, 4.7e-4, 1e-3, 2.2e-3, 4.7e-3, 0.01, 0.03, 0.1, 0.3, 0.6, 1.0])
 MOST_FAULTS = 8
+WORTH_REFINING, REFINEMENTS = 30.0, 2  # more gain than any alert needs, so that no false one is made likelier
 OVERTAKEN = 0.5  # of its gain, when later faults have taken the rest
 TRAITS = len(PENALTIES)
 VALUES = 1 << 26  # room for any switch or NIC in a packed theory
@@ -93,8 +94,8 @@ class Inquiry:
         table, self.weights = tabulate(
             np.concatenate(keys), np.concatenate(weights), owners, np.array(sorted(suspects)), len(clues)
         )
-        self._table = table
-        self.exposures = exposure(table, np.array([clue.at for clue in clues]))
+        self._table, self._exposure, self._times = table, exposure, np.array([clue.at for clue in clues])
+        self.exposures = exposure(table, self._times)
         if clues[0].symptom is Symptom.DEAD_FLOW:  # these are not among the crossings
             self.exposures += np.cumsum(self.weights[:, ::-1], axis=1)[:, ::-1]
         np.maximum(self.exposures, 1.0, out=self.exposures)
@@ -129,6 +130,30 @@ class Inquiry:
                 return without if without[0] > score else (score, faults)
         return score, faults
 
+    def explain_beside(self, kept: list[Fault], allowed: np.ndarray, most: int = MOST_FAULTS) -> float:
+        """The best net gain of an explanation that has those faults, and may add allowed ones."""
+        rates, penalty = self.innocent + sum(map(self.rates, kept)), np.where(allowed, self.penalty, np.inf)
+        cost = sum(one.share * self.exposures[one.theory, one.since] + self.penalty[one.theory] for one in kept)
+        added, _ = best_explanation(self.weights, self.exposures, self._counts, rates, penalty, self._shares, most)
+        return float(self._counts @ np.log(rates / self.innocent) - cost + added)
+
+    def explain_jointly(self, rows: list[int], penalties: np.ndarray, allowed: np.ndarray) -> float:
+        """The best net gain if the first two of `rows` may also count as one theory, or the first three, and so on."""
+        weights, exposures = (
+            np.vstack([table, table[rows].cumsum(axis=0)]) for table in (self.weights, self.exposures)
+        )
+        penalty = np.concatenate([np.where(allowed, self.penalty, np.inf), penalties])
+        return best_explanation(weights, exposures, self._counts, self.innocent, penalty, self._shares, MOST_FAULTS)[0]
+
+    def explain_either_way(self, levels: np.ndarray, allowed: np.ndarray | bool = True) -> tuple[float, list[Fault]]:
+        """The first pick is whatever takes in most clues, and once it is made its neighbours gain too little to be
+        picked, even if together they fit better. So the search is also made without its level of the fabric."""
+        score, faults = self.explain(allowed)
+        if not faults:
+            return score, faults
+        without = self.explain(allowed & (levels[self.switch] != levels[self.switch[faults[0].theory]]))
+        return without if without[0] > score else (score, faults)
+
     def strongest(self, allowed: np.ndarray) -> Fault | None:
         """The one theory with the most gain, however far from certain."""
         return next(iter(self.explain(allowed, self.tie_breaks, most=1)[1]), None)
@@ -138,6 +163,17 @@ class Inquiry:
         rates, penalty = self.innocent + self.rates(fault), np.where(allowed, 0.0, np.inf)
         gain, chosen = best_explanation(self.weights, self.exposures, self._counts, rates, penalty, self._shares, 1)
         return gain, chosen[:, 1].sum()
+
+    def gain_by_ending(self, fault: Fault) -> float:
+        """How much better it would fit if it had stopped just after one of its clues, and was heavier until then."""
+        after = self._exposure(self._table[[fault.theory]], np.nextafter(self._times, np.inf))[0]
+        crossed = np.maximum(self.exposures[fault.theory, fault.since] - after, 1.0)
+        caused, gains = (
+            np.cumsum(self._counts * each)[np.searchsorted(self._times, self._times, side="right") - 1]
+            for each in (self.certainty(fault), np.log1p(self.rates(fault) / self.innocent))
+        )
+        ended = gains + caused * (np.log(np.maximum(caused, 1e-9) / (crossed * fault.share)) - 1)
+        return float(ended[fault.since :].max() - gains[-1] + fault.share * self.exposures[fault.theory, fault.since])
 
     def about(self, switch: int) -> np.ndarray:
         return self.switch == switch
@@ -186,6 +222,18 @@ def _best_fit(weights, exposures, counts, rates, shares, totals):
                 totals[at] += counts[clue] * np.log1p(share * weights[clue] / rates[clue])
                 if totals[at] - share * exposures[clue] > best:
                     best, best_share, best_since = totals[at] - share * exposures[clue], share, clue
+    if best < WORTH_REFINING:
+        return best, best_share, best_since
+    # Over hundreds of drops, the gap to the nearest of `shares` would outweigh the margin between two switches.
+    for _ in range(REFINEMENTS):
+        caused = 0.0
+        for clue in range(best_since, len(counts)):
+            caused += counts[clue] * best_share * weights[clue] / (best_share * weights[clue] + rates[clue])
+        best_share = min(max(caused / exposures[best_since], shares[0]), 1.0)
+    best = -best_share * exposures[best_since]
+    for clue in range(best_since, len(counts)):
+        if weights[clue] > 0:
+            best += counts[clue] * np.log1p(best_share * weights[clue] / rates[clue])
     return best, best_share, best_since
 
 

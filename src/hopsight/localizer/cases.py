@@ -123,7 +123,9 @@ class Cases:
         probes = SHORTEST_ROUND if dead else round_length(share)
         bursts = [] if dead else [Burst(clue.path.trail.flow, probes, True, tag)]
         if dead or sum(each.count for each in clues) > 1:
-            others = cross_checks(self._fabric, clue, switch, self._random)
+            elsewhere = [each for each in clues if each.likely != clue.likely and not dead]
+            checked = [clue, *elsewhere[-1:]]  # two neighbours in one round, since a huddle of them must be ruled out
+            others = [flow for each in checked for flow in cross_checks(self._fabric, each, switch, self._random)]
             bursts += [Burst(flow, max(SHORTEST_ROUND, probes // 2), True, tag) for flow in others]
         return [b._replace(probes=min(rounds * b.probes, LONGEST_ROUND)) if b.flow.nic >= 0 else b for b in bursts]
 

@@ -8,6 +8,7 @@ ROWS = 1 << 19  # only the part in use takes memory
 # A row's columns. PROBES and FLOWS are pairs: before and after the switch's ingress copy.
 SWITCH, PROBES, FLOWS, OUTWARD, LARGE, TRAITS = 0, 1, 3, 5, 6, 7
 COLUMNS = TRAITS + 8
+ENDS = TRAITS + 6  # also a pair: the last two traits are where the probes came from, and where they went
 SIDE, TRAIT, VALUE, LARGE_ONLY = range(1, 5)  # a theory's columns after its SWITCH, as in blame.Theory
 BUCKETS = 64
 
@@ -32,6 +33,11 @@ class Crossings:
         start, stop = first % ROWS, first % ROWS + self.written - first
         self._age_s[start:stop] = self._age_s[: max(0, stop - ROWS)] = age_s
 
+    def strike_out(self, switch: int, neighbours: list[int]) -> None:
+        """Forgets the probes that they have had from the switch, or were about to hand to it."""
+        oldest = max(0, self.written - ROWS)
+        _strike_out(switch, np.array(neighbours, np.int64), oldest, self._rows, self._earlier, self._newest)
+
     @property
     def complete_since(self) -> float:
         """With half of the ring to spare, for what is added before anyone asks again."""
@@ -55,6 +61,16 @@ def _append(new, now, written, rows, at, earlier, newest, probes):
         at[slot], earlier[slot], newest[switch] = now, newest[switch], written
         probes[switch] += row[PROBES + 1]
         written += 1
+
+
+@kernel
+def _strike_out(switch, neighbours, oldest, rows, earlier, newest):
+    for following in newest[neighbours]:
+        while following >= oldest:
+            slot, following = following % ROWS, earlier[following % ROWS]
+            for side in range(2):
+                if rows[slot, ENDS + side] == switch:
+                    rows[slot, PROBES + side] = 0
 
 
 @kernel

@@ -10,6 +10,7 @@ from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
 from hopsight.localizer.dossier import Dossier
 from hopsight.localizer.doubts import before_the_dark
+from hopsight.localizer.huddles import margin_over_huddles, rivals_of
 from hopsight.localizer.kinds import PATIENCE_S, kind_of
 from hopsight.localizer.last_hops import LastHops
 from hopsight.localizer.mirrors import Mirrors
@@ -112,20 +113,21 @@ class Detective:
                 break
             symptom, switch = key = next(iter(self._due))
             del self._due[key]
-            killing = [culprit for culprit in self.culprits.values() if culprit.kills]
-            if inquiry := self.dossier.inquiry(symptom, switch, killing, now):
+            if inquiry := self.dossier.inquiry(symptom, switch, self._killing(), now):
                 self._weigh(inquiry, symptom, switch, now)
         return bool(self._due)
 
+    def _killing(self) -> list[Culprit]:
+        return [culprit for culprit in self.culprits.values() if culprit.kills]
+
     def _weigh(self, inquiry: Inquiry, symptom: Symptom, switch: int, now: float) -> None:
         near = {switch}.union(*(clue.likely for clue in inquiry.clues if switch in clue.likely and not clue.is_closed))
-        score, faults = inquiry.explain()
-        at_fault = {inquiry.theory(fault).switch for fault in faults}
-        faults = [fault for fault in faults if inquiry.theory(fault).switch in near]
+        score, explanation = inquiry.explain_either_way(self._fabric.level)
+        faults = [fault for fault in explanation if inquiry.theory(fault).switch in near]
         for fault in faults:
             self.dossier.set_aside(inquiry.caused_by(fault))
-            finding = decide(self._fabric, inquiry, score, fault, at_fault, self._thresholds)
-            if finding and self._settle(finding, now):
+            finding = decide(self._fabric, inquiry, score, fault, explanation, self._thresholds, self.culprits)
+            if finding and self._beats_huddles(finding, now) and self._settle(finding, now):
                 self._due[symptom, switch] = None  # what is left is weighed afresh
                 return
         if not faults and (hunch := inquiry.strongest(inquiry.about(switch))):
@@ -133,6 +135,16 @@ class Detective:
         for fault in faults:
             self._cases.pursue(inquiry, fault, self.dossier.background(), now)
             self._due.pop((symptom, inquiry.theory(fault).switch), None)
+
+    def _beats_huddles(self, finding: Finding, now: float) -> bool:
+        switch, rivals = finding.switch, rivals_of(finding.switch, finding.clues)
+        if finding.peer is not None or len(rivals) < 2:
+            return True
+        if finding.seems_over:
+            return False  # and clean probes since then have cleared whoever was crossed most
+        inquiry = self.dossier.inquiry(finding.symptom, switch, self._killing(), now, also=rivals)
+        margin = margin_over_huddles(self._fabric, inquiry, switch, set(self.culprits)) if inquiry else 0.0
+        return margin >= self._thresholds.switch
 
     def _settle(self, finding: Finding, now: float) -> bool:
         """Names the switch if it was in view, and otherwise only remembers that the loss is there."""

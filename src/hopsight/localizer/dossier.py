@@ -1,6 +1,7 @@
 """Recent evidence, filed by switch: the clues, and the probes that crossed unharmed."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import replace
 from functools import partial
 
@@ -32,6 +33,7 @@ class Dossier:
         self._fabric, self._mirrors, self.traits = fabric, mirrors, trait_reader(fabric)
         self.crossings = Crossings(len(fabric))
         self._clues: defaultdict[int, list[Clue]] = defaultdict(list)
+        self._whole_since = np.full(len(fabric), -np.inf)  # older clues have been pushed out of each file
         self._lost, self._crossed = np.zeros(len(fabric)), self.crossings.probes
         self._numbered, self._false_skips = np.zeros((2, len(fabric)))
         self._background, self._dead_end_at = PRIOR_LOSS, np.full(len(fabric), -np.inf)
@@ -97,7 +99,8 @@ class Dossier:
                 clue.places = [place for place in clue.places if place.number not in shadow]
             for switch in clue.possible:
                 self._clues[switch].append(clue)
-                del self._clues[switch][:-MOST_CLUES]
+                if len(self._clues[switch]) > MOST_CLUES:
+                    self._whole_since[switch] = max(self._whole_since[switch], self._clues[switch].pop(0).at)
             if clue.symptom is Symptom.LOSS and clue.innocent < CLEAR_CUT:
                 self._lost[path.hops[clue.places[0].hop].switch] += clue.count
                 clue.is_background = True
@@ -117,23 +120,35 @@ class Dossier:
                 self._lost[first] = max(0.0, self._lost[first] - clue.count)
 
     def close(self, switch: int, share: float) -> None:
-        """The switch is found to be at fault: its clues are explained."""
-        clues = {id(clue): clue for clue in self._clues.pop(switch, [])}
+        """The switch is found to be at fault. What happened on its links says nothing more of their other ends, for
+        or against, so both the clues and the crossings go. Either alone would tilt the scales."""
+        neighbours = [*self._fabric.above[switch], *self._fabric.below[switch]]
+        self.crossings.strike_out(switch, neighbours)
         # Its own file keeps only the newest. Older ones, left with its neighbours, would accuse it again and again.
-        for neighbour in (*self._fabric.above[switch], *self._fabric.below[switch]):
-            clues |= {id(clue): clue for clue in self._clues.get(neighbour, ()) if switch in clue.switches()}
-        for clue in clues.values():
-            if switch not in clue.switches():
-                clue.innocent += share * sum(p.weight for p in clue.places if clue.path.hops[p.hop].switch == switch)
-                continue
+        clues = {id(clue): clue for near in (switch, *neighbours) for clue in self._clues.get(near, ())}
+        self._clues.pop(switch, None)
+        gone = {number for number, clue in clues.items() if not self._outlives(clue, switch, share)}
+        for other in set().union(*(clues[number].possible for number in gone)) & self._clues.keys():
+            self._clues[other] = [clue for clue in self._clues[other] if id(clue) not in gone]
+
+    def _outlives(self, clue: Clue, switch: int, share: float) -> bool:
+        """Reads a clue anew, now that the switch is known to be at fault. False if nothing is left of it."""
+        hops, is_its = clue.path.hops, switch in clue.switches()
+        kept = [p for p in clue.places if switch != (hops[p.hop].source, hops[p.hop].following)[p.side]]
+        if is_its:
             self.set_aside([clue])
-            if clue.symptom is Symptom.LOSS:
-                # Its burst's crossings stay on file. Without it they would clear a neighbour that is at fault too.
-                # At a rate no less than its own it can accuse nobody.
-                clue.innocent, clue.is_closed = max(clue.innocent, clue.found.probes / clue.path.trail.sent), True
-                continue
-            for other in clue.switches(NEGLIGIBLE) & self._clues.keys():
-                self._clues[other] = [kept for kept in self._clues[other] if kept is not clue]
+        if clue.symptom is not Symptom.LOSS and is_its:
+            return False
+        if clue.symptom is Symptom.DEAD_FLOW:
+            return True
+        if kept[:1] != clue.places[:1] or hops[kept[0].hop].switch == switch:
+            return False
+        if is_its:  # its crossings further back stay on file. At a rate no less than its own it can accuse nobody
+            clue.innocent, clue.is_closed = max(clue.innocent, clue.found.probes / clue.path.trail.sent), True
+        else:
+            clue.innocent += share * sum(p.weight for p in clue.places if hops[p.hop].switch == switch)
+        clue.places, clue.support = kept, None
+        return True
 
     def age(self, now: float, seconds: float) -> None:
         oldest = max(now - MEMORY_S, self.crossings.complete_since)
@@ -160,9 +175,12 @@ class Dossier:
     def tally_without(self, switches: list[int]) -> Tally:
         return Tally(*(float(np.delete(counts, switches).sum()) for counts in (self._lost, self._crossed)))
 
-    def inquiry(self, symptom: Symptom, switch: int, killing: list[Culprit], now: float) -> Inquiry | None:
-        """Everything that bears on a switch, on those that could be blamed instead, and on their own rivals."""
-        suspects, clues, newest = {switch}, dict[int, Clue](), {switch}
+    def inquiry(
+        self, symptom: Symptom, switch: int, killing: list[Culprit], now: float, also: Iterable[int] = ()
+    ) -> Inquiry | None:
+        """Everything that bears on a switch, on those that could be blamed instead, and on their own rivals.
+        It takes in `also` even if no one of them could be blamed alone."""
+        suspects, clues, newest = {switch, *also}, dict[int, Clue](), {switch, *also}
         for ring in range(3):
             for suspect in newest:
                 for clue in self._clues.get(suspect, ()):
@@ -172,10 +190,10 @@ class Dossier:
             if not (newest := {rival for rival in rivals if self._could_be_blamed(symptom, rival)}):
                 break
             suspects |= newest
-        if not clues:
-            return None
-        own = sorted(clues.values(), key=lambda clue: (switch in clue.likely, clue.at))[-2 * MOST_CLUES :]
-        return self._inquiry(symptom, sorted(own, key=lambda clue: clue.at), suspects, self.background())
+        # Where one suspect's older clues are gone, the crossings that they came with would seem to clear it.
+        since = self._whole_since[list(suspects)].max()
+        kept = sorted((clue for clue in clues.values() if clue.at >= since), key=lambda clue: clue.at)
+        return self._inquiry(symptom, kept[-2 * MOST_CLUES :], suspects, self.background()) if kept else None
 
     def _could_be_blamed(self, symptom: Symptom, switch: int) -> bool:
         """A theory gains most with no other beside it. If even so none of a switch's pays its penalty, it is in no

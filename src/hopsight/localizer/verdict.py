@@ -1,5 +1,6 @@
 """When an explanation is good enough to wake someone, and how much of its detail may be claimed."""
 
+from collections.abc import Container
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import product
@@ -26,6 +27,7 @@ class Thresholds:
 LEAST_PROBES, SURE = 3, 0.9
 LINK_SIGHTINGS, STALLED_SIGHTINGS = 3, 7  # rounds that showed the loss
 FRESH_S, LIGHTER = 1.0, 5  # loss that is this recent, and at most this many times lighter, is still happening
+ENDED = 5.0  # log odds
 RECENT_S = 7.0  # as long as the last look at a burst to stalled hosts may take
 
 
@@ -94,6 +96,13 @@ class Finding:
         """Whether every clue would fit some one neighbour too, which only its clean crossings have cleared."""
         return len(self.ends) > 1
 
+    @property
+    def seems_over(self) -> bool:
+        """The clues of a burst to slow hosts are dated by its first look, so they always seem to have stopped."""
+        trail = self.clues[-1].path.trail
+        is_prompt = trail.flow.nic < 0 or not trail.burst_id
+        return self.symptom is Symptom.LOSS and is_prompt and self.inquiry.gain_by_ending(self.fault) > ENDED
+
     def is_news(self, now: float) -> bool:
         """Whether enough of what may be shown is recent, and from more than one burst. A theory has a start but no
         end, so one stray drop could otherwise revive a fault that is long over."""
@@ -119,13 +128,27 @@ class Finding:
 
 
 def decide(
-    fabric: Fabric, inquiry: Inquiry, score: float, fault: Fault, at_fault: set[int], thresholds: Thresholds
+    fabric: Fabric,
+    inquiry: Inquiry,
+    score: float,
+    fault: Fault,
+    faults: list[Fault],
+    thresholds: Thresholds,
+    known: Container[int] = (),
 ) -> Finding | None:
-    """A fault of the best explanation stands if it is strong, and no explanation without its switch comes close.
-    `at_fault` has every switch of that explanation."""
+    """One of the best explanation's `faults` stands if it is strong, and none without its switch comes close.
+    The `known` switches were found at fault earlier."""
+    at_fault = {inquiry.theory(each).switch for each in faults}
 
     def worth(theories: np.ndarray) -> float:
-        return score - inquiry.explain(~theories)[0]
+        """A search from nothing may go astray at its first pick, so one also starts from the other faults."""
+        kept = [each for each in faults if not theories[each.theory]]
+        afresh, _ = inquiry.explain_either_way(fabric.level, ~theories)
+        return score - max(afresh, inquiry.explain_beside(kept, ~theories))
+
+    def as_one_theory(end: int, allowed: np.ndarray | bool = True) -> float:
+        elsewhere = [each for each in faults if inquiry.theory(each).switch not in ends]
+        return inquiry.explain_beside(elsewhere, inquiry.about(end) & allowed, most=1)
 
     def chip_of(switch: int, chip: int | None) -> int | None:
         ports = [peer for peer, its in fabric.chips.get(switch, {}).items() if its == chip]
@@ -145,11 +168,9 @@ def decide(
     if not clues or any(end in at_fault or not inquiry.about(end).any() for end in ends - {switch}):
         return None
     margin = worth(inquiry.about(switch))
-    # With hundreds of drops, two theories together fit the share better than one. A rival must not pay twice for that.
+    # With hundreds of drops, two theories together fit better than one. A rival must not pay twice for that.
     for end in ends - {switch} if margin >= thresholds.switch else ():
-        others = np.isin(inquiry.switch, list(at_fault - {switch}))  # or the rival would gain by their clues too
-        own, rival = (inquiry.explain(inquiry.about(one) | others, most=len(at_fault))[0] for one in (switch, end))
-        margin = min(margin, own - rival)
+        margin = min(margin, as_one_theory(switch) - as_one_theory(end))
     if margin >= thresholds.switch:
         on_link = trait >= blame.PORT_IN and value >= 0 and worth(inquiry.port_to(switch, value)) >= thresholds.detail
         chip = fabric.chips.get(switch, {}).get(value) if trait >= blame.PORT_IN else value
@@ -162,9 +183,7 @@ def decide(
     if len(ends) != 2 or sightings < LINK_SIGHTINGS:
         return None
     wider = inquiry.trait < blame.PORT_IN
-    peer, switch = sorted(
-        ends, key=lambda end: inquiry.explain(inquiry.about(end) & wider, inquiry.tie_breaks, most=1)[0]
-    )
+    peer, switch = sorted(ends, key=lambda end: as_one_theory(end, wider) + thresholds.detail * (end in known))
     narrow = (inquiry.about(switch) | inquiry.about(peer)) & (inquiry.trait >= blame.CHIP_IN)
     is_narrow = worth(narrow) >= thresholds.detail
     if sightings < STALLED_SIGHTINGS and not is_narrow:

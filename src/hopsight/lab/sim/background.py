@@ -1,7 +1,7 @@
 """A whole fleet with nothing wrong, as counts: the production detective reads made-up trails, and no packet moves.
 
-Background loss makes probers send marked bursts at random racks. What the detective orders is answered too,
-out of the same allowance.
+Background loss makes probers send marked bursts at random racks. What the detective orders is answered too.
+Both are paid for from the probers' own kind of purse, which has an allowance for each.
 """
 
 import math
@@ -21,9 +21,8 @@ from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.verdict import Thresholds
 from hopsight.messages import Break, MirrorHealth, Order, Trail
 from hopsight.plan import LOWEST_PORT, Burst, Flow
-from hopsight.prober.allowance import Allowance
 from hopsight.prober.leads import CONFIRM_DROPS, EVIDENCE_DROPS
-from hopsight.prober.purse import ORDINARY, URGENT
+from hopsight.prober.purse import CONFIRMED, ORDINARY, URGENT, Purse
 from hopsight.prober.pursuit import SIBLINGS
 from hopsight.site import Site
 from hopsight.topology.routes import climb
@@ -66,7 +65,7 @@ class Background:
         self._site, self._weather = site, weather
         self._random, self._chance = Random(seed), np.random.default_rng(seed)
         self._orders: deque[tuple[int, Burst]] = deque()
-        self._allowance = Allowance(site.rates.marked_focus, 1.0)
+        self._purse = Purse(site.rates, probers=1)
         self.counts: Counter[str] = Counter()
         mirrors, everyone = Mirrors(site.fabric), np.ones(len(site.fabric), np.uint32)
         mirrors.count("analyzer", MirrorHealth(everyone, everyone, 0 * everyone, {}), 0.0)
@@ -79,8 +78,8 @@ class Background:
         for step in range(round(seconds / STEP_S)):
             now, bursts = step * STEP_S, [self._orders.popleft() for _ in range(len(self._orders))]
             for _ in range(self._chance.poisson(self._weather.leads_per_s * STEP_S)):
-                bursts += self._lead() if self._allowance.spend(sum(LEAD_BURSTS), ORDINARY) else []
-            self._allowance.refill(now + STEP_S)
+                bursts += self._lead()
+            self._purse.refill(now + STEP_S, pace=1.0)
             for prober, burst in bursts:
                 self._detective.read([self._trail(prober, burst)], now)
             while self._detective.work(now):
@@ -92,9 +91,9 @@ class Background:
         return self.counts
 
     def _order(self, prober: int, order: Order) -> None:
-        if self._allowance.spend(probes := sum(burst.probes for burst in order.bursts), URGENT):
+        if self._purse.pay(order.bursts, ORDINARY if order.dragging else URGENT, ordered=True):
             self._orders += [(prober, burst) for burst in order.bursts]
-            self.counts.update(ordered_bursts=len(order.bursts), ordered_probes=probes)
+            self.counts.update(ordered_bursts=len(order.bursts), ordered_probes=sum(b.probes for b in order.bursts))
 
     def _accuse(self, *_: object) -> None:
         self.counts["alarms"] += 1
@@ -103,11 +102,14 @@ class Background:
         fabric, random = self._site.fabric, self._random
         rack, prober = random.randrange(len(fabric.rack_start) - 1), random.randrange(len(fabric.prober_names))
         nics = fabric.rack_start[rack : rack + 2].tolist()
-        self.counts["leads"] += 1
-        return [
-            (prober, Burst(Flow(random.randrange(LOWEST_PORT, 65536), ID_BYTES, random.randrange(*nics)), probes))
+        bursts = [
+            Burst(Flow(random.randrange(LOWEST_PORT, 65536), ID_BYTES, random.randrange(*nics)), probes)
             for probes in LEAD_BURSTS
         ]
+        if not self._purse.pay(bursts, CONFIRMED):
+            return []
+        self.counts["leads"] += 1
+        return [(prober, burst) for burst in bursts]
 
     def _path(self, flow: Flow) -> tuple[list[int], int]:
         """The switches out and back, the same each time for one flow, and how many are on the way out."""

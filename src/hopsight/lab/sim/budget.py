@@ -124,7 +124,8 @@ class _Cases:
         if (by_the_way and state.drops == 1) or not is_worth_pursuing(gain, share, self._background, self._thresholds):
             return self._visit_chance, Round(0, self._visit, self._visit)
         probes = round_length(share)
-        beside = VARIANTS * probes / 2 * (state.drops > 1 and self._suspect.has_rival) + self._passing
+        checked = (1 + state.alone) * (state.drops > 1 and self._suspect.has_rival)  # boundaries
+        beside = checked * VARIANTS * probes / 2 + self._passing
         return 1.0, Round(probes, beside, (probes + beside) if self._suspect.is_tor else self._passing)
 
     def _after(self, state: State, sent: Round) -> Iterator[tuple[State, float]]:

@@ -11,7 +11,7 @@ from hopsight.lab.sim import draws
 from hopsight.lab.sim.draws import draw_fault, draw_switches
 
 OTHER_RATES = (0.0002, 0.0005, 0.002, 0.005, 0.01, 0.05, 0.2, 1.0)
-PROMISED_RATE, PROMISED_S, WHISPER_S = 0.001, 10, 90
+PROMISED_RATE, PROMISED_S, WHISPER_RATE, WHISPER_S = 0.001, 10, 0.0001, 90
 FLICKER_S = 20
 SURGE_AT_FAULT = 0.1  # how often a faulty ToR's own rack is surging
 
@@ -73,6 +73,31 @@ def stalled(seed: int) -> Scenario:
         surge = draws.draw_surge(random, tor, _moment(random, at - 5, at), PROMISED_S + 5)
         events += [fault, surge.model_copy(update={"share": 1.0})]
     return _scenario("stalled", seed, random, shape, events)
+
+
+def huddle(name: str, rate: float, within: float, seed: int) -> Scenario:
+    """Two to four neighbours of one sound switch lose packets on the way to or from it, so that one fault there
+    would explain them all. Half of the time its twin is at fault too, and hides the way round it."""
+    random = Random(f"{name} {seed}")
+    layout, side = Layout(shape := draws.draw_shape(random, largest=4)), list[str]()
+    while len(side) < 3:  # one of them stays sound, or nothing could tell the two explanations apart
+        sound = random.choice(layout.tiers[random.choice(["leaf", "leaf", "leaf", "tor", "spine", "border"])])
+        tier = tier_of(random.choice(layout.neighbours(sound)))
+        side = [switch for switch in layout.neighbours(sound) if tier_of(switch) == tier]
+    faulty = random.sample(side, random.randint(2, min(4, len(side) - 1)))
+    is_above, leaves_it = layout.number[sound] < layout.number[side[0]], random.random() < 0.6
+    direction = "down" if is_above == leaves_it else "up"
+
+    def fault(switch: str, at_far_end: bool) -> SwitchFault:
+        place = {"stage": "ingress", "eats_mirror": True} if at_far_end else {"stage": "egress"}
+        fields = {"switch": switch, "rate": rate, "direction": random.choice([direction, direction, "any"]), **place}
+        return draw_fault(random, shape, at=_moment(random, 1, 2), lasts=within, within=within, **fields)
+
+    events: list[Event] = [fault(switch, leaves_it) for switch in faulty]
+    twins = [switch for switch in layout.neighbours(side[0]) if tier_of(switch) == tier_of(sound) and switch != sound]
+    if twins and random.random() < 0.5:
+        events.append(fault(random.choice(twins), not leaves_it))
+    return _scenario(name, seed, random, shape, events)
 
 
 def _odd_fault(random: Random, shape: Shape, switch: str, at: float) -> SwitchFault:
@@ -175,8 +200,10 @@ def flicker(seed: int) -> Scenario:
 
 CAMPAIGNS: dict[str, Callable[[int], Scenario]] = {
     "quiet": partial(losses, "quiet", (PROMISED_RATE,), 24, 2.5),
-    "whisper": partial(losses, "whisper", (0.0001,), 6, 1.0),
+    "whisper": partial(losses, "whisper", (WHISPER_RATE,), 6, 1.0),
     "rates": partial(losses, "rates", OTHER_RATES, 12, 4.0),
+    "huddle": partial(huddle, "huddle", PROMISED_RATE, PROMISED_S),
+    "murmur": partial(huddle, "murmur", WHISPER_RATE, WHISPER_S),
     "stalled": stalled,
     "loud": loud,
     "mixed": mixed,
