@@ -21,7 +21,6 @@ from hopsight.plan import Burst, Flow
 from hopsight.records import Kind
 from hopsight.topology.fabric import Fabric
 
-STALE_S = 0.2  # a round that is older when it is summed up may have been overtaken by others
 LINGER_GAP_S, MOST_LINGERING = 3.5, 48  # between two lingering bursts of one flow; flows within that time
 LATE_COPY_LOOKS_S = (1.7,)
 
@@ -58,7 +57,7 @@ class Detective:
         self._last_hops.read([path for path in paths if not self._silence.has_seen(path)], now)
         first = self.dossier.crossings.written
         clues = sum(self._read(path, controls.get(path.tor, 1.0), now) for path in paths)
-        if age_s > STALE_S and not clues:  # or probes sent before a fault began would clear its switch
+        if not clues:  # or probes sent before a fault began would clear its switch
             self.dossier.crossings.backdate(first, age_s)
 
     def _read(self, path: Path, tor_miss_chance: float, now: float) -> int:
