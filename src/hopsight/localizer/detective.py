@@ -126,7 +126,7 @@ class Detective:
         for fault in faults:
             self.dossier.set_aside(inquiry.caused_by(fault))
             finding = decide(self._fabric, inquiry, score, fault, explanation, self._thresholds, self.culprits)
-            if finding and self._beats_huddles(finding, now) and self._settle(finding, now):
+            if finding and self._beats_its_rivals(finding, now) and self._settle(finding, now):
                 self._due[symptom, switch] = None  # what is left is weighed afresh
                 return
         if not faults and (hunch := inquiry.strongest(inquiry.about(switch))):
@@ -135,12 +135,12 @@ class Detective:
             self._cases.pursue(inquiry, fault, self.dossier.background(), now)
             self._due.pop((symptom, inquiry.theory(fault).switch), None)
 
-    def _beats_huddles(self, finding: Finding, now: float) -> bool:
+    def _beats_its_rivals(self, finding: Finding, now: float) -> bool:
         switch, rivals = finding.switch, rivals_of(finding.switch, finding.clues)
+        if rivals and finding.seems_over:
+            return False  # and clean probes since then have cleared whoever was crossed most
         if finding.peer is not None or len(rivals) < 2:
             return True
-        if finding.seems_over:
-            return False  # and clean probes since then have cleared whoever was crossed most
         inquiry = self.dossier.inquiry(finding.symptom, switch, self._killing(), now, also=rivals)
         margin = margin_over_huddles(self._fabric, inquiry, switch, set(self.culprits)) if inquiry else 0.0
         return margin >= self._thresholds.switch

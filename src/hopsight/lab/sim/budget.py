@@ -50,6 +50,7 @@ class State(NamedTuple):
     link: float
     crossings: float
     alone: bool  # some drop fits neither the rival, nor for a theory about both ways the one about one way
+    twice: bool = False  # more than one burst has lost a probe
 
 
 def alarms_per_s(fabric: Fabric, traffic: Traffic, thresholds: Thresholds) -> float:
@@ -92,18 +93,18 @@ class _Cases:
 
     def alarms_per_drop(self, first: Round, by_the_way: bool) -> float:
         states = {state: chance / state.drops for state, chance in self._after(State(1, 0, 0, False), first)}
-        alarms, needs_more = 0.0, self._suspect.has_rival  # one round's drops on one link name neither end
+        alarms = 0.0
         while states:
             later = defaultdict[State, float](float)
             for state, chance in states.items():
                 gain, share = _best_fit(state.drops, state.crossings, self._background)
-                if self._is_alarm(state.drops, gain, share) and (state.alone or not needs_more):
+                if state.twice and self._is_alarm(state.drops, gain, share):
                     alarms += chance * self._own_part(state, share)
                 elif gain > 0 and chance * math.exp(gain) > HOPELESS:
                     going_on, following = self._next_round(state, by_the_way)
                     for outcome, likelihood in self._after(state, following):
                         later[outcome] += chance * going_on * likelihood
-            states, needs_more = later, False
+            states = later
         return alarms
 
     def _own_part(self, state: State, share: float) -> float:
@@ -133,7 +134,9 @@ class _Cases:
         link, crossings = state.link + sent.link, GRAIN * round((state.crossings + plain + telling) / GRAIN)
         for (some, chance), (others, likelihood) in product(*(_poisson(self._loss * n) for n in (plain, telling))):
             alone = state.alone or others > 0
-            yield State(state.drops + some + others, 0 if alone else link, crossings, alone), chance * likelihood
+            twice = alone or state.twice or (some > 0 and state.crossings > 0)
+            drops = state.drops + some + others
+            yield State(drops, 0 if alone else link, crossings, alone, twice), chance * likelihood
 
 
 @cache
