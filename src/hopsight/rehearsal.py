@@ -74,7 +74,7 @@ def rehearse_analyzer() -> None:
 
 def rehearse_localizer() -> None:
     one, zero, crossings = np.ones(1), np.zeros(1, np.int64), Crossings(1)
-    crossings.add([], 0.0)
+    crossings.add([], 0.0, 0.0)
     crossings.strike_out(0, [0])
     crossings.exposure(np.zeros((1, 5), np.int64), one, PROBES, False)
     blame.tabulate(zero, one, zero, zero, 1)

@@ -16,8 +16,7 @@ def test_exposure_is_the_plain_sum_over_matching_crossings(column: int, outward_
     rows[:, [OUTWARD, LARGE]] %= 2
     ages_s = chance.choice([0, 0, 0.75, 30.25], 300)
     for second, row in enumerate(rows.tolist()):
-        crossings.add([tuple(row)], second)
-        crossings.backdate(second, ages_s[second])
+        crossings.add([tuple(row)], second, second - ages_s[second])
     theories, times = list(itertools.product(range(3), range(2), range(8), VALUES, range(2))), [0, 99.5, 299, 300]
 
     def plain(switch: int, side: int, trait: int, value: int, large_only: int, since: float) -> int:

@@ -101,6 +101,13 @@ def test_clean_probes_clear_no_tor_once_the_loss_has_stopped() -> None:
     assert not pod.weigh()
 
 
+def test_a_burst_sent_before_a_fault_began_does_not_clear_its_switch() -> None:
+    pod = Pod()
+    pod.send({LEAF: [100, None, None, None]}, rounds=2)
+    pod.detective.read([burst(LEAF, TORS[1], 0), burst(LEAF, TORS[2], 1)], pod.now, age_s=0.15)
+    assert not pod.weigh()
+
+
 def test_a_share_is_fitted_more_finely_than_those_that_are_tried() -> None:
     pod = Pod()
     pod.send({LEAF: [3, 3, 3, 3]}, rounds=10)

@@ -76,7 +76,8 @@ def _support(clue: Clue, traits: Callable[[Hop], tuple[int, ...]]) -> tuple[np.n
 
 
 class Inquiry:
-    """`clues` are oldest first. `exposure(theories, times)` gives, for rows with the fields of a Theory, how
+    """`clues` are in the order of their sending: a long burst may be overtaken, and its probes must not clear a
+    switch whose fault began after them. `exposure(theories, times)` gives, for rows with the fields of a Theory, how
     many matching probes or flows have crossed since each of those times."""
 
     def __init__(
@@ -94,7 +95,7 @@ class Inquiry:
         table, self.weights = tabulate(
             np.concatenate(keys), np.concatenate(weights), owners, np.array(sorted(suspects)), len(clues)
         )
-        self._table, self._exposure, self._times = table, exposure, np.array([clue.at for clue in clues])
+        self._table, self._exposure, self._times = table, exposure, np.array([clue.path.sent_at for clue in clues])
         self.exposures = exposure(table, self._times)
         if clues[0].symptom is Symptom.DEAD_FLOW:  # these are not among the crossings
             self.exposures += np.cumsum(self.weights[:, ::-1], axis=1)[:, ::-1]

@@ -63,8 +63,8 @@ class Reach(NamedTuple):
 class Path:
     """A trail's hops and mirror points."""
 
-    def __init__(self, fabric: Fabric, trail: Trail, is_dark: Callable[[int], bool]) -> None:
-        self.trail, self._outward = trail, trail.outward_hops
+    def __init__(self, fabric: Fabric, trail: Trail, is_dark: Callable[[int], bool], sent_at: float = 0.0) -> None:
+        self.trail, self.sent_at, self._outward = trail, sent_at, trail.outward_hops
         self.hops = _hops(fabric, trail, _fill_gaps(fabric, trail, is_dark))
         self.points = [
             point

@@ -18,20 +18,18 @@ class Crossings:
 
     def __init__(self, switches: int) -> None:
         self._rows, self._at = np.zeros((ROWS, COLUMNS), np.int32), np.zeros(ROWS)
-        self._age_s = np.zeros(ROWS, np.float32)  # how long before they were filed the probes crossed
+        self._sent_at = np.zeros(ROWS)  # `_at` is when they were filed, which only ever rises
         self._earlier, self._newest, self.written = np.zeros(ROWS, np.int64), np.full(switches, -1), 0
         self.probes = np.zeros(switches)  # through each switch; its reader lets these fade
 
-    def add(self, rows: list[tuple[int, ...]], now: float) -> None:
+    def add(self, rows: list[tuple[int, ...]], now: float, sent_at: float) -> None:
         new = np.array(rows, np.int32).reshape(-1, COLUMNS)
-        _append(new, now, self.written, self._rows, self._at, self._earlier, self._newest, self.probes)
+        _append(new, now, sent_at, self.written, *self._ring, self.probes)
         self.written += len(rows)
-        self.backdate(self.written - len(rows), 0.0)
 
-    def backdate(self, first: int, age_s: float) -> None:
-        """The rows added since `written` was `first`."""
-        start, stop = first % ROWS, first % ROWS + self.written - first
-        self._age_s[start:stop] = self._age_s[: max(0, stop - ROWS)] = age_s
+    @property
+    def _ring(self) -> tuple[np.ndarray, ...]:
+        return self._rows, self._at, self._sent_at, self._earlier, self._newest
 
     def strike_out(self, switch: int, neighbours: list[int]) -> None:
         """Forgets the probes that they have had from the switch, or were about to hand to it."""
@@ -44,21 +42,20 @@ class Crossings:
         return self._at[(self.written - ROWS // 2) % ROWS] if self.written > ROWS // 2 else -np.inf
 
     def exposure(self, theories: np.ndarray, times: np.ndarray, column: int, outward_only: bool) -> np.ndarray:
-        """For each theory, a column's sum over the crossings that match it, since each of the rising `times`."""
+        """For each theory, a column's sum over the crossings that match it, sent since each of the rising `times`."""
         sums = np.zeros((len(theories), len(times)))
         oldest = max(0, self.written - ROWS)
-        ring = self._rows, self._at, self._age_s, self._earlier, self._newest
-        _add_up(theories, times, column, outward_only, oldest, *ring, sums)
+        _add_up(theories, times, column, outward_only, oldest, *self._ring, sums)
         return sums
 
 
 @hot
-def _append(new, now, written, rows, at, earlier, newest, probes):
+def _append(new, now, sent, written, rows, at, sent_at, earlier, newest, probes):
     for row in new:
         slot, switch = written % ROWS, row[SWITCH]
         for column in range(COLUMNS):
             rows[slot, column] = row[column]
-        at[slot], earlier[slot], newest[switch] = now, newest[switch], written
+        at[slot], sent_at[slot], earlier[slot], newest[switch] = now, sent, newest[switch], written
         probes[switch] += row[PROBES + 1]
         written += 1
 
@@ -74,7 +71,7 @@ def _strike_out(switch, neighbours, oldest, rows, earlier, newest):
 
 
 @kernel
-def _add_up(theories, times, column, outward_only, oldest, rows, at, age_s, earlier, newest, sums):
+def _add_up(theories, times, column, outward_only, oldest, rows, at, sent_at, earlier, newest, sums):
     """A border has a hundred theories and much of the ring, so a run of one switch's theories shares one walk."""
     heads, behind = np.empty((COLUMNS - TRAITS, BUCKETS), np.int64), np.empty(len(theories), np.int64)
     counts, totals, stop = np.zeros((len(times), len(theories)), np.int64), np.zeros(len(theories), np.int64), 0
@@ -90,7 +87,7 @@ def _add_up(theories, times, column, outward_only, oldest, rows, at, age_s, earl
             while following >= oldest and at[following % ROWS] >= times[moment]:
                 slot, following = following % ROWS, earlier[following % ROWS]
                 after = moment  # the last of the times that is not later than the crossing
-                while age_s[slot] and after >= 0 and times[after] > at[slot] - age_s[slot]:
+                while after >= 0 and times[after] > sent_at[slot]:
                     after -= 1
                 if after >= 0 and rows[slot, OUTWARD] >= outward_only:
                     _count(rows, slot, column, theories, heads, behind, counts[after])

@@ -47,7 +47,7 @@ class Detective:
 
     def read(self, trails: list[Trail], now: float, age_s: float = 0.0) -> None:
         """The bursts of one round. They were sent side by side, so its tours show how the mirrors did meanwhile."""
-        paths = [Path(self._fabric, trail, self._mirrors.is_dark) for trail in trails]
+        paths = [Path(self._fabric, trail, self._mirrors.is_dark, now - age_s) for trail in trails]
         controls: dict[int, float] = {}
         for tour in (path for path in paths if path.trail.flow.nic < 0):
             for at, hop in enumerate(tour.hops):
@@ -55,13 +55,10 @@ class Detective:
                     controls[hop.switch] = max(controls.get(hop.switch, 0.0), tour.miss_chance(2 * at))
         self._mirrors.note_life(paths, now - age_s)
         self._last_hops.read([path for path in paths if not self._silence.has_seen(path)], now)
-        first = self.dossier.crossings.written
-        clues = sum(self._read(path, controls.get(path.tor, 1.0), now) for path in paths)
-        if not clues:  # or probes sent before a fault began would clear its switch
-            self.dossier.crossings.backdate(first, age_s)
+        for path in paths:
+            self._read(path, controls.get(path.tor, 1.0), now)
 
-    def _read(self, path: Path, tor_miss_chance: float, now: float) -> int:
-        """Returns how many clues it filed."""
+    def _read(self, path: Path, tor_miss_chance: float, now: float) -> None:
         trail = path.trail
         crossed = [self.culprits[switch] for switch in path.by_switch.keys() & self.culprits.keys()]
         if first_look := not self._silence.has_seen(path):
@@ -88,7 +85,6 @@ class Detective:
         self.dossier.file(path, news, blind, murky, now)
         if trail.tag and first_look:
             self._cases.came_back(trail, now)
-        return len(news)
 
     def _wait_for_late_copies(self, path: Path, now: float) -> None:
         """A burst that mattered, and was summed up before some switch's copies were in, is sent again to linger."""

@@ -93,14 +93,14 @@ class Dossier:
             if hop.switch >= 0 and (before or after):
                 counts = *counted[2 * at : 2 * at + 2], before > 0, after > 0
                 rows.append((hop.switch, *counts, hop.outward, large and hop.outward, *self.traits(hop)))
-        self.crossings.add(rows, now)
+        self.crossings.add(rows, now, path.sent_at)
         for clue in clues:
             if clue.symptom is Symptom.LOSS:  # with no crossings to set against it, a theory there would cost nothing
                 clue.places = [place for place in clue.places if place.number not in shadow]
             for switch in clue.possible:
                 self._clues[switch].append(clue)
                 if len(self._clues[switch]) > MOST_CLUES:
-                    self._whole_since[switch] = max(self._whole_since[switch], self._clues[switch].pop(0).at)
+                    self._whole_since[switch] = max(self._whole_since[switch], self._clues[switch].pop(0).path.sent_at)
             if clue.symptom is Symptom.LOSS and clue.innocent < CLEAR_CUT:
                 self._lost[path.hops[clue.places[0].hop].switch] += clue.count
                 clue.is_background = True
@@ -192,8 +192,8 @@ class Dossier:
             suspects |= newest
         # Where one suspect's older clues are gone, the crossings that they came with would seem to clear it.
         since = self._whole_since[list(suspects)].max()
-        kept = sorted((clue for clue in clues.values() if clue.at >= since), key=lambda clue: clue.at)
-        return self._inquiry(symptom, kept[-2 * MOST_CLUES :], suspects, self.background()) if kept else None
+        kept = [clue for clue in clues.values() if clue.path.sent_at >= since]
+        return self._inquiry(symptom, kept, suspects, self.background()) if kept else None
 
     def _could_be_blamed(self, symptom: Symptom, switch: int) -> bool:
         """A theory gains most with no other beside it. If even so none of a switch's pays its penalty, it is in no
@@ -210,6 +210,7 @@ class Dossier:
         return False
 
     def _inquiry(self, symptom: Symptom, clues: list[Clue], suspects: set[int], background: float) -> Inquiry:
+        clues = sorted(clues, key=lambda clue: clue.path.sent_at)[-2 * MOST_CLUES :]
         background *= symptom is Symptom.LOSS
         innocent = np.array([clue.innocent + background * clue.healthy_switches for clue in clues])
         column = FLOWS if symptom is Symptom.DEAD_FLOW else PROBES
