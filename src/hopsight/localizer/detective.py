@@ -40,7 +40,7 @@ class Detective:
         self.dossier, self.culprits = Dossier(fabric, mirrors), dict[int, Culprit]()
         self._cases = Cases(fabric, surveyor, self.culprits, order, thresholds)
         self._due: dict[tuple[Symptom, int], None] = {}  # to be weighed, in order of arrival
-        self._dying_since: dict[int, float] = {}
+        self._dying: dict[int, tuple[float, float]] = {}  # the oldest dead flow of this spell, and still on file
         self._lingering: dict[Flow, float] = {}
         self._silence = Silence(surveyor.promised_loss)
         self._last_hops = LastHops(mirrors, surveyor, order)
@@ -144,9 +144,12 @@ class Detective:
     def _settle(self, finding: Finding, now: float) -> bool:
         """Names the switch if it was in view, and otherwise only remembers that the loss is there."""
         switch, since, mirrors = finding.switch, finding.clues[0].at, self._mirrors
+        began, latest = self._dying.get(switch, (-math.inf, -math.inf))
         if finding.symptom is Symptom.DEAD_FLOW:
-            self._dying_since[switch] = since
-        elif now - self._dying_since.get(switch, -math.inf) < PATIENCE_S:
+            # A flood of dead flows pushes its own first clues out of the file.
+            began = min(began, since) if now - latest < 2 * PATIENCE_S else since
+            self._dying[switch] = began, since
+        elif now - latest < PATIENCE_S:
             return False  # a burst that was under way when the switch died looks like loss
         if finding.rests_on_clean_probes and not finding.is_still_happening(now):
             return False
@@ -169,7 +172,7 @@ class Detective:
             return False
         if not shown and any(clue.path.was_mirrored_by(switch) for clue in finding.clues):
             return False  # it is in view, and more evidence will come
-        if not (kind := kind_of(finding, mirrors, self._surveyor.carrying[switch], now)):
+        if not (kind := kind_of(finding, mirrors, self._surveyor.carrying[switch], began, now)):
             return False
         self._convict(finding, now)
         if shown:

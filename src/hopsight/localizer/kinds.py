@@ -12,11 +12,11 @@ PATIENCE_S = 1.5  # by then the probers' counts are all from after the fault beg
 LEAST_SPARED = 2
 
 
-def kind_of(finding: Finding, mirrors: Mirrors, carrying: bool, now: float) -> Kind | None:
-    """None while the probes that would tell are still to come."""
+def kind_of(finding: Finding, mirrors: Mirrors, carrying: bool, since: float, now: float) -> Kind | None:
+    """None while the probes that would tell are still to come. Flows have been dying `since`."""
     if finding.symptom is not Symptom.DEAD_FLOW:
         return "corruption" if finding.symptom is Symptom.CORRUPTION else "loss"
-    patient = now - finding.clues[0].at < PATIENCE_S
+    patient = now - since < PATIENCE_S
     if not mirrors.shown(finding.switch, max(finding.clues[0].at, now - PATIENCE_S)):
         if not carrying:
             return "down"

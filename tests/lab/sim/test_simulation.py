@@ -257,3 +257,8 @@ def test_a_quiet_fault_is_soon_found_below_one_that_kills_whole_flows(loud: dict
     loss = {"at": 4, "kind": "loss", "rate": 0.001, "direction": "up", "within": 4}
     scenario = scenario_of(loud | {"at": 0}, loss | quiet, duration=8, borders=3, spines_per_plane=3)
     assert not simulate(scenario).problems
+
+
+def test_a_tor_that_drops_all_for_its_hosts_is_named_though_its_clues_overflow_their_file() -> None:
+    fault = {"at": 1, "kind": "loss", "switch": "tor-1-2", "rate": 1, "direction": "down", "stage": "egress"}
+    assert not simulate(scenario_of(fault, hosts_per_tor=20, nics_per_host=2, leaves_per_pod=4)).problems
