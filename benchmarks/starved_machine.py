@@ -20,8 +20,9 @@ import psutil
 SPREAD, LONGEST_STALL_S = 1.1, 0.4  # a stall's length is log-normal
 
 
-def starve(drill: psutil.Popen, share: float, median_s: float, seconds: float) -> None:
-    random, began_at, processes = Random(0), time.monotonic(), drill.children(recursive=True)
+def starve(drill: psutil.Popen, share: float, median_s: float, seconds: float, only: str | None) -> None:
+    random, began_at = Random(0), time.monotonic()
+    processes = [process for process in drill.children(recursive=True) if not only or only in process.cmdline()]
     mean_run_s = median_s * math.exp(SPREAD**2 / 2) * (1 - share) / share
     turns = [(began_at, number, True) for number in range(len(processes))]
     try:
@@ -47,11 +48,12 @@ def main() -> None:
     parser.add_argument("--median-ms", type=float, default=15)
     parser.add_argument("--after-s", type=float, default=12, help="long enough for every process to have started")
     parser.add_argument("--for-s", type=float, default=60)
+    parser.add_argument("--only", choices=["prober", "analyzer", "localizer"], help="spare every other process")
     options = parser.parse_args()
     drill = psutil.Popen([sys.executable, "-m", "hopsight", "drill", options.scenario, "--out", options.out])
     with contextlib.suppress(psutil.TimeoutExpired, subprocess.TimeoutExpired):
         sys.exit(drill.wait(options.after_s))
-    starve(drill, options.share, options.median_ms / 1000, options.for_s)
+    starve(drill, options.share, options.median_ms / 1000, options.for_s, options.only)
     sys.exit(drill.wait())
 
 
