@@ -27,16 +27,10 @@ class Errands:
     def __init__(self, pursuit: Pursuit, sender: Sender, later: LaterLooks, post: Post) -> None:
         self._pursuit, self._sender, self._later, self._post = pursuit, sender, later, post
         self._open: dict[int, Errand] = {}
-        self._trace_waits_s: list[float] = []
 
     @property
     def awaiting_traces(self) -> bool:
         return any(errand.back_at < np.inf for errand in self._open.values())
-
-    def take_trace_wait_s(self) -> float:
-        """How long the owners usually took over a round since the last call. They wait for the slowest capture."""
-        waits_s, self._trace_waits_s = sorted(self._trace_waits_s), []
-        return waits_s[len(waits_s) // 2] if waits_s else 0.0
 
     def due_after(self, now: float) -> list[float]:
         return [errand.due_at for errand in self._open.values() if errand.due_at > now]
@@ -65,7 +59,7 @@ class Errands:
             self.repeat(sent, now)
         elif now < errand.back_at + (TRACE_WAIT_S if sent.plan.marked else 0.0):
             return False
-        self.conclude(sent, [], now)
+        self.conclude(sent, [])
         return True
 
     def repeat(self, sent: Round, now: float) -> None:
@@ -73,11 +67,9 @@ class Errands:
         if errand := self._open.get(sent.first):
             self._pursuit.repeat(errand.focus, now)
 
-    def conclude(self, sent: Round, paths: list[list[int]], now: float) -> None:
+    def conclude(self, sent: Round, paths: list[list[int]]) -> None:
         """`paths` are its tracers', in their order."""
         if errand := self._open.pop(sent.first, None):
-            if sent.plan.marked:
-                self._trace_waits_s.append(now - errand.back_at)
             bursts, leads, starts = errand.focus.bursts, errand.focus.leads, sent.plan.starts
             path_of = dict(zip((id(leads[at]) for at in sent.plan.tracers), paths, strict=False))
             for at, lead in leads.items():

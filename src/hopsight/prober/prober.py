@@ -89,7 +89,7 @@ class Prober:
                     self._post.send(ANALYZER, sender, messages.Heard(first, missing, self._sender.was_smooth(sent)))
                 elif sent.plan.has_evidence:
                     self._errands.repeat(sent, now)
-                self._errands.conclude(sent, paths, now)
+                self._errands.conclude(sent, paths)
                 self._retire(sent)
             case messages.Hints(flows):
                 for flow in flows:
@@ -241,7 +241,7 @@ class Prober:
         self._pacer.review(
             self._flights.take_round_trip_s(), self._behind_s(now), self._sender.take_replies() / elapsed
         )
-        self._pursuit.purse.fit(self._pacer.wire_rate, self._errands.take_trace_wait_s())
+        self._pursuit.purse.fit(self._pacer.wire_rate)
         self._pursuit.age(elapsed, self._pacer.congested)
         self.counters["pace_percent"] = round(100 * self._pacer.pace)
         if now - self._advised_at > ADVICE_LIFE_S:

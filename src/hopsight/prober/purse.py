@@ -9,7 +9,6 @@ from hopsight.records import MAX_BATCH
 URGENT, CONFIRMED, ORDINARY, SPARE = -0.5, -0.3, 0.1, 0.5
 OVERDRAFT_PROBES = 100_000
 WIRE_SHARE, LEAST_RATE = 0.4, 20_000
-SLOW_TRACE_S, MARKING_FALL, MARKING_RISE, LEAST_MARKING = 0.15, 0.6, 0.08, 0.15
 
 
 class Purse:
@@ -20,19 +19,14 @@ class Purse:
         self._for_leads = Allowance(rates.marked_focus / probers, 1.0)
         self._for_orders = Allowance(rates.marked_focus / probers, 1.0)
         self._probers, self._share = probers, 1.0
-        self._full_rate, self._full_marked_rate, self._marking = self.probes.per_second, self._for_leads.per_second, 1.0
+        self._full_rate = self.probes.per_second
 
     def share_out(self, live_probers: int) -> None:
         """Those that take over a prober's racks take over its allowance too."""
         self._share = self._probers / live_probers
 
-    def fit(self, wire_rate: float, trace_wait_s: float) -> None:
-        """Twice a second. Following up may take only a share of a wire that is known to carry no more than that.
-        Analyzers that are behind get fewer marked probes: their late copies make more of them seem needed."""
-        marking = self._marking * MARKING_FALL if trace_wait_s > SLOW_TRACE_S else self._marking + MARKING_RISE
-        self._marking = min(1.0, max(LEAST_MARKING, marking))
-        for allowance in (self._for_leads, self._for_orders):
-            allowance.resize(self._marking * self._full_marked_rate)
+    def fit(self, wire_rate: float) -> None:
+        """Following up may take only a share of a wire that is known to carry no more than that."""
         self.probes.resize(min(self._full_rate, max(WIRE_SHARE * wire_rate / self._share, LEAST_RATE)))
 
     def refill(self, now: float, pace: float) -> None:
