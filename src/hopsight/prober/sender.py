@@ -33,21 +33,21 @@ class Sender:
     def __init__(self, wire: Wire, flights: Flights, pacer: Pacer, max_rate: int, counters: Counter[str]) -> None:
         self._wire, self._flights, self._pacer, self._counters = wire, flights, pacer, counters
         self._cap = Allowance(max_rate, CAP_SAVED_S)
-        self._last_sent_at = self._heard_at = 0.0
+        self._last_sent_at = self._moved_at = 0.0
         self._replies = 0
         self._clear_until = 0.0  # the network has had time for all that was sent before this
         self._unanswered: deque[float] = deque()  # when each watch slice beyond the horizon was sent
 
     def hear(self) -> float:
         """Reads every reply that is waiting. Returns the time after that."""
-        before = self._replies
+        before = self._flights.horizon
         while packets := self._wire.receive():
             matched, useless = self._flights.hear(packets)
             self._replies += matched + useless
             self._counters["replies"] += matched
             self._counters["replies_discarded"] += useless
         now, horizon = self._wire.now(), self._flights.horizon
-        self._heard_at = now if self._replies > before else self._heard_at
+        self._moved_at = now if horizon > before else self._moved_at  # garbage and stragglers do not move a queue
         self._clear_until = now if horizon >= self._last_sent_at else horizon
         while self._unanswered and self._unanswered[0] <= horizon:
             self._unanswered.popleft()
@@ -61,7 +61,7 @@ class Sender:
     def is_clogged(self, now: float, for_focus: bool = False) -> bool:
         """Whether probes are queueing on the way out. More would only lengthen the queue, until every reply is overdue
         and every flow looks dead. A wire that stays silent is cut, not slow, and there is no point in waiting."""
-        if not self._unanswered or now - max(self._unanswered[0], self._heard_at) >= DEAF_S:
+        if not self._unanswered or now - max(self._unanswered[0], self._moved_at) >= DEAF_S:
             return False
         return now - self._unanswered[0] > WINDOW_S or (len(self._unanswered) >= WINDOW_SLICES and not for_focus)
 
