@@ -8,7 +8,7 @@ from hopsight.localizer.blame import Fault, Inquiry
 from hopsight.localizer.boundaries import UNKNOWN, Clue, Path, Symptom
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import Culprit
-from hopsight.localizer.experiments import cross_checks, flows_like
+from hopsight.localizer.experiments import FRESH_FLOWS, cross_checks, flows_like
 from hopsight.localizer.verdict import SURE, Thresholds
 from hopsight.messages import PATIENT_LOOKS_S, Order, Trail
 from hopsight.plan import Burst
@@ -85,7 +85,8 @@ class Cases:
         bursts = self._bursts(clues, switch, fault.share, rounds)
         case = self._open.setdefault((clue.symptom, switch), Case(now))
         case.awaited = sum(burst.probes for burst in bursts) / 2
-        if slow_host and clue.symptom is Symptom.DEAD_FLOW and clue.likely == {clue.path.tor}:
+        few_dead = clue.symptom is Symptom.DEAD_FLOW and len(clues) < FRESH_FLOWS  # more would crowd out the rest
+        if slow_host and few_dead and clue.likely == {clue.path.tor}:
             bursts += [Burst(flow, SHORTEST_ROUND) for flow in flows_like(trail.flow, self._random)]
         case.rounds, case.ordered_at = case.rounds + rounds, now
         case.busy_until = now + (SLOW_ROUND_S if case.rounds > QUICK_ROUNDS else ROUND_WAIT_S)
