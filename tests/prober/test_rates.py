@@ -61,3 +61,11 @@ def test_late_tours_make_the_prober_wait_longer_before_suspecting():
     pacer = Pacer(headroom=2)
     pacer.observe(hiccups=5, slowest_trip_s=0.1, horizon=10.0, now=10.0)
     assert pacer.notice_s > NOTICE_S and pacer.hiccup_at == 10.0
+
+
+def test_a_wire_that_is_back_is_taken_to_carry_at_least_what_it_does():
+    pacer = Pacer(headroom=4)
+    for _ in range(12):
+        pacer.review(0.0, behind_s=1.0, reply_rate=0.0)
+    paces_under(pacer, [0.001])
+    assert pacer.wire_rate >= 1e6

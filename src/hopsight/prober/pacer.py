@@ -49,7 +49,7 @@ class Pacer:
         delay_s, self._last_delay_s = min(latest_s, self._last_delay_s), latest_s
         self.congested = delay_s > CONGESTED_DELAY_S
         self._reply_rate += (reply_rate - self._reply_rate) / 3
-        self.wire_rate = self._reply_rate if self.congested else self.wire_rate * WIRE_RISE
+        self.wire_rate = self._reply_rate if self.congested else max(self.wire_rate * WIRE_RISE, reply_rate)
         if delay_s > EASY_DELAY_S:
             spare = self.pace > self._promised_pace or min(delay_s, round_trip_s) < CHOKED_DELAY_S
             least = min(self.pace, self._promised_pace) if spare else SLOWEST_PACE

@@ -17,7 +17,7 @@ SLICE_S, QUICK_SLICE_S = 0.02, 0.01  # waking is most of a small prober's cost, 
 EARLY_S = 0.004  # what is nearly due is done now, to save waking again
 GIVE_UP_S = 0.5  # a probe is overdue after this long, even if nothing sent later has been answered
 CAP_SAVED_S, CAP_RETRY_S = 0.1, 0.001
-# All waits while a watch slice has had no answer at all for this long, and the watch itself while so many have had none.
+# All waits while a watch slice has had no answer at all for this long, and the watch itself while so many have none.
 WINDOW_S, WINDOW_SLICES, HOLD_RETRY_S = 0.06, 3, 0.004
 NEVER_SOUND = -1  # as a round's `own_drops`, it matches no count
 
