@@ -9,7 +9,7 @@ from hopsight.localizer.cases import LONGEST_ROUND, Cases, tag_of
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
 from hopsight.localizer.dossier import Dossier
-from hopsight.localizer.doubts import before_the_dark
+from hopsight.localizer.doubts import at_heavier_loss, before_the_dark
 from hopsight.localizer.huddles import margin_over_huddles, rivals_of
 from hopsight.localizer.kinds import PATIENCE_S, kind_of
 from hopsight.localizer.last_hops import LastHops
@@ -76,6 +76,7 @@ class Detective:
         news = [clue for clue in news if not clue.is_drowned]  # by what known faults may spill there
         self.dossier.reconsider(corrected)
         self._surveyor.unlocated_at[before_the_dark(self._fabric, self._mirrors, news)] = now
+        self._surveyor.unlocated_at[at_heavier_loss(known, clues)] = now
         for clue in news + corrected:
             self._due |= dict.fromkeys((clue.symptom, switch) for switch in sorted(clue.switches() - {UNKNOWN}))
         murky = {p.number for clue in every if clue.is_drowned for p in clue.places if p.weight >= LIKELY}
@@ -154,7 +155,7 @@ class Detective:
         if finding.rests_on_clean_probes and not finding.is_still_happening(now):
             return False
         shown = finding.in_view
-        if shown and finding.symptom is Symptom.LOSS and not finding.is_news(now):
+        if shown and finding.symptom is Symptom.LOSS and (finding.awaits_replies(now) or not finding.is_news(now)):
             return False
         if finding.symptom is Symptom.DEAD_FLOW and not mirrors.heard(switch, since):
             # Dead, or only unmirrored? A dead switch also stops carrying the probes that bounce off it.

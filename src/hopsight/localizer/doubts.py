@@ -1,12 +1,13 @@
 """Switches whose own fault could not be named just now, though their mirrors work. None may be called healthy."""
 
-from hopsight.localizer.boundaries import AFTER, BEFORE, UNKNOWN, Clue, Symptom
+from hopsight.localizer.boundaries import AFTER, BEFORE, LIKELY, UNKNOWN, Clue, Symptom
 from hopsight.localizer.culprits import Culprit
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.messages import LOUD_SHARE
 from hopsight.topology.fabric import Fabric
 
 AT_LOWER_LINKS = {(AFTER, False, True), (BEFORE, True, False)}  # as in Culprit.harms
+HEAVIER = 8
 
 
 def beside_known_faults(fabric: Fabric, culprits: list[Culprit], now: float) -> list[int]:
@@ -17,6 +18,14 @@ def beside_known_faults(fabric: Fabric, culprits: list[Culprit], now: float) -> 
     below = {lower for upper in loud for lower in fabric.below[upper]}
     far_ends = [end for one in losing for end in one.uncleared if end in one.peers or not one.recheck]
     return [lower for lower in below if masking.issuperset(fabric.above[lower])] + far_ends
+
+
+def at_heavier_loss(known: list[Culprit], clues: list[Clue]) -> list[int]:
+    """Those at a boundary whose loss is put down to a known fault, though that fault drops far fewer."""
+    share = sum(culprit.share for culprit in known)
+    heavy = (clue for clue in clues if clue.count > HEAVIER * (share * clue.path.trail.sent + 1))
+    explained = (clue for clue in heavy if any(culprit.weight_in(clue) >= LIKELY for culprit in known))
+    return [switch for clue in explained for switch in clue.boundary() if switch != UNKNOWN]
 
 
 def before_the_dark(fabric: Fabric, mirrors: Mirrors, clues: list[Clue]) -> list[int]:

@@ -28,6 +28,7 @@ LEAST_PROBES, SURE = 3, 0.9
 LINK_SIGHTINGS, STALLED_SIGHTINGS = 3, 7  # rounds that showed the loss
 FRESH_S, LIGHTER = 1.0, 5  # loss that is this recent, and at most this many times lighter, is still happening
 ENDED = 5.0  # log odds
+HASTY_DOUBT, LAST_LOOK_S = 0.03, 5.9  # an alert with no surer probe waits this long from its first burst's first look
 RECENT_S = 7.0  # as long as the last look at a burst to stalled hosts may take
 
 
@@ -68,7 +69,11 @@ class Finding:
 
     @property
     def harmed(self) -> int:
-        return sum(1 if clue.symptom is Symptom.DEAD_FLOW else clue.found.probes for clue in self.clues)
+        """Behind stalled hosts few clues are sure, and those alone would make the loss seem far lighter."""
+        if self.symptom is Symptom.DEAD_FLOW:
+            return len(self.clues)
+        unsure = (clue for clue in self.inquiry.caused_by(self.fault) if clue.path.trail.burst_id)
+        return sum(clue.found.probes for clue in {id(clue): clue for clue in (*self.clues, *unsure)}.values())
 
     @property
     def sides(self) -> set[int]:
@@ -102,6 +107,12 @@ class Finding:
         trail = self.clues[-1].path.trail
         is_prompt = trail.flow.nic < 0 or not trail.burst_id
         return self.symptom is Symptom.LOSS and is_prompt and self.inquiry.gain_by_ending(self.fault) > ENDED
+
+    def awaits_replies(self, now: float) -> bool:
+        """Whether late replies may yet weed out lost copies from its probes, before the first burst's last look."""
+        unsure = (c.path.trail.burst_id and c.innocent > HASTY_DOUBT * self.fault.share for c in self.clues)
+        first = self.inquiry.caused_by(self.fault)[0]
+        return all(unsure) and now - first.at < LAST_LOOK_S
 
     def is_news(self, now: float) -> bool:
         """Whether enough of what may be shown is recent, and from more than one burst. A theory has a start but no

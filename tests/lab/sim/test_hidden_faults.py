@@ -61,6 +61,11 @@ def test_the_fault_is_found(events: list[dict], fabric: dict) -> None:
             {},
             id="every leaf's drops look the same",
         ),
+        pytest.param(
+            [LEAF, QUIET | {"rate": 0.2, "peer": "leaf-0-0", "eats_mirror": True}],
+            {},
+            id="far more is lost than a known fault explains",
+        ),
     ],
 )
 def test_a_fault_that_cannot_be_named_leaves_its_switch_not_healthy(events: list[dict], fabric: dict) -> None:

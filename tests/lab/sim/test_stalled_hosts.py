@@ -4,7 +4,7 @@ import pytest
 
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim.findings import findings_of
-from hopsight.lab.sim.simulation import Simulation
+from hopsight.lab.sim.simulation import ZERO, Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 3, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
@@ -62,3 +62,12 @@ def test_loss_that_no_probe_can_show_leaves_the_tor_not_healthy_and_its_rack_wit
     assert not record.firing
     assert all("tor-0-1" in reading.partial for reading in record.coverage if 2 <= reading.seen_at <= 12)
     assert ("hosts_overloaded", "tor-0-1") in run.noticed
+
+
+def test_an_alert_waits_for_the_replies_that_weed_out_its_probes_and_counts_the_unsure_drops_too() -> None:
+    run = simulation([STALL | {"delay_ms": [500, 12000]}, EATEN], {"erspan": 1})
+    run.run()
+    [(at, alert)] = run.ledger.alerts
+    assert 6 < at - ZERO - EATEN["at"] < 10
+    assert alert.loss
+    assert alert.loss.estimate == pytest.approx(0.001, rel=0.5)
