@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [scouts.md](scouts.md) | unmarked scouts against marking everything; sweeps; what is worth marking |
 | [join.md](join.md) | tokens that index, and copies before replies |
 | [blame.md](blame.md) | naming the switch, and every false alert that a real cluster raised |
+| [huddles.md](huddles.md) | several bad neighbours that pass for one bad switch |
 | [claims.md](claims.md) | what an alert may claim: its probes, kind and link; firing again; false alerts found by simulation |
 | [loud-faults.md](loud-faults.md) | keeping watch beside a dead or very lossy switch |
 | [false-alarms.md](false-alarms.md) | the thresholds, derived and checked |

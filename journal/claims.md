@@ -11,7 +11,7 @@ common: clean crossings were counted for a switch where its drops could not have
 | --- | --- | --- |
 | every neighbour of a switch that lost 9 packets in 10 | a fault further on could explain all the lost probes, and was charged only with the few survivors | lost probes count as crossings wherever they may have got unseen |
 | a spine between two bad leaves, beside a loud fault | the loud one drowned the leaves' drops, while their crossings still counted as clean | a place where drops are drowned counts no crossings |
-| a leaf above a bad ToR | naming the other leaf took away the ToR's clues, and left their crossings | closed clues stay, at a rate at which they can accuse nobody |
+| a leaf above a bad ToR | naming the other leaf took away the ToR's clues, and left their crossings | closed clues stay, at a rate at which they can accuse nobody; [later](huddles.md), the crossings go too |
 | a leaf beside a flapping spine; a ToR under a bad link | a burst that is looked at late was taken for a fresh one | its clean crossings are dated by when they were sent; the loss must show again beside the cross-checks |
 | a ToR under a flapping leaf | faults are fitted one by one, and the leaf's was fitted badly | no switch is named while a neighbour that fits all its clues is in the explanation too |
 | five ToRs under a leaf's black hole | their leads took every turn, so the tours that would show the leaf were never marked | dead tours have turns of their own, and dead ends at three siblings accuse none |
@@ -91,12 +91,4 @@ leaf, and the notice is `unobserved_loss`.
   for loss now needs three drops from the last 7 s, and from two bursts. That also stops one burst, under way as a
   border died, from calling it `loss` (seed 7011).
 
-## One that is not mended
-
-`whisper`, seed 10006, at `4935cc9`: all three ToRs of a pod, and one of its two leaves, lost 0.01% at once. Two of the
-ToRs ate their copies, so their drops were last seen at a leaf, and the sound leaf was named with a margin of 11.9. One
-fault above beats two below by its penalty alone.
-
-Asking twice the margin of loss under 0.03% cured it, but then only 253 of 270 such faults were alerted in 90 s, where
-98% to 100% are now. A ToR with two leaves poses the same question the other way round, and 25 s of evidence do not
-reach that margin. Not kept. It needs a longer memory for faint loss.
+One more, a sound leaf named for its faulty ToRs, has [its own file](huddles.md).
