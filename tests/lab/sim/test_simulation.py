@@ -262,3 +262,10 @@ def test_a_quiet_fault_is_soon_found_below_one_that_kills_whole_flows(loud: dict
 def test_a_tor_that_drops_all_for_its_hosts_is_named_though_its_clues_overflow_their_file() -> None:
     fault = {"at": 1, "kind": "loss", "switch": "tor-1-2", "rate": 1, "direction": "down", "stage": "egress"}
     assert not simulate(scenario_of(fault, hosts_per_tor=20, nics_per_host=2, leaves_per_pod=4)).problems
+
+
+@pytest.mark.parametrize("seed", [80, 461, 561])
+def test_bad_neighbours_are_named_and_not_the_sound_switch_between_them(seed: int) -> None:
+    findings = simulate(CAMPAIGNS["huddle"](seed))
+    assert not findings.false_alerts
+    assert not any(timing.late for timing in findings.timings)
