@@ -6,9 +6,10 @@ Under one false alert a month for 12,000 switches.
 
 Only marked bursts are evidence, so the number of tests follows the bursts and not the switches. At Larkfield about
 50 M scouts a second each cross 8 switches that lose 2 in a million: 800 leads a second. `Weather.at` takes those that
-lose one more probe to be sent marked: 48 a second, as 5 bursts of 3,000. That is on the high side, since probers ask
-for two more. The unmarked drops are not counted again. At ten times the loss, leads and the localizer's orders take
-all of the allowance for marked probes.
+lose one more probe to be sent marked: 48 a second, as 6 bursts of 2,000. That is on the high side, since probers ask
+for two more. The unmarked drops are not counted again. Leads and the localizer's orders each have an allowance
+for marked probes, and the model pays for both from the probers' own `Purse`. At ten times the loss, leads take all of
+theirs, 79 a second, and orders send 735,000 probes a second.
 
 ## One test
 
@@ -17,19 +18,20 @@ A theory says that a switch drops a share *s* of some packets. With *k* drops in
 
     G = k ln(1 + s/r) - s n,     at the best of 12 shares
 
-An alert needs G - 7 >= 17, where 7 is the cheapest kind of theory's penalty. For any one share, exp(G) is a
+An alert needs G - 7 >= 17, where 7 is the cheapest kind of theory's penalty. (The share is fitted more finely only
+once G is past 30, which is past any theory's threshold.) For any one share, exp(G) is a
 supermartingale as long as the true loss is at most *r*, however the next burst is chosen. So the chance of ever
 getting there is at most exp(-24) = 3.8e-11 from each start. That bound is safe but too loose to check anything
 against: it ignores the margin of 1.5, and that drops come whole.
 
 `lab/sim/budget.py` works the chance out instead. Each drop opens a case against each switch beside it, in one
 direction and in both. The Poisson distribution of *k* is carried from round to round. The next round is the one that
-the detective would order, by its own functions, with its cross-checks; once it gives up, it is another case's burst
-that crosses the switch within 25 s, if any does. The inputs are the topology, the loss, and how many probes were sent
+the detective would order, by its own functions, with its cross-checks of up to two boundaries; once it gives up, it is another case's burst
+that crosses the switch within 25 s, if any does. An alarm needs drops in two bursts. The inputs are the topology, the loss, and how many probes were sent
 for leads and for orders. Nothing is fitted to alarms. It leaves out theories of one chip or port, whose penalties are
-higher, and the test against neighbours, which only removes alarms.
+higher, and the tests against neighbours, singly and [together](huddles.md), which only remove alarms.
 
-At 17 it predicts 0.0006 false alerts a month, and 0.0002 at ten times the loss. That leaves a factor of 1,500 for what
+At 17 it predicts 0.0006 false alerts a month, and 0.0004 at ten times the loss. That leaves a factor of 1,500 for what
 it does not know: switches whose background differs, and copies that go missing together.
 
 ## The first arithmetic was several times too high
@@ -61,20 +63,22 @@ And dividing by the mean drops in a case, to count each alarm once, was too hars
 
 | loss | threshold | fleet hours | predicted | observed |
 | --- | --- | --- | --- | --- |
-| 2e-6 | 0 | 2 | 115 | 85 |
-| 2e-6 | 1 | 2 | 57 | 37 |
-| 2e-6 | 2 | 2 | 16.5 | 11 |
-| 2e-6 | 3 | 2 | 10.0 | 7 |
-| 2e-5 | 0 | 0.5 | 28.6 | 39 |
-| 2e-5 | 1 | 0.5 | 26.2 | 19 |
-| 2e-5 | 2 | 0.5 | 3.4 | 5 |
-| 2e-5 | 3 | 0.5 | 0.7 | 0 |
+| 2e-6 | 0 | 2 | 113 | 62 |
+| 2e-6 | 1 | 2 | 55 | 40 |
+| 2e-6 | 2 | 2 | 15.3 | 18 |
+| 2e-6 | 3 | 2 | 9.3 | 6 |
+| 2e-5 | 0 | 0.5 | 25.8 | 30 |
+| 2e-5 | 1 | 0.5 | 16.9 | 10 |
+| 2e-5 | 2 | 0.5 | 4.3 | 5 |
+| 2e-5 | 3 | 0.5 | 1.1 | 2 |
 | 2e-6 | **17** | 24 | 0.00002 | **0** |
-| 2e-5 | **17** | 1 | 0.0000003 | **0** |
+| 2e-5 | **17** | 1 | 0.0000005 | **0** |
 
-That is `--seed 2000` at 58b5679, and took 137 core-minutes: 258 alarms predicted in all, and 203 seen. The only other
-run, `--seed 1000` at 11e3040 with shorter leads, gave 203 and 153, and no alarm at 17 either. So the arithmetic is
-about 30% too high, and 40% at the usual loss. That is more than chance and on the safe side; we did not find why.
+That is the localizer of `fa88651`, shared among five machines with seeds 5000 to 9000: 241 alarms predicted in all, and 173
+seen. Two earlier runs, with one allowance for leads and orders, gave 258 and 203, and 203 and 153, and no alarm at 17 either.
+So the arithmetic is about 40% too high, and 80% at the loosest threshold. That is more than chance and on the safe side.
+We did not find why. On a smaller fabric, where it predicts 49 and about 29 are seen, it made no difference to switch off
+the rules on recent drops, on sure clues or on huddles.
 
 No run of this length could show one alarm a month: that rests on the arithmetic, and on its being right where it can
 be checked. The trails have no stalled hosts and no bursts of lost copies; the `innocent` campaign in
