@@ -57,7 +57,58 @@ This is no proof that the fault cannot be *detected*, and the two scenarios do n
 draw these faults and count them as misses. `benchmarks/accuracy.py` gives them a line of their own. In four runs of
 about 3,000 faults they were 3, 1, 1 and 3, so 99.9% holds on some seeds and not on others.
 
-A black hole for 1% of flows at those ports is still missed too (`mixed` seed 111): a starved rack gets one new flow a second.
+The ToR is `partial` meanwhile and its rack gets the notice: so it was for all 146 misses of `campaign stalled --seed 110000 --runs 400`.
+
+## The faults near that line
+
+`campaign stalled --seed 100000 --runs 400` missed 30 of the 1,075 faults that do have witnesses. All were ERSPAN I with
+eaten copies, and in most the look-alikes came at 0.005% to 0.01%.
+
+| step | missed of 1,075 |
+| --- | --- |
+| as it was | 30 |
+| a clue is filed sooner, and later looks correct it | 30 |
+| and look-alikes are counted once, and the leaves take turns | 14 |
+
+We had guessed that the evidence came too late, so the first step was built first, and won nothing alone. A dump of
+one case showed a rate of look-alikes three times the true one. A probe that lost only its egress copy is last seen at
+the ToR's ingress. It was counted there, and again among those that reached the host. `Path.spill` now takes the greater of the two.
+
+That won faults and spoilt lists: alerts now fired on the first look, when nine probes in ten were still unanswered.
+So an alert whose best probe is in doubt by over 3% waits for its first burst's last look. From seed 110000:
+
+| | faults with witnesses | missed | lists that the wire did not bear out | p90 |
+| --- | --- | --- | --- | --- |
+| before | 3,648 | 104 (2.9%) | 1 | 5.6 s |
+| firing at once | 3,459 | 46 (1.3%) | 4 | 5.1 s |
+| **waiting** | 3,318 | 43 (1.3%) | 1 | 5.6 s |
+
+(Each was read before its 1,500 scenarios had ended, so the counts differ.) Of the 20 that were left in 400 scenarios, 16
+have witnesses only by a hair, true 90 to 93 times in 100, and 6 of those only after a look at 9 s. The rates that we measure err
+on the high side, and we left them so. The other 4 had hosts that take up to 6 s, so only the first four bursts could tell,
+and these happened to lose too few.
+
+Two faults that small packets on one flow cannot meet:
+
+- **Loss of large packets only.** Each burst now has 64 full-sized probes beside it.
+- **A black hole for 1% of flows.** The census finds one dead flow, and each cross-check then tries 96 more. `mixed` 101454
+  under 32 other lab seeds was in time in 30. Its rack is small, so the first dead flow takes seconds.
+
+## What sound stalled racks cost
+
+On `drills/bench.yaml`, in the simulator, one background drop at a stalled ToR was followed up for six seconds without a
+break. The ToR numbered its copies, so every burst showed that it was clean. But each burst also had probes whose egress copy
+was lost, and those made it "say nothing for or against". Only bursts with a drop were counted, which also made the loss
+look heavier than it was. Numbered bursts now count (`Path.vouched_by_numbers`). Means of 24 seeds, every fault in time:
+
+| | marked probes a second for cross-checks | copies a second |
+| --- | --- | --- |
+| before | 17,300 | 634,000 |
+| **after** | 9,500 | 550,000 |
+| and at most two orders for a lone drop | 8,400 | 540,000 |
+
+The last is within the noise, and was not kept. The watch itself is 11,000 marked probes a second for five racks. We did not
+thin it, since the slowest hosts already leave too few drops.
 
 ## On seeds never looked at
 
