@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [stalled-racks.md](stalled-racks.md) | loss behind stalled hosts: looking again, and what no probe can show |
 | [hidden-faults.md](hidden-faults.md) | faults beside a known one or a missing mirror: found, or at least not called healthy |
 | [quiet-beside-loud.md](quiet-beside-loud.md) | the slow tail: what takes a quiet fault's turn |
+| [healthy.md](healthy.md) | what `healthy` means: after a gap, with a swamped capture, behind a dead switch |
 | [overload.md](overload.md) | Larkfield on one machine; what gives way first; a starved machine |
 | [small-fleets.md](small-fleets.md) | the cores of `make bench`: a third of the first version's, and what did not bring it to a quarter |
 | [results.md](results.md) | the last runs of every drill, failures included |

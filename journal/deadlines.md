@@ -58,10 +58,23 @@ After a restart it is the time to load and about 2.8 s; loading took 5 s in the 
 The quicker start is no garbage collection while modules load, which saves 0.1 to 0.3 s of a node's 1.7 s of CPU, and
 bytecode made at set-up.
 
+## Libraries without bytecode
+
+On 4 cores the full restart was still late: 12.7 s, and 11.0 s when we ran seed 387962 again. We had put that down to
+thirteen processes loading at once, and then suspected the stores' guard and Numba's cache. But `python -v` showed each node compiling hundreds of
+library files from source. Set-up told pip not to make bytecode, and a node cannot make its own where the
+environment forbids it, or where its user may not write, as in `deploy/`. The "bytecode made at set-up" above was only that of our own files.
+
+| | without | with |
+| --- | --- | --- |
+| CPU to load an analyzer; an API node; a store's guard | 4.7; 4.8; 1.6 s | 1.4; 1.6; 0.5 s |
+| the audit's worst outcome, on 4 cores | 11.0 and 8.3 s | 5.7 and 5.6 s |
+| from the restart to the alert for a fault that began in the outage, on 4 cores, seed 387962 | 10.7 s | at most 4.4 s |
+
+`make` now runs `compileall`, on every core. On one it takes 10 s, and 19 s more for the tools that tests need.
+
 ## What is left, and what was not built
 
-- **On 4 cores the full restart is still late**: 12.7 s, in a run where the analyzers and the APIs took about 10 s to load.
-  Thirteen processes load at once there. On machines of their own they would not.
 - *Listing the batches while the kernels load.* By those logs it would save 1 to 2 s, and the APIs would then be last.
 - *Waiting longer for a prober that is live.* It would leave fewer outcomes unknown on a starved machine. But a prober that
   was cut off is live again, and its report is gone; the worst case would be back.

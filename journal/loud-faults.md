@@ -22,7 +22,7 @@ Simulated, 400 racks, with half of today's scouts; the share of undisturbed swit
 | 50% loss on a spine | 97% | under 5% |
 | 5% loss on a border of 8 | 94% | under 5% |
 
-One dead border of two still leaves most switches `partial`: three scouts in four die.
+One dead border of two kills three scouts in four, which takes [more probes](healthy.md#behind-a-dead-switch).
 
 ## A known fault explained too much
 

@@ -99,7 +99,7 @@ the lab began two faults over a second late: it indexed its hosts at the first s
 **The analyzer's one thread, not the network.** The comparison is kind to 16 in one way: a lost edge adds a fifteenth to
 each survivor, and at 2 it doubles the load. Every failure at 2 was a fault that began after the kill. The survivor took 5.4
 to 7.3 M copies a second, and its capture overflowed. **That is a hole: the late switches still read as healthy.** Overflow
-is counted, but coverage does not fall with it, and nothing sheds the census. It is not mended.
+is counted, but coverage did not fall with it then, and nothing sheds the census.
 
 At 16 and 4.8 M, analyzers used 0.7 to 1.05 cores, most of them over 0.85, against 0.5 to 0.9 at 2. Captures overflowed, and the slowest
 took in 4.2 M where the quickest took 5.3. Owners are drawn batch by batch, so one analyzer joined 6.2 M records a second
@@ -165,5 +165,5 @@ The leaf's own alert had been open since 8.7 s, so the clue should also have bee
 not. Coverage flickered between 15 and 25 s, as it does when the localizer stalls. The blame has changed much since, and the later runs
 raised none, but this record was never replayed against it.
 
-Since those runs, every switch is `partial` while a capture is overflowing and over a tenth of the fleet's copies are
-missing. That has a unit test, but has not been run at the load that failed, and the tenth is a guess.
+Since those runs, every switch is `partial` while a capture is swamped. That was [measured on one machine](healthy.md#a-swamped-capture),
+and has not been run on separate ones.

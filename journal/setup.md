@@ -10,7 +10,8 @@ to the package index:
 | the second time | 29 s |
 
 - The demo installs only `requirements.txt`. Every package is pinned, so pip runs with `--no-deps`, and with
-  `--no-compile`, since most installed files are never imported. Neither flag was timed by itself.
+  `--no-compile`. That alone [made every node slow to start](deadlines.md#libraries-without-bytecode), so `compileall` now follows, on every
+  core. The times above are from before that.
 - Numba compiles on one core, so `hopsight compile` gives the system's kernels and the lab's a process each. It runs
   before any node starts, or every node would compile the same code at once.
 - Debian's Python may lack `ensurepip`, and a fresh machine may have no package lists. `scripts/toolchain.sh` then
