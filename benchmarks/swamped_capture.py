@@ -51,7 +51,7 @@ def copies(cluster: Cluster) -> np.ndarray:
 def measure(cluster: Cluster, faults: list[SwitchFault]) -> str:
     onsets: dict[str, float] = {}
     waits_s: dict[str, float] = {}
-    healthy, backlogs_ms, wrongly_healthy = [], [], set[str]()
+    healthy, backlogs_s, wrongly_healthy = [], [], set[str]()
     before, ends_at = copies(cluster), time.monotonic() + FAULTS * GAP_S + LIMIT_S + 3
     while (now := time.monotonic()) < ends_at:
         if faults:
@@ -62,15 +62,15 @@ def measure(cluster: Cluster, faults: list[SwitchFault]) -> str:
         overdue = {switch for switch, onset in onsets.items() if now > onset + LIMIT_S}
         wrongly_healthy |= overdue.difference(report.faulty, report.partial, report.unobserved)
         healthy.append(report.healthy / report.switches)
-        backlogs_ms.append(
-            max((n.get("capture_behind_ms", 0) for n in cluster.client.status().nodes.values()), default=0)
+        backlogs_s.append(
+            max((n.get("capture_behind_seconds", 0) for n in cluster.client.status().nodes.values()), default=0)
         )
         time.sleep(max(0.0, now + GAP_S - time.monotonic()))
     sent, overflows, received = copies(cluster) - before
     times_s = np.sort([waits_s.get(switch, math.inf) for switch in onsets])
     return (
         f"{1 - received / sent:4.0%} of copies lost, {overflows:7.0f} overflows, "
-        f"backlog p50 {np.median(backlogs_ms):4.0f} ms, most {max(backlogs_ms):4.0f}; {np.mean(healthy):4.0%} healthy; "
+        f"backlog p50 {np.median(backlogs_s):.2f} s, most {max(backlogs_s):.2f}; {np.mean(healthy):4.0%} healthy; "
         f"alert p50 {times_s[FAULTS // 2]:4.1f} s, worst {times_s[-1]:4.1f} s, {np.sum(times_s > LIMIT_S)} late, "
         f"{len(wrongly_healthy)} of those healthy, {len(waits_s.keys() - onsets.keys())} false"
     )

@@ -111,3 +111,19 @@ At `b3a88da` seeds 530917, 299627 and 267288 passed. Seed 795810 broke one check
 of every process read `healthy` once, more than 10 s after onset. The check stands.
 
 A second reader found the change to the fault under maintenance as strict as before.
+
+## A prober that waited for ever
+
+Seeds 70182 and 52494 each missed faults after a prober had been cut off. It was back and reporting, but sent nothing for 22 and about 12 s.
+It had newly learnt to hold its probes while the wire is slow, and to tell slow from cut by whether anything arrives. The audit's
+garbage kept arriving, so it waited for replies that the cut had taken. Now only a reply to a newer probe counts.
+
+When the garbage stopped, two faults took 5 s more, and read `healthy` meanwhile. The prober had fitted its follow-ups to a wire that carried
+nothing, and let that estimate grow by only a fifth at a time. It is now never under what the wire is carrying.
+
+Two more things came out of these runs:
+
+- **A leaf's loss on the way up was called `across`,** since only sweeps had met it. In small simulations that befell 2 faults of 32. `across` now needs the other
+  ways to have been seen clean: none of 32, but 11 of 16 that really were across say `any`.
+- **A drill failed for copies that had all arrived.** Its count ended at the last reading before the end, a second early, and a fifth of the copies came
+  after that. The readings are now interpolated.

@@ -16,9 +16,9 @@ def test_no_mirror_is_sound_while_a_capture_drops_much(site, missed, overflows, 
     assert mirrors.lossy.tolist() == [lossy] * len(each)
 
 
-@pytest.mark.parametrize(("behind_ms", "at", "lossy"), [(1200, 1, True), (300, 1, False), (1200, 3, False)])
-def test_no_mirror_is_sound_while_a_capture_is_far_behind_though_it_drops_nothing(site, behind_ms, at, lossy):
+@pytest.mark.parametrize(("behind_s", "at", "lossy"), [(1.2, 1, True), (0.3, 1, False), (1.2, 3, False)])
+def test_no_mirror_is_sound_while_a_capture_is_far_behind_though_it_drops_nothing(site, behind_s, at, lossy):
     mirrors, each = Mirrors(site.fabric), np.ones(len(site.fabric), np.uint32)
-    mirrors.count("analyzer-0", MirrorHealth(each, 100 * each, 0 * each, {"capture_behind_ms": behind_ms}), 0)
+    mirrors.count("analyzer-0", MirrorHealth(each, 100 * each, 0 * each, {"capture_behind_seconds": behind_s}), 0)
     mirrors.age(at, 0.5, each > 0)
     assert mirrors.lossy.tolist() == [lossy] * len(each)

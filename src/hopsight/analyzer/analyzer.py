@@ -46,7 +46,7 @@ class Analyzer:
         self._shuffle_at = self._health_at = 0.0
         self._usual_miss_share = 1.0  # of copies, fleet-wide; 1 until it has been measured
         self._backlog_s = 0.0  # the longest that copies have lately waited at any capture
-        self._least_backlog_s = np.inf  # at this capture, since it last told of its health
+        self._least_backlog_s, self._behind_s = np.inf, 0.0  # at this capture since its last word of health; before it
         self._stall_s = 0.0  # the longest that this process was lately kept waiting; others may be, too
         self._sent: list[tuple[float, float, str, int]] = []  # rounds to set aside once their copies can be in
         self._unheard = 0  # rounds set aside lately whose prober has not yet said what it heard
@@ -212,8 +212,9 @@ class Analyzer:
 
     def _tell_health(self) -> None:
         if self._least_backlog_s < np.inf:
-            self.counters["capture_behind_ms"], self._least_backlog_s = round(1000 * self._least_backlog_s), np.inf
-        self._tell_localizers(messages.MirrorHealth(self._join.copies, self._passed, self._missed, dict(self.counters)))
+            self._behind_s, self._least_backlog_s = round(self._least_backlog_s, 3), np.inf
+        counters = {**self.counters, "capture_behind_seconds": self._behind_s}
+        self._tell_localizers(messages.MirrorHealth(self._join.copies, self._passed, self._missed, counters))
         self._join.copies, self._passed, self._missed = np.zeros((3, len(self._passed)), np.uint32)
 
     def _tell_localizers(self, message: tuple) -> None:

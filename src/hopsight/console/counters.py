@@ -50,5 +50,5 @@ COUNTERS = {
 # These go down as well as up.
 GAUGES = {
     "pace_percent": "The share of its planned scouts that a prober sends; less while its wire is congested.",
-    "capture_behind_ms": "The least that copies waited at the capture in the last half second; 0 if it caught up.",
+    "capture_behind_seconds": "The least that copies waited at the capture in the last half second; 0 if it caught up.",
 }

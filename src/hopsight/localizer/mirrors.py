@@ -11,7 +11,7 @@ TELLING_PASSES, MURKY_SHARE = 16, 0.45  # in one burst: copies due, and the shar
 SOUND_SHARE, LOSSY_SHARE = 0.3, 0.6  # of copies missing in the running counts
 # Measured in journal/healthy.md.
 SWAMPED_SHARE, SWAMPED_S = 0.1, 2.0  # of the whole fleet's copies missing, so soon after a capture overflowed
-FAR_BEHIND_MS = 800  # no burst waits longer for its copies
+FAR_BEHIND_S = 0.8  # no burst waits longer for its copies
 
 
 class Mirrors:
@@ -29,7 +29,7 @@ class Mirrors:
         if overflows > self._overflows.get(analyzer, overflows):
             self._overflowed_at = now
         self._overflows[analyzer] = overflows
-        if health.counters.get("capture_behind_ms", 0) > FAR_BEHIND_MS:
+        if health.counters.get("capture_behind_seconds", 0) > FAR_BEHIND_S:
             self._behind_at = now
         self._heard_at[health.copies > 0] = now - HEALTH_LAG_S
         self._passed += health.passed
