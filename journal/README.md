@@ -20,6 +20,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [quiet-beside-loud.md](quiet-beside-loud.md) | the slow tail: what takes a quiet fault's turn |
 | [healthy.md](healthy.md) | what `healthy` means: after a gap, with a swamped capture, behind a dead switch |
 | [overload.md](overload.md) | Larkfield on one machine; what gives way first; a starved machine |
+| [send-window.md](send-window.md) | sending only as fast as the wire answers; analyzers that fall behind |
 | [small-fleets.md](small-fleets.md) | the cores of `make bench`: a third of the first version's, and what did not bring it to a quarter |
 | [results.md](results.md) | the last runs of every drill, failures included |
 | [first-version.md](first-version.md) | the yardstick commit and its figures |

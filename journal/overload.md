@@ -76,3 +76,5 @@ On half of Larkfield that gave the same picture, and a log of each lead showed t
 The pace used to fall whenever one tour was late, which on a busy machine is always. It now follows the tours' mean
 round trip, and falls from 25 ms on: a pursuit meets that delay about five times, so a tenth of the scouts is worth
 some 20 ms. A prober starts at the promised rate, and keeps its own rate at first when it takes over another's racks.
+
+That was not enough at full size. [send-window.md](send-window.md) has what was.

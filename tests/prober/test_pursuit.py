@@ -1,5 +1,8 @@
+import numpy as np
+
 from hopsight.messages import Order
-from hopsight.plan import Burst, Flow
+from hopsight.plan import TRACER_TAG, Burst, Flow
+from hopsight.prober.known import KnownFaults
 from hopsight.prober.pursuit import Pursuit
 
 
@@ -16,3 +19,19 @@ def test_a_short_burst_does_not_take_the_turn_of_a_long_one_to_the_same_rack(sit
     for now, loss in ((1.0, 1.0), (1.05, 0.02), (1.1, site.promise.loss)):
         pursuit.suspect(Flow(30000, 8, 1), now, loss)
         assert pursuit.next_rounds(now)
+
+
+def test_a_lead_with_gaps_in_its_path_is_traced_again_and_so_put_down_to_a_known_fault(site):
+    fabric, pursuit = site.fabric, Pursuit(site.fabric, site.rates, site.promise.loss, seed=0)
+    tor = int(fabric.nic_switch[1])
+    leaf = fabric.above[tor][0]
+    spine = fabric.above[leaf][0]
+    pursuit.known = KnownFaults(fabric, [(spine, 0.001)])
+    pursuit.suspect(Flow(30000, 8, 1), now=1.0)
+    (lead,) = {id(lead): lead for lead in pursuit.next_rounds(now=1.0)[0].leads.values()}.values()
+    pursuit.learn(lead, np.arange(4000) % 1000 > 0, [-1, -1, -1, tor, tor, -1, -1, -1])
+    assert [burst.tag for burst in pursuit.next_rounds(now=1.1)[0].bursts] == [TRACER_TAG]
+    pursuit.retraced(lead, [-1, spine, -1, -1, -1, -1, -1, -1])
+    pursuit.next_rounds(now=1.2)
+    assert lead.path[:4] == [-1, spine, -1, tor]
+    assert pursuit.counters["leads_explained"] and not pursuit.counters["leads_marked"]

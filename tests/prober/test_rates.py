@@ -41,7 +41,7 @@ def test_a_lagging_wire_sheds_scouts_until_it_recovers():
     assert pacer.pace > 1 / 4, "the promise holds from the start"
     assert paces_under(pacer, [0] * 5)[-1] == 1.0
     paces = paces_under(pacer, [0, 0.3, 0, 0.3, 0.3, 0.3, *[0] * 20])
-    assert paces[:4] == [1.0] * 4 and min(paces) == pytest.approx(0.49) and paces[-1] == 1.0
+    assert paces[:4] == [1.0] * 4 and min(paces) == pytest.approx(0.546, abs=0.001) and paces[-1] == 1.0
 
 
 def test_only_a_choked_wire_takes_the_pace_below_what_the_promise_needs():

@@ -73,7 +73,9 @@ class Errands:
             bursts, leads, starts = errand.focus.bursts, errand.focus.leads, sent.plan.starts
             path_of = dict(zip((id(leads[at]) for at in sent.plan.tracers), paths, strict=False))
             for at, lead in leads.items():
-                if bursts[at].tag != TRACER_TAG:
+                if lead.retraces:
+                    self._pursuit.retraced(lead, path_of.get(id(lead)))
+                elif bursts[at].tag != TRACER_TAG:
                     self._pursuit.learn(lead, sent.answered(starts[at], starts[at + 1]), path_of.get(id(lead)))
 
     def forget(self, sent: Round) -> None:

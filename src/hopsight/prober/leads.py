@@ -24,6 +24,7 @@ class Lead:
     patient: bool = False
     reroutes: int = 0
     insisted: bool = False
+    retraces: int = 0
 
     def take_in(self, answered: np.ndarray, on_hot_path: bool) -> tuple[int, int]:
         """Returns an unmarked burst's replies and drops. Silence to its end is a host stalling, unless it is total."""

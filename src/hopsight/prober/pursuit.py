@@ -23,7 +23,7 @@ from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import pick, tour_through
 
 TRACERS, SHORTEST_BURST, QUICK_BURST = 4, 32, 4200  # probes
-SIBLINGS, MOST_REROUTES, MOST_BURSTS, MOST_WAITING = 4, 3, 600, 500
+SIBLINGS, MOST_REROUTES, MOST_RETRACES, MOST_BURSTS, MOST_WAITING = 4, 3, 2, 600, 500
 LEAD_LIFE_S, LEAD_GAP_S, EVIDENCE_GAP_S, INSIST_GAP_S, REROUTE_GAP_S = 2.0, 0.04, 0.2, 1.0, 0.5
 LEADS_PER_S, PATIENT_PER_S = 3000, 40_000
 FLOOD, FLOOD_SHARE = 24, 6e-5  # leads a second, and more for each scout; background loss makes a quarter of the latter
@@ -200,6 +200,11 @@ class Pursuit:
         # Known faults can hide in a path's gaps, as when an analyzer is lost. A ToR's own soon makes a second lead.
         if lead.loss < 1 and self.known.losing and -1 in (lead.path or [-1]):
             alone = self._stir[lead.place] > TWO_LEADS
+            # Where late copies left the gaps, marking each such lead would make the analyzers later still.
+            if not alone and lead.flow.nic >= 0 and lead.tried and lead.retraces < MOST_RETRACES:
+                lead.retraces += 1
+                focus.add(Burst(lead.flow, TRACERS, True, TRACER_TAG), lead)
+                return True
         siblings = self._siblings(lead) if lead.flow.nic >= 0 and lead.loss >= self._promised_loss else []
         if not alone:  # under leaves that are all at fault, the bounce may be the only way to see the ToR's loss
             siblings = siblings[: self.known.losing.issuperset(self._fabric.above[lead.place])]
@@ -242,6 +247,12 @@ class Pursuit:
         replies, lost = lead.take_in(answered, self._heat.is_on(seen))
         self._tested += replies * is_clear
         self.urgent |= (lead.loss > 0 or lost > 0) and not self._explained(lead)
+        self._waiting.append(lead)
+
+    def retraced(self, lead: Lead, path: list[int] | None) -> None:
+        """A flow keeps its path, so each tracer fills in some of the last one's gaps."""
+        lead.path = list(map(max, path, lead.path)) if path and lead.path else path or lead.path
+        self.urgent |= not self._explained(lead)
         self._waiting.append(lead)
 
     def age(self, seconds: float, congested: bool) -> None:
