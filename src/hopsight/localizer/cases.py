@@ -91,7 +91,9 @@ class Cases:
         case.rounds, case.ordered_at = case.rounds + rounds, now
         case.busy_until = now + (SLOW_ROUND_S if case.rounds > QUICK_ROUNDS else ROUND_WAIT_S)
         if now - case.opened_at > PURSUIT_S and fault.gain > self._thresholds.fault:
-            self._surveyor.unlocated_at[list(set.intersection(*(each.likely for each in clues)) - {UNKNOWN})] = now
+            # Behind slow hosts a case drags for want of sure probes, long after the leaves have been cleared.
+            suspects = set.intersection(*(each.likely for each in clues)) if slow_host else clue.likely
+            self._surveyor.unlocated_at[list(suspects - {UNKNOWN})] = now
         if bursts:
             dragging = case.rounds > URGENT_ROUNDS
             looks_s = SLOW_HOST_LOOKS_S if slow_host else PATIENT_LOOKS_S if dragging else ()

@@ -11,12 +11,13 @@ HEAVIER = 8
 
 
 def beside_known_faults(fabric: Fabric, culprits: list[Culprit], now: float) -> list[int]:
-    """Those under a loud fault whose other ways up lose probes just as they would, and the far ends of bad links."""
+    """Those under a loud fault whose other ways up lose probes just as they would, and far ends of loud or dark links."""
     losing = [culprit for culprit in culprits if culprit.explains(now)]
     loud = {culprit.switch for culprit in losing if culprit.share >= LOUD_SHARE}
     masking = loud.union(culprit.switch for culprit in losing if culprit.harms & AT_LOWER_LINKS)
     below = {lower for upper in loud for lower in fabric.below[upper]}
-    far_ends = [end for one in losing for end in one.uncleared if end in one.peers or not one.recheck]
+    unsettled = (one for one in losing if not one.recheck or (one.switch in loud and one.uncleared <= one.peers))
+    far_ends = [end for culprit in unsettled for end in culprit.uncleared]
     return [lower for lower in below if masking.issuperset(fabric.above[lower])] + far_ends
 
 

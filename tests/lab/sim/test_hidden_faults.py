@@ -12,6 +12,7 @@ NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_h
 QUIET = {"at": 3, "kind": "loss", "switch": "tor-0-1", "rate": 0.001}
 HOLE = {"at": 3, "kind": "blackhole", "switch": "tor-0-1", "rate": 0.05, "direction": "up"}
 LEAF = {"at": 0, "kind": "loss", "switch": "leaf-0-0", "rate": 0.001, "direction": "down", "stage": "egress"}
+LINK = QUIET | {"switch": "leaf-0-0", "rate": 0.15, "stage": "egress", "peer": "spine-0-0"}
 DARK_LEAF = {"unmirrored": ["leaf-0-0"]}
 
 
@@ -33,6 +34,14 @@ def run(events: list[dict], fabric: dict) -> Record:
             [{"at": 0, "for": 3, "kind": "switch_down", "switch": "leaf-0-0"}, HOLE | {"at": 12}],
             {},
             id="dead ends under a leaf that was down",
+        ),
+        *(
+            pytest.param(
+                [{"at": 0, "for": 3, "switch": "spine-0-0"} | earlier, LINK | {"at": 8}],
+                {"erspan": 1},
+                id=f"a link to a spine whose alert for {earlier['kind']} is still open",
+            )
+            for earlier in ({"kind": "switch_down"}, {"kind": "loss", "rate": 0.4})
         ),
         pytest.param(
             [
