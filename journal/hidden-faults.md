@@ -14,6 +14,7 @@ seeds. Some then failed every time, and others one time in ten, which was enough
 | two ToRs at fault on one sound leaf | in the duel with that leaf, the leaf was paid for both ToRs' clues | both sides keep the other faults |
 | a known fault on the same link | a quick look lacks the slower copies, so its drops spilled over the boundary | wait 0.25 s for copies, once a case drags or a lead is insisted on |
 | a loud border on most tours | one detour a second, for the whole fabric | one for each place, up to 8 |
+| the link's other end had an open alert for heavy loss, or for being down | that alert never fired again for a link, lest a black hole that ends within a burst look like one | it does. In 400 `mixed` scenarios 8 faults were told twice, and 9 before |
 | slow hosts | their clues are over a second old when they come, so the loss never seemed to be still happening | three rounds that showed it will do |
 
 **A wrong step.** The second cure first asked whether the leaf was losing *now*. When it recovered, its own old clues were read

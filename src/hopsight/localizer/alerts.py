@@ -13,8 +13,6 @@ def is_news(firing: AlertEvent, said: AlertEvent) -> bool:
     """Whether it is worth firing again on a switch whose alert is open, and perhaps acknowledged. Only if it cannot be
     the same fault seen another way: it is of another kind, or away from the link or the chip that was named.
     Or if it may be the fault of a neighbour, which that alert had cleared."""
-    if said.kind == "down":
-        return False
     was_killing = said.kind == "blackhole" or (said.loss is not None and said.loss.high >= KILLING_SHARE / 2)
     worse = firing.kind == "down" or (firing.kind == "blackhole" and not was_killing)
     other_chip = None not in (firing.chip, said.chip) and firing.chip != said.chip
@@ -23,9 +21,8 @@ def is_news(firing: AlertEvent, said: AlertEvent) -> bool:
     off_link = link_only and any(not {said.peer, None} & {*near} for near in beside)
     corrupts = firing.kind == "corruption" != said.kind  # not the other way round: a spoilt checksum looks like loss
     on_the_wire = all(firing.peer in (probe.last_seen, probe.next) for probe in firing.evidence)
-    # A black hole that ends half way through a burst looks like loss on that burst's link.
-    new_suspect = said.peer is None and firing.peer is not None and on_the_wire and not was_killing
-    return worse or other_chip or off_link or corrupts or new_suspect
+    new_suspect = said.peer is None and firing.peer is not None and on_the_wire
+    return new_suspect or (said.kind != "down" and (worse or other_chip or off_link or corrupts))
 
 
 class AlertBook:
