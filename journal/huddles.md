@@ -50,6 +50,8 @@ Each row adds to those above. They are scenarios with a false alert, and faults 
 - **A fault has an end.** After it, clean probes clear whoever is crossed most, and one stray drop made that news.
 - **A long burst is overtaken.** One sent before a loud fault began, and filed after its first clue, was worth 190 against
   the right theory. Only rounds with no clue at all had been dated by their sending; now all are.
+- **Bursts that straddle a loud fault's onset** lose different shares, so a leaf's fault fitted best as several bad links, and
+  two were named from their sound ends (`mixed`, seed 8009, at `f7abb7a`). Bad links are now named from the end that they share.
 
 With fine shares we removed the rule that compares a link's ends one theory each. `rates` then named a sound spine beside
 20% of loss, so the rule is back, with the other faults kept in place. We did not show that its removal was the cause.

@@ -108,6 +108,12 @@ def test_a_burst_sent_before_a_fault_began_does_not_clear_its_switch() -> None:
     assert not pod.weigh()
 
 
+def test_links_that_lose_different_shares_are_named_from_the_end_that_they_share() -> None:
+    pod = Pod()
+    pod.send({LEAF: [200, 20, 90, 4], TWIN: [0, 0, 0, 0]}, rounds=4)
+    assert pod.weigh() == {LEAF}
+
+
 def test_a_share_is_fitted_more_finely_than_those_that_are_tried() -> None:
     pod = Pod()
     pod.send({LEAF: [3, 3, 3, 3]}, rounds=10)

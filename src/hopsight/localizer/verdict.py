@@ -194,7 +194,12 @@ def decide(
     if len(ends) != 2 or sightings < LINK_SIGHTINGS:
         return None
     wider = inquiry.trait < blame.PORT_IN
-    peer, switch = sorted(ends, key=lambda end: as_one_theory(end, wider) + thresholds.detail * (end in known))
+    # Bursts that straddle a loud fault's onset give each link its own share. The end that bad links share is named.
+    links = [{one.switch, one.value} for one in map(inquiry.theory, faults) if min(trait, one.trait) >= blame.PORT_IN]
+    shared = {end: sum(end in link for link in links if link != ends) for end in ends}
+    peer, switch = sorted(
+        ends, key=lambda end: (shared[end], as_one_theory(end, wider) + thresholds.detail * (end in known))
+    )
     narrow = (inquiry.about(switch) | inquiry.about(peer)) & (inquiry.trait >= blame.CHIP_IN)
     is_narrow = worth(narrow) >= thresholds.detail
     if sightings < STALLED_SIGHTINGS and not is_narrow:
