@@ -4,7 +4,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH)
 # The requirements files pin every package, so pip has nothing to resolve.
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-deps
 # On every core, unlike pip. A node that may not write its own bytecode would otherwise take three times as long to load.
-BYTECODE := $(BIN)/python -m compileall -qq -j 0 .venv/lib src
+BYTECODE := $(BIN)/python -m compileall -qq -j 0 .venv/lib src || true
 
 # Many tests run a whole cluster against the clock, so each worker gets ten cores.
 TEST_WORKERS ?= $(shell expr $$(nproc) / 10)
