@@ -42,3 +42,7 @@ scenarios (about 49,000 faults), 91 had a switch so boxed in, and these missed 6
   healthy, since a small fabric's whole pod turned `partial`. So it is kept for loud faults only.
 - Reaching the ToR from another rack, and letting a known fault explain only the ways on which it was seen, also missed 4, with 6% more
   copies. It was not kept.
+- Calling the far end of every named link `partial` failed the same check in about 1 `quiet` scenario in 40, so that too is for loud faults only.
+
+When both spines of a plane begin to lose alike at once, the leaves fit as well, and nothing is named (`mixed` 300041). The spines
+are then `partial`, but for a reading or two. And in `mixed` 310195 a spine's link to a leaf was missed and read `healthy`; we have not looked into why.

@@ -123,6 +123,16 @@ thin it, since the slowest hosts already leave too few drops.
 
 1,000 scenarios of `innocent` and 300 of `flicker`, from seed 5000, raised no alert.
 
+After the work on the faults near the line, at 12aecd2, `campaign quiet --runs 190` and `--seed 300000 --runs 760` together:
+
+| | faults | missed | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| away from stalled hosts | 15,085 | 1 | 0.35 s | 2.03 s |
+| at the ports of stalled hosts | 139 | 1 | 1.14 s | 9.41 s |
+| there, with no sure witness | 9 | 9 | | |
+
+That is 99.93%, with no false alert. The default seeds draw three of the last kind (20, 152 and 176), so they reach 99.9% only if nothing else is missed.
+
 ## False alerts found on the way
 
 **A mirror and its hosts that choke together, for part of a burst.** `campaign innocent` has each trouble start once,
