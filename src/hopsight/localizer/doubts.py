@@ -11,7 +11,7 @@ HEAVIER = 8
 
 
 def beside_known_faults(fabric: Fabric, culprits: list[Culprit], now: float) -> list[int]:
-    """Those under a loud fault whose other ways up lose probes just as they would, and far ends of loud or dark links."""
+    """Those under a loud fault whose other ways up lose probes as they would, and far ends of loud or dark links."""
     losing = [culprit for culprit in culprits if culprit.explains(now)]
     loud = {culprit.switch for culprit in losing if culprit.share >= LOUD_SHARE}
     masking = loud.union(culprit.switch for culprit in losing if culprit.harms & AT_LOWER_LINKS)
