@@ -45,4 +45,7 @@ scenarios (about 49,000 faults), 91 had a switch so boxed in, and these missed 6
 - Calling the far end of every named link `partial` failed the same check in about 1 `quiet` scenario in 40, so that too is for loud faults only.
 
 When both spines of a plane begin to lose alike at once, the leaves fit as well, and nothing is named (`mixed` 300041). The spines
-are then `partial`, but for a reading or two. And in `mixed` 310195 a spine's link to a leaf was missed and read `healthy`; we have not looked into why.
+are then `partial`, but for a reading or two.
+
+A switch that was found to corrupt packets also explains any loss on its links, and that loss keeps it in that state. So a link
+fault that begins beside it within seconds is missed. Unless it is eight times as heavy, its switch reads `healthy` (`mixed` 310195).
