@@ -123,3 +123,12 @@ def test_copies_from_strangers_or_for_probes_never_sent_are_counted_and_dropped(
     stranger, other_token = copy[:12] + bytes([192, 0, 2, 1]) + copy[16:], copy[:-528] + b"junk" + copy[-524:]
     assert not traces_of(site, [stranger, other_token, copy[:30]], counters)["seen"].any()
     assert [counters[name] for name in ("copies_from_strangers", "copies_unmatched", "copies_malformed")] == [1, 1, 1]
+
+
+def test_a_replayed_copy_is_no_sign_of_its_mirrors_life(site, copies):
+    capture, join = Capture(site, Counter()), Join(site, Counter())
+    join.expect(BATCH, PLAN)
+    for _ in range(3):
+        capture.read(pack(copies[0]))
+        join.add(capture.shuffle(["a"])[0][1])
+        assert join.copies.sum() == len(copies[0])

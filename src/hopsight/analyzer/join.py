@@ -50,7 +50,7 @@ class Join:
         self._site, self._counters = site, counters
         self._ring = Ring(TRACE, TRACES_HELD, len(site.fabric.prober_address))
         self.beat = 0  # its owner keeps this at `beat_at(now)`
-        self.copies = np.zeros(len(site.fabric), np.uint32)  # for each switch, since someone last cleared it
+        self.copies = np.zeros(len(site.fabric), np.uint32)  # new ones for each switch, since someone last cleared it
 
     def expect(self, first: int, plan: Plan) -> np.ndarray | None:
         """The traces of the round's marked probes, which copies will fill in; None if there is no room."""
@@ -118,13 +118,13 @@ def join_copies(records, slots, traces, level, beat, copies):
         if chosen >= 0:
             trace["switches"][chosen] = switch
         bit = 1 << (2 * hop + egress)
+        copies[switch] += trace["seen"] & bit == 0  # a replayed copy is no sign that its mirror still works
         trace["seen"] |= bit
         if flags & WHOLE:
             trace["checked"] |= bit
             trace["intact"] |= bit * (record["digest"] == trace["digest"])
         if switch == trace["tor"] and hop == outward - 1 and not egress:
             trace["sequence"] = record["sequence"]
-        copies[switch] += 1
         joined += 1
     return joined
 
