@@ -6,6 +6,7 @@ than no fault does, counting also the probes that matched and came to no harm. E
 log of how rare such a fault is, and an explanation is the set of theories with the best net gain.
 """
 
+from bisect import bisect
 from collections.abc import Callable
 from functools import lru_cache
 from typing import NamedTuple
@@ -19,11 +20,13 @@ from hopsight.topology.fabric import Fabric
 ANY, ENTERS_FROM_BELOW, LEAVES_DOWNWARD, ACROSS, CHIP_IN, CHIP_OUT, PORT_IN, PORT_OUT = range(8)
 # Two chips must cost more than one switch and the margin, or a leaf that has two uplinks could never be named.
 PENALTIES = np.array([7.0, 7.0, 7.0, 7.0, 9.0, 9.0, 12.0, 12.0])
-LARGE_PENALTY, LARGE_BYTES = 1.0, 256
+LARGE_PENALTY, LARGE_BYTES = 1.0, (256, 1024)  # the census's probes pass one, and the scouts that fill the MTU both
+SIZES = len(LARGE_BYTES) + 1
 SHARES = np.array([1e-4, 2.2e-4, 4.7e-4, 1e-3, 2.2e-3, 4.7e-3, 0.01, 0.03, 0.1, 0.3, 0.6, 1.0])
 MOST_FAULTS = 8
 WORTH_REFINING, REFINEMENTS = 30.0, 2  # more gain than any alert needs, so that no false one is made likelier
 OVERTAKEN = 0.5  # of its gain, when later faults have taken the rest
+CERTAIN_GAIN = 50.0  # more would say no more, and may overflow as odds
 TRAITS = len(PENALTIES)
 VALUES = 1 << 26  # room for any switch or NIC in a packed theory
 
@@ -33,7 +36,7 @@ class Theory(NamedTuple):
     side: int
     trait: int
     value: int
-    large_only: int
+    large_only: int  # the least `size_of` that it harms
 
 
 class Fault(NamedTuple):
@@ -55,21 +58,21 @@ def trait_reader(fabric: Fabric) -> Callable[[Hop], tuple[int, ...]]:
     return traits
 
 
-def is_large(payload: int) -> bool:
-    return payload >= LARGE_BYTES
+def size_of(payload: int) -> int:
+    return bisect(LARGE_BYTES, payload)
 
 
 def _support(clue: Clue, traits: Callable[[Hop], tuple[int, ...]]) -> tuple[np.ndarray, np.ndarray]:
     """The theories that could have caused a clue, each packed into one number, and the weight that each has in it."""
     if clue.support is None:
-        sizes = (0, 1) if is_large(clue.path.trail.flow.payload) else (0,)
+        size = size_of(clue.path.trail.flow.payload)
         places = [(clue.path.hops[at], side, weight) for at, side, weight in clue.places if weight >= NEGLIGIBLE]
         found = [
-            ((((hop.switch * 2 + side) * TRAITS + trait) * VALUES + value + VALUES // 2) * 2 + large_only, weight)
+            ((((hop.switch * 2 + side) * TRAITS + trait) * VALUES + value + VALUES // 2) * SIZES + large_only, weight)
             for hop, side, weight in places
             for trait, value in enumerate(traits(hop))
             if hop.switch >= 0 and value != UNKNOWN
-            for large_only in sizes[: 1 + hop.outward]
+            for large_only in range(1 + size * hop.outward)
         ]
         clue.support = np.array([key for key, _ in found], np.int64), np.array([weight for _, weight in found])
     return clue.support
@@ -101,7 +104,7 @@ class Inquiry:
             self.exposures += np.cumsum(self.weights[:, ::-1], axis=1)[:, ::-1]
         np.maximum(self.exposures, 1.0, out=self.exposures)
         self.switch, _, self.trait, self.value, large_only = table.T
-        self.penalty = PENALTIES[self.trait] + LARGE_PENALTY * large_only
+        self.penalty = PENALTIES[self.trait] + LARGE_PENALTY * (large_only > 0)
         self._counts = np.array([clue.count for clue in clues], np.float64)
         self._shares = SHARES[least_share <= SHARES]
 
@@ -159,11 +162,16 @@ class Inquiry:
         """The one theory with the most gain, however far from certain."""
         return next(iter(self.explain(allowed, self.tie_breaks, most=1)[1]), None)
 
-    def best_beside(self, fault: Fault, allowed: np.ndarray) -> tuple[float, float]:
-        """The most that one allowed theory gains over that fault alone, before any penalty, and at what share."""
-        rates, penalty = self.innocent + self.rates(fault), np.where(allowed, 0.0, np.inf)
-        gain, chosen = best_explanation(self.weights, self.exposures, self._counts, rates, penalty, self._shares, 1)
-        return gain, chosen[:, 1].sum()
+    def odds_beside(self, fault: Fault, theories: np.ndarray, scale: float) -> np.ndarray:
+        """For each of those theories and each clue: how much likelier the evidence is if by then it holds as well as
+        that fault, both at `scale` times the fault's share; times its part in the clue."""
+        share, own = scale * fault.share, self.rates(fault)
+        rates, added = self.innocent + scale * own, share * self.weights[theories]
+        scaling = self._counts @ np.log(rates / (self.innocent + own))
+        scaling += (fault.share - share) * self.exposures[fault.theory, fault.since]
+        gains = np.cumsum((self._counts * np.log1p(added / rates))[:, ::-1], axis=1)[:, ::-1]
+        best = scaling + np.maximum.accumulate(gains - share * self.exposures[theories], axis=1)
+        return np.exp(np.minimum(best, CERTAIN_GAIN)) * added / (added + rates)
 
     def gain_by_ending(self, fault: Fault) -> float:
         """How much better it would fit if it had stopped just after one of its clues, and was heavier until then."""
@@ -175,6 +183,15 @@ class Inquiry:
         )
         ended = gains + caused * (np.log(np.maximum(caused, 1e-9) / (crossed * fault.share)) - 1)
         return float(ended[fault.since :].max() - gains[-1] + fault.share * self.exposures[fault.theory, fault.since])
+
+    def lead_after_onset(self, fault: Fault, rivals: np.ndarray) -> float:
+        """Over the best of those `rivals` that fit all its clues, by crossings since its first round alone. That round
+        was under way as it began, so the clean bursts beside it may have crossed just before."""
+        fitting = rivals & (self.weights[:, self.rates(fault) >= LIKELY * fault.share] >= LIKELY).all(axis=1)
+        later = np.searchsorted(self._times, self._times[fault.since], side="right")
+        if later == len(self.clues):
+            return 0.0
+        return fault.share * (self.exposures[fitting, later].min(initial=np.inf) - self.exposures[fault.theory, later])
 
     def about(self, switch: int) -> np.ndarray:
         return self.switch == switch
@@ -200,15 +217,15 @@ class Inquiry:
 @kernel
 def tabulate(keys, weights, owners, suspects, clues):
     """The suspects' theories among the packed `keys`, unpacked and in order, and each one's weight in each clue."""
-    switches = keys // (2 * TRAITS * VALUES * 2)
+    switches = keys // (2 * TRAITS * VALUES * SIZES)
     kept = np.flatnonzero(suspects[np.searchsorted(suspects[:-1], switches)] == switches)
     packed = np.unique(keys[kept])
     table, summed = np.empty((len(packed), 5), np.int64), np.zeros((len(packed), clues))
     for at in kept:
         summed[np.searchsorted(packed, keys[at]), owners[at]] += weights[at]
     for row, key in enumerate(packed):
-        rest, value = divmod(key // 2, VALUES)
-        table[row] = rest // (2 * TRAITS), rest // TRAITS % 2, rest % TRAITS, value - VALUES // 2, key % 2
+        rest, value = divmod(key // SIZES, VALUES)
+        table[row] = rest // (2 * TRAITS), rest // TRAITS % 2, rest % TRAITS, value - VALUES // 2, key % SIZES
     return table, summed
 
 

@@ -30,6 +30,7 @@ class Culprit:
     peers: set[int]  # the far ends of its bad links
     corrupts: bool = False
     recheck: list[tuple[int, Flow]] = field(default_factory=list)  # none for a switch that may not be named
+    always_beside: set[int] = field(default_factory=set)  # see Finding.always_beside
     belief: float = MOST_BELIEF
     clean_probes: int = 0
     inherited: bool = False  # known only from the ledger, so `losing_at` is just when it was read
@@ -43,7 +44,8 @@ class Culprit:
         flows = rechecks_of(fabric, alert)
         sides = {True: {BEFORE}, False: {AFTER}, None: {BEFORE, AFTER}}[alert.eats_copies]
         peers = {fabric.number[alert.peer]} if alert.peer in fabric.number else set()
-        harms = set() if peers and not alert.maybe_wider else set(product(sides, (False, True), (False, True)))
+        is_wide = not peers or (alert.maybe_wider and alert.chip is None)
+        harms = set(product(sides, (False, True), (False, True))) if is_wide else set()
         return cls(fabric.number[alert.switch], share, now, harms, peers, alert.kind == "corruption", flows)
 
     @property

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 from hopsight.localizer.blame import Inquiry
-from hopsight.localizer.boundaries import LIKELY, UNKNOWN, Clue, Path, Symptom
+from hopsight.localizer.boundaries import LIKELY, UNKNOWN, Path, Symptom
 from hopsight.localizer.cases import LONGEST_ROUND, Cases, tag_of
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import MOST_BELIEF, Culprit, explain_away
@@ -13,9 +13,11 @@ from hopsight.localizer.doubts import at_heavier_loss, before_the_dark
 from hopsight.localizer.huddles import margin_over_huddles, rivals_of
 from hopsight.localizer.kinds import PATIENCE_S, kind_of
 from hopsight.localizer.last_hops import LastHops
+from hopsight.localizer.links import within_bounds
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.silence import Silence
 from hopsight.localizer.verdict import LEAST_PROBES, Finding, Thresholds, decide
+from hopsight.localizer.witnesses import Witness, witnesses
 from hopsight.messages import Order, Trail
 from hopsight.plan import Burst, Flow
 from hopsight.records import Kind
@@ -32,7 +34,7 @@ class Detective:
         mirrors: Mirrors,
         surveyor: Surveyor,
         order: Callable[[int, Order], None],
-        accuse: Callable[[Finding, list[Clue], Kind], None],
+        accuse: Callable[[Finding, list[Witness], Kind], None],
         thresholds: Thresholds,
     ) -> None:
         self._fabric, self._mirrors, self._surveyor = fabric, mirrors, surveyor
@@ -175,17 +177,23 @@ class Detective:
             return False  # it is in view, and more evidence will come
         if not (kind := kind_of(finding, mirrors, self._surveyor.carrying[switch], began, now)):
             return False
-        self._convict(finding, now)
-        if shown:
-            self._accuse(finding, shown, kind)
+        if not (claimed := within_bounds(finding, kind, self.culprits, mirrors, now)):
+            return False
+        blamed = set(self.culprits).union(*(culprit.peers for culprit in self.culprits.values()))
+        if (listed := witnesses(claimed, shown, blamed, self._thresholds, now) if shown else []) is None:
+            return False
+        self._convict(claimed, now)
+        if listed:
+            self._accuse(claimed, listed, kind)
         return True
 
     def _convict(self, finding: Finding, now: float) -> None:
         switch = finding.switch
         share = 1.0 if finding.symptom is Symptom.DEAD_FLOW else finding.share
         culprit = self.culprits.setdefault(switch, Culprit(switch, share, now, set(), set()))
-        if finding.peer is None or finding.maybe_wider:
+        if finding.peer is None or (finding.maybe_wider and (finding.others or culprit.harms)):
             culprit.harms |= finding.harms
+            culprit.always_beside |= finding.always_beside
         if finding.peer is not None:
             culprit.peers.add(finding.peer)
         culprit.uncleared = finding.ends - {switch, UNKNOWN}

@@ -7,7 +7,7 @@ from functools import partial
 
 import numpy as np
 
-from hopsight.localizer.blame import Inquiry, is_large, trait_reader
+from hopsight.localizer.blame import Inquiry, size_of, trait_reader
 from hopsight.localizer.boundaries import NEGLIGIBLE, UNKNOWN, Clue, Path, Place, Symptom
 from hopsight.localizer.crossings import FLOWS, PROBES, Crossings
 from hopsight.localizer.culprits import Culprit
@@ -88,11 +88,11 @@ class Dossier:
         entered = [0 if place in shadow else probes for place, probes in enumerate(path.entered(clues))]
         shadow |= murky - sure
         counted = [0 if dead or place in shadow else probes for place, probes in enumerate(entered)]
-        rows, large = [], is_large(trail.flow.payload)
+        rows, size = [], size_of(trail.flow.payload)
         for at, (hop, before, after) in enumerate(zip(path.hops, entered[::2], entered[1::2], strict=True)):
             if hop.switch >= 0 and (before or after):
                 counts = *counted[2 * at : 2 * at + 2], before > 0, after > 0
-                rows.append((hop.switch, *counts, hop.outward, large and hop.outward, *self.traits(hop)))
+                rows.append((hop.switch, *counts, hop.outward, size * hop.outward, *self.traits(hop)))
         self.crossings.add(rows, now, path.sent_at)
         for clue in clues:
             if clue.symptom is Symptom.LOSS:  # with no crossings to set against it, a theory there would cost nothing

@@ -22,6 +22,9 @@ def cross_checks(fabric: Fabric, clue: Clue, accused: int, random: Random) -> li
             source = sources[variant % len(sources)] if sources else hop.source
             following = followers[variant % len(followers)] if followers else hop.following
             flows.append(_through(fabric, hop._replace(source=source, following=following), flow, random))
+        if sources and hop.following <= FIRST_NIC and not fabric.egress[hop.switch]:
+            # One lost copy makes an eaten reply look like an eaten probe. A bounce leaves no doubt of its leg.
+            flows.append(_through(fabric, hop._replace(source=sources[0], following=sources[0]), flow, random))
     if clue.symptom is Symptom.DEAD_FLOW and suspects:  # is it the link that is dead, or only this 5-tuple?
         hop = next((hops[at] for at in suspects if hops[at].switch == accused), hops[suspects[0]])
         for port in random.sample(range(LOWEST_PORT, 65536), FRESH_FLOWS):

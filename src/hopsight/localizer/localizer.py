@@ -9,7 +9,6 @@ import numpy as np
 
 from hopsight import messages
 from hopsight.localizer.alerts import AlertBook
-from hopsight.localizer.boundaries import Clue
 from hopsight.localizer.cases import SHORTEST_ROUND, SLOW_HOST_LOOKS_S
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import CLEAN_DROPS, UNSEEN_MEMORY_S, Culprit
@@ -20,7 +19,7 @@ from hopsight.localizer.publisher import Publisher
 from hopsight.localizer.rechecks import rechecks_of
 from hopsight.localizer.statement import firing
 from hopsight.localizer.verdict import Finding, Thresholds
-from hopsight.localizer.witnesses import witnesses
+from hopsight.localizer.witnesses import Witness
 from hopsight.messages import LOCALIZER, PROBER, Clerk, Order, Post
 from hopsight.plan import LOWEST_PORT, Burst, Flow
 from hopsight.records import AlertEvent, Coverage, Kind, Tally
@@ -124,8 +123,8 @@ class Localizer:
 
     # Alerts
 
-    def _accuse(self, finding: Finding, shown: list[Clue], kind: Kind) -> None:
-        event = firing(self._site.fabric, finding, witnesses(finding, shown), kind, time.time())
+    def _accuse(self, finding: Finding, listed: list[Witness], kind: Kind) -> None:
+        event = firing(self._site.fabric, finding, listed, kind, time.time())
         culprit = self._detective.culprits[finding.switch]
         culprit.recheck = [*rechecks_of(self._site.fabric, event), *culprit.recheck][:MOST_RECHECK_FLOWS]
         self._book.append(event)

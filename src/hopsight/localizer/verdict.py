@@ -1,7 +1,7 @@
 """When an explanation is good enough to wake someone, and how much of its detail may be claimed."""
 
 from collections.abc import Container
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import product
 
@@ -20,6 +20,7 @@ class Thresholds:
     fault: float = 17.0  # net gain that shows there is a fault at all
     switch: float = 9.0  # what the best explanation must lose by leaving the switch out
     detail: float = 5.0  # and by leaving out a link or a chip, if that is to be named too
+    witnesses: float = 5.8  # against two wrong probes in the alert's list, or it waits a little for better ones
     pursue: float = 1.5  # gain at which more probes are worth sending
     pursue_faint: float = 4.5  # the same for a share that is near the background
 
@@ -42,6 +43,7 @@ class Finding:
     clues: list[Clue]  # those that the fault caused, almost surely
     margin: float
     maybe_wider: bool = False  # than the link with `peer`
+    others: set[int] = field(default_factory=set)  # the far ends of the links that may be just as bad
 
     @property
     def crossed(self) -> float:
@@ -134,6 +136,12 @@ class Finding:
         return len(slow_rounds) >= LINK_SIGHTINGS or any(now - clue.at <= FRESH_S for clue in again)
 
     @property
+    def always_beside(self) -> set[int]:
+        """The neighbours that every harmed probe came from, or was bound for."""
+        hops = ([hop for hop in clue.path.hops if hop.switch == self.switch] for clue in self.clues)
+        return set.intersection(*({end for hop in some for end in (hop.source, hop.following)} for some in hops))
+
+    @property
     def share(self) -> float:
         return min(1.0, self.harmed / self.crossed)
 
@@ -161,13 +169,14 @@ def decide(
         elsewhere = [each for each in faults if inquiry.theory(each).switch not in ends]
         return inquiry.explain_beside(elsewhere, inquiry.about(end) & allowed, most=1)
 
-    def chip_of(switch: int, chip: int | None) -> int | None:
+    def is_needed(detail: np.ndarray) -> bool:
+        lead = inquiry.lead_after_onset(fault, inquiry.about(switch) & ~detail)
+        return lead >= thresholds.detail and worth(detail) >= thresholds.detail
+
+    def on_chip(switch: int, chip: int | None) -> np.ndarray:
         ports = [peer for peer, its in fabric.chips.get(switch, {}).items() if its == chip]
-        on_chip = np.where(inquiry.trait < blame.PORT_IN, inquiry.value == chip, np.isin(inquiry.value, ports))
-        needed = (
-            ports and worth(inquiry.about(switch) & (inquiry.trait >= blame.CHIP_IN) & on_chip) >= thresholds.detail
-        )
-        return chip if needed else None
+        matches = np.where(inquiry.trait < blame.PORT_IN, inquiry.value == chip, np.isin(inquiry.value, ports))
+        return inquiry.about(switch) & (inquiry.trait >= blame.CHIP_IN) & matches
 
     switch, _, trait, value, _ = inquiry.theory(fault)
     if fault.gain - inquiry.penalty[fault.theory] < thresholds.fault:
@@ -183,9 +192,9 @@ def decide(
     for end in ends - {switch} if margin >= thresholds.switch else ():
         margin = min(margin, as_one_theory(switch) - as_one_theory(end))
     if margin >= thresholds.switch:
-        on_link = trait >= blame.PORT_IN and value >= 0 and worth(inquiry.port_to(switch, value)) >= thresholds.detail
+        on_link = trait >= blame.PORT_IN and value >= 0 and is_needed(inquiry.port_to(switch, value))
         chip = fabric.chips.get(switch, {}).get(value) if trait >= blame.PORT_IN else value
-        chip = chip_of(switch, chip) if trait >= blame.CHIP_IN else None
+        chip = chip if trait >= blame.CHIP_IN and is_needed(on_chip(switch, chip)) else None
         return Finding(inquiry, fault, switch, value if on_link else None, chip, clues, margin)
 
     # Two ends of one link cannot be told apart. Name both, once other links of each have been seen to be clean,
@@ -200,11 +209,14 @@ def decide(
     peer, switch = sorted(
         ends, key=lambda end: (shared[end], as_one_theory(end, wider) + thresholds.detail * (end in known))
     )
-    narrow = (inquiry.about(switch) | inquiry.about(peer)) & (inquiry.trait >= blame.CHIP_IN)
-    is_narrow = worth(narrow) >= thresholds.detail
-    if sightings < STALLED_SIGHTINGS and not is_narrow:
+    chips = fabric.chips.get(switch, {})
+    link = inquiry.port_to(switch, peer) | inquiry.port_to(peer, switch)
+    is_link = worth(link) >= thresholds.detail
+    chip = chips.get(peer) if is_link or worth(link | on_chip(switch, chips.get(peer))) >= thresholds.detail else None
+    side = fabric.below[switch] if peer in fabric.below[switch] else fabric.above[switch]
+    others = set() if is_link else {end for end in side if end != peer and chip in (None, chips.get(end))}
+    if others and sightings < STALLED_SIGHTINGS:
         return None
     if (margin := worth(inquiry.about(switch) | inquiry.port_to(peer, switch))) < thresholds.switch:
         return None
-    chip = fabric.chips.get(switch, {}).get(peer) if is_narrow else None
-    return Finding(inquiry, fault, switch, peer, chip, clues, margin, maybe_wider=not is_narrow)
+    return Finding(inquiry, fault, switch, peer, chip, clues, margin, not is_link, others)

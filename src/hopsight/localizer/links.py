@@ -1,0 +1,50 @@
+"""How much an alert may say of a link. Loss that was seen on one link alone need not be that link's alone."""
+
+from dataclasses import replace
+
+from hopsight.localizer.boundaries import LIKELY
+from hopsight.localizer.culprits import Culprit
+from hopsight.localizer.mirrors import Mirrors
+from hopsight.localizer.verdict import LEAST_PROBES, Finding
+from hopsight.records import Kind
+
+PATIENCE_S = 5.0  # half of the time that an alert may take
+
+
+def within_bounds(
+    finding: Finding, kind: Kind, culprits: dict[int, Culprit], mirrors: Mirrors, now: float
+) -> Finding | None:
+    """The finding, claiming no more than was shown. None while more probes may yet show more."""
+
+    def hides_its_links(switch: int) -> bool:
+        return mirrors.is_dark(switch) or (switch in culprits and culprits[switch].explains(now))
+
+    if kind == "down":
+        return replace(finding, peer=None, chip=None, maybe_wider=False)
+    if (peer := finding.peer) is None:
+        return finding
+    is_wider, peer_is_wider = (end in finding.ends and _loses_elsewhere(finding, end) for end in (finding.switch, peer))
+    if peer_is_wider and peer in culprits and culprits[peer].harms:
+        return None  # more likely the peer's fault has come back, and seems to be each link's in turn
+    is_unsettled = is_wider or peer_is_wider or not all(map(hides_its_links, finding.others))
+    if is_unsettled and now - _first_seen_at(finding) < PATIENCE_S:
+        return None  # one end may yet be named for all of it, or its other links be seen to be clean
+    known = culprits.get(finding.switch)
+    may_be_known = known and (peer in known.always_beside or hides_its_links(peer))
+    if may_be_known or is_wider:
+        return replace(finding, chip=None, maybe_wider=True)
+    return finding
+
+
+def _first_seen_at(finding: Finding) -> float:
+    """Of loss that fits the fault, even before its likeliest onset: it may come and go."""
+    weights = zip(finding.inquiry.clues, finding.inquiry.weights[finding.fault.theory], strict=True)
+    return next(clue.at for clue, weight in weights if weight >= LIKELY and not clue.is_closed)
+
+
+def _loses_elsewhere(finding: Finding, switch: int) -> bool:
+    """Whether a switch may have left other clues since the fault began, which the fault does not fit."""
+    weights = zip(finding.inquiry.clues, finding.inquiry.weights[finding.fault.theory], strict=True)
+    unfit = (clue for clue, weight in weights if weight < LIKELY and not clue.is_closed)
+    since = finding.clues[0].at
+    return sum(clue.count for clue in unfit if clue.at >= since and switch in clue.likely) >= LEAST_PROBES

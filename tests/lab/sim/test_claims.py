@@ -1,0 +1,38 @@
+"""One fault is told once, and its alert says no more than is so."""
+
+import pytest
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.findings import findings_of
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+TOR = {"at": 0, "kind": "loss", "switch": "tor-1-1", "stage": "egress"}
+EATS = {"at": 0, "kind": "loss", "eats_mirror": True}
+
+
+@pytest.mark.parametrize(
+    ("events", "duration", "seeds"),
+    [
+        pytest.param(
+            [
+                TOR | {"rate": 0.01, "direction": "up"},
+                EATS | {"at": 1.5, "switch": "leaf-1-1", "rate": 0.01, "direction": "up"},
+            ],
+            12,
+            4,
+            id="a leaf's fault leaves only one link of a bad ToR in view",
+        ),
+        pytest.param(
+            [EATS | {"switch": "border-1", "rate": 0.94, "direction": "down", "min_bytes": 1000}],
+            6,
+            4,
+            id="nearly all is lost before the first copy",
+        ),
+    ],
+)
+def test_it_is_told_once_and_truly(events: list[dict], duration: float, seeds: int) -> None:
+    fields = {"duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
+    for seed in range(seeds):
+        assert not findings_of(Simulation(Scenario.model_validate(fields | {"seed": seed})).run()).problems
