@@ -20,7 +20,6 @@ class Thresholds:
     fault: float = 17.0  # net gain that shows there is a fault at all
     switch: float = 9.0  # what the best explanation must lose by leaving the switch out
     detail: float = 5.0  # and by leaving out a link or a chip, if that is to be named too
-    witnesses: float = 5.8  # against two wrong probes in the alert's list, or it waits a little for better ones
     pursue: float = 1.5  # gain at which more probes are worth sending
     pursue_faint: float = 4.5  # the same for a share that is near the background
 
