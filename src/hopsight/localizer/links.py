@@ -1,14 +1,16 @@
 """How much an alert may say of a link. Loss that was seen on one link alone need not be that link's alone."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 
-from hopsight.localizer.boundaries import LIKELY
+from hopsight.localizer.boundaries import LIKELY, Clue
 from hopsight.localizer.culprits import Culprit
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.verdict import LEAST_PROBES, Finding
 from hopsight.records import Kind
 
 PATIENCE_S = 5.0  # half of the time that an alert may take
+STRAY_SHARE = 0.1  # of the link's drops. The background leaves a few elsewhere, the more the longer it is probed.
 
 
 def within_bounds(
@@ -23,15 +25,19 @@ def within_bounds(
         return replace(finding, peer=None, chip=None, maybe_wider=False)
     if (peer := finding.peer) is None:
         return finding
-    is_wider, peer_is_wider = (end in finding.ends and _loses_elsewhere(finding, end) for end in (finding.switch, peer))
-    if peer_is_wider and peer in culprits and culprits[peer].harms:
+    losses = {end: _losses_elsewhere(finding, end) for end in finding.ends & {finding.switch, peer}}
+    alone = {
+        end: [c for c in clues if not any(map(hides_its_links, c.likely - {end}))] for end, clues in losses.items()
+    }
+    unexplained = {end for end, clues in alone.items() if _are_many(clues, finding)}
+    if peer in unexplained and peer in culprits and culprits[peer].harms:
         return None  # more likely the peer's fault has come back, and seems to be each link's in turn
-    is_unsettled = is_wider or peer_is_wider or not all(map(hides_its_links, finding.others))
+    is_unsettled = unexplained or not all(map(hides_its_links, finding.others))
     if is_unsettled and now - _first_seen_at(finding) < PATIENCE_S:
         return None  # one end may yet be named for all of it, or its other links be seen to be clean
     known = culprits.get(finding.switch)
     may_be_known = known and (peer in known.always_beside or hides_its_links(peer))
-    if may_be_known or is_wider:
+    if may_be_known or _are_many(losses.get(finding.switch, ()), finding):
         return replace(finding, chip=None, maybe_wider=True)
     return finding
 
@@ -42,9 +48,12 @@ def _first_seen_at(finding: Finding) -> float:
     return next(clue.at for clue, weight in weights if weight >= LIKELY and not clue.is_closed)
 
 
-def _loses_elsewhere(finding: Finding, switch: int) -> bool:
-    """Whether a switch may have left other clues since the fault began, which the fault does not fit."""
+def _losses_elsewhere(finding: Finding, switch: int) -> list[Clue]:
+    """The clues that a switch may have left since the fault began, and that the fault cannot have left."""
     weights = zip(finding.inquiry.clues, finding.inquiry.weights[finding.fault.theory], strict=True)
-    unfit = (clue for clue, weight in weights if weight < LIKELY and not clue.is_closed)
-    since = finding.clues[0].at
-    return sum(clue.count for clue in unfit if clue.at >= since and switch in clue.likely) >= LEAST_PROBES
+    unfit = (clue for clue, weight in weights if not weight and not clue.is_closed)
+    return [clue for clue in unfit if clue.at >= finding.clues[0].at and switch in clue.likely]
+
+
+def _are_many(clues: Iterable[Clue], finding: Finding) -> bool:
+    return sum(clue.count for clue in clues) >= max(LEAST_PROBES, STRAY_SHARE * sum(c.count for c in finding.clues))

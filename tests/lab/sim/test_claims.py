@@ -25,6 +25,15 @@ EATS = {"at": 0, "kind": "loss", "eats_mirror": True}
             id="a leaf's fault leaves only one link of a bad ToR in view",
         ),
         pytest.param(
+            [
+                EATS | {"at": 0.5, "switch": "tor-1-1", "rate": 0.001, "direction": "down", "within": 3},
+                TOR | {"at": 0.6, "switch": "leaf-1-1", "rate": 0.001, "direction": "down"},
+            ],
+            4,
+            6,
+            id="and no wait for the other link, nor for what lost copies leave at the far end",
+        ),
+        pytest.param(
             [EATS | {"switch": "border-1", "rate": 0.94, "direction": "down", "min_bytes": 1000}],
             6,
             4,
