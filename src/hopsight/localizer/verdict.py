@@ -168,9 +168,9 @@ def decide(
         elsewhere = [each for each in faults if inquiry.theory(each).switch not in ends]
         return inquiry.explain_beside(elsewhere, inquiry.about(end) & allowed, most=1)
 
-    def is_needed(detail: np.ndarray) -> bool:
-        lead = inquiry.lead_after_onset(fault, inquiry.about(switch) & ~detail)
-        return lead >= thresholds.detail and worth(detail) >= thresholds.detail
+    def is_on(port: np.ndarray) -> bool:
+        lead = inquiry.lead_after_onset(fault, inquiry.about(switch) & ~port)
+        return lead >= thresholds.detail and worth(port) >= thresholds.detail
 
     def on_chip(switch: int, chip: int | None) -> np.ndarray:
         ports = [peer for peer, its in fabric.chips.get(switch, {}).items() if its == chip]
@@ -191,9 +191,9 @@ def decide(
     for end in ends - {switch} if margin >= thresholds.switch else ():
         margin = min(margin, as_one_theory(switch) - as_one_theory(end))
     if margin >= thresholds.switch:
-        on_link = trait >= blame.PORT_IN and value >= 0 and is_needed(inquiry.port_to(switch, value))
+        on_link = trait >= blame.PORT_IN and value >= 0 and is_on(inquiry.port_to(switch, value))
         chip = fabric.chips.get(switch, {}).get(value) if trait >= blame.PORT_IN else value
-        chip = chip if trait >= blame.CHIP_IN and is_needed(on_chip(switch, chip)) else None
+        chip = chip if trait >= blame.CHIP_IN and worth(on_chip(switch, chip)) >= thresholds.detail else None
         return Finding(inquiry, fault, switch, value if on_link else None, chip, clues, margin)
 
     # Two ends of one link cannot be told apart. Name both, once other links of each have been seen to be clean,
