@@ -60,7 +60,8 @@ def main(
     """Hours of the fleet: at the real thresholds and at each loose one, with the usual loss and with ten times that."""
     lengths: dict[Trial, float] = {}
     for loss, real, loose in ((TENFOLD, tenfold_hours, loose_tenfold_hours), (USUAL, hours, loose_hours)):
-        lengths |= {Trial(loss, Thresholds(fault, switch=-1.0)): loose for fault in LOOSE} | {Trial(loss, REAL): real}
+        lengths |= {Trial(loss, Thresholds(fault, switch=-1.0, witnesses=-9.0)): loose for fault in LOOSE}
+        lengths[Trial(loss, REAL)] = real
     stretches = [
         (trial, min(STRETCH_S, 3600 * length - start))
         for trial, length in lengths.items()

@@ -162,12 +162,12 @@ class Inquiry:
         """The one theory with the most gain, however far from certain."""
         return next(iter(self.explain(allowed, self.tie_breaks, most=1)[1]), None)
 
-    def odds_beside(self, fault: Fault, theories: np.ndarray, scale: float) -> np.ndarray:
+    def odds_beside(self, fault: Fault, others: list[Fault], theories: np.ndarray, scale: float) -> np.ndarray:
         """For each of those theories and each clue: how much likelier the evidence is if by then it holds as well as
-        that fault, both at `scale` times the fault's share; times its part in the clue."""
-        share, own = scale * fault.share, self.rates(fault)
-        rates, added = self.innocent + scale * own, share * self.weights[theories]
-        scaling = self._counts @ np.log(rates / (self.innocent + own))
+        that fault, both at `scale` times the fault's share; times its part in the clue. The `others` stay."""
+        share, own, rest = scale * fault.share, self.rates(fault), self.innocent + sum(map(self.rates, others))
+        rates, added = rest + scale * own, share * self.weights[theories]
+        scaling = self._counts @ np.log(rates / (rest + own))
         scaling += (fault.share - share) * self.exposures[fault.theory, fault.since]
         gains = np.cumsum((self._counts * np.log1p(added / rates))[:, ::-1], axis=1)[:, ::-1]
         best = scaling + np.maximum.accumulate(gains - share * self.exposures[theories], axis=1)

@@ -180,7 +180,8 @@ class Detective:
         if not (claimed := within_bounds(finding, kind, self.culprits, mirrors, now)):
             return False
         blamed = set(self.culprits).union(*(culprit.peers for culprit in self.culprits.values()))
-        listed = witnesses(claimed, shown, blamed) if shown else []
+        if (listed := witnesses(claimed, shown, blamed, self._thresholds, now) if shown else []) is None:
+            return False
         self._convict(claimed, now)
         if listed:
             self._accuse(claimed, listed, kind)

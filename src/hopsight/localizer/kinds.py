@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from hopsight.localizer.boundaries import FLOOD_PROBES, Clue, Symptom
+from hopsight.localizer.boundaries import Clue, Symptom
 from hopsight.localizer.experiments import FRESH_FLOWS
 from hopsight.localizer.mirrors import Mirrors
 from hopsight.localizer.verdict import Finding
@@ -35,8 +35,9 @@ def _may_be_worse(clues: list[Clue]) -> bool:
     """Than loss. A switch that dies cuts off the bursts that are under way, and only later ones
     can tell. Probes that are spoilt after their last
     mirror point just fail to arrive, but resets have nothing to spoil."""
-    floods = [clue.at for clue in clues if clue.found.bunched and clue.found.probes >= FLOOD_PROBES]
-    cut_off = bool(floods) and not any(clue.path.sent_at > min(floods) and not clue.found.bunched for clue in clues)
+    bunched = [clue for clue in clues if clue.found.bunched]
+    cut_off = 2 * sum(clue.found.probes for clue in bunched) > sum(clue.found.probes for clue in clues)
+    cut_off = cut_off and not any(clue.path.sent_at > bunched[0].at and not clue.found.bunched for clue in clues)
     at_the_end = sum(clue.found.point == clue.path.points[-1] for clue in clues)
     spoilt = 2 * at_the_end > len(clues) and all(clue.path.hops[clue.places[0].hop].outward for clue in clues)
     return cut_off or spoilt

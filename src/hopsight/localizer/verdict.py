@@ -20,6 +20,7 @@ class Thresholds:
     fault: float = 17.0  # net gain that shows there is a fault at all
     switch: float = 9.0  # what the best explanation must lose by leaving the switch out
     detail: float = 5.0  # and by leaving out a link or a chip, if that is to be named too
+    witnesses: float = 5.8  # against two wrong probes in the alert's list, or it waits a little for better ones
     pursue: float = 1.5  # gain at which more probes are worth sending
     pursue_faint: float = 4.5  # the same for a share that is near the background
 
@@ -36,6 +37,7 @@ RECENT_S = 7.0  # as long as the last look at a burst to stalled hosts may take
 class Finding:
     inquiry: Inquiry
     fault: Fault
+    explanation: list[Fault]  # that one, and the others that were fitted with it
     switch: int
     peer: int | None
     chip: int | None
@@ -194,7 +196,7 @@ def decide(
         on_link = trait >= blame.PORT_IN and value >= 0 and is_on(inquiry.port_to(switch, value))
         chip = fabric.chips.get(switch, {}).get(value) if trait >= blame.PORT_IN else value
         chip = chip if trait >= blame.CHIP_IN and worth(on_chip(switch, chip)) >= thresholds.detail else None
-        return Finding(inquiry, fault, switch, value if on_link else None, chip, clues, margin)
+        return Finding(inquiry, fault, faults, switch, value if on_link else None, chip, clues, margin)
 
     # Two ends of one link cannot be told apart. Name both, once other links of each have been seen to be clean,
     # or when round after round has not been able to show it.
@@ -218,4 +220,4 @@ def decide(
         return None
     if (margin := worth(inquiry.about(switch) | inquiry.port_to(peer, switch))) < thresholds.switch:
         return None
-    return Finding(inquiry, fault, switch, peer, chip, clues, margin, not is_link, others)
+    return Finding(inquiry, fault, faults, switch, peer, chip, clues, margin, not is_link, others)

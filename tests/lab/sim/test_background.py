@@ -30,7 +30,7 @@ def larkfield() -> Site:
 
 
 def predicted_and_observed(site: Site, weather: Weather, threshold: float, seconds: float) -> tuple[float, int]:
-    thresholds = Thresholds(fault=threshold, switch=-1)
+    thresholds = Thresholds(fault=threshold, switch=-1, witnesses=-9)
     counts = Background(site, weather, thresholds, seed=0).run(seconds)
     return seconds * alarms_per_s(site.fabric, Traffic.of(weather.loss, counts), thresholds), counts["alarms"]
 
