@@ -42,8 +42,25 @@ and tried the rules on those:
 | **both, made up to three from different neighbours** | 5 | 75 | 80,093 |
 
 The failures include a few false alerts, since mended. Doubt alone was our first guess, but a neighbour's fault that has
-shown no sign raises none. Lists of two failed six times as often as lists of three. Two lists in three now have just
-three probes. No alert waits for its list.
+shown no sign raises none. Lists of two failed six times as often as lists of three.
+
+That rule still failed in three ways: the neighbour's fault was moments old; one lost copy made an eaten reply look like an
+eaten probe; and at 0.01% a neighbour's background drops are 2% of the clues. Now (`witnesses.py`):
+
+- **A list is chosen by the chance that two of its probes are wrong.** A neighbour's part falls with its clean crossings. Among 240,000
+  candidate probes, a neighbour had dropped 2 in 10,000 where we gave it low odds, and 1 in 8 where we gave it the highest. One
+  with a recent alert had dropped some 5 in 1,000 even at low odds. Our figure for chance was several times too high.
+- **If that risk is over 0.3%, the alert waits,** for at most 1 s at 0.1%, 0.2 s for loud loss and 10 s for faint. Without the
+  wait (`4359bbe`), 6 lists failed in 13,309 faults; with it, 1 in 17,309. We had removed it as not worth its cost, and were wrong.
+- **A ToR with no egress copies is also tried by a bounce,** whose leg is never in doubt.
+
+What failed on the way:
+
+- *Long lists wherever the risk seemed low.* With a neighbour failing 0.1 s later, 12 of 200 failed, against 3 before. The switch's
+  share had taken in the neighbour's drops, so the neighbour looked clean. Both shares are now also tried at half, and no
+  neighbour is ever quite cleared: 1 of 200.
+- *Waiting 1.5 s at any rate.* A border that lost a quarter for one second in four was not named again before it stopped, and
+  six of its spines were.
 
 ## Kind, link and chip
 
@@ -68,6 +85,34 @@ alerted while the first was open. An open alert now fires again for a worse kind
 - The old fault's rechecks can cross the new bad link, and so kept its loss explained. A recheck is short, and puts the chance
   of a lost copy high. It now keeps a fault alive only with a clue that the fault would leave half of the time.
 - *Ten times the loss* was not built. Estimates of one fault differ by more than that, with the flows that they rest on.
+
+### One fault told twice
+
+Of 64 such repeats, 57 were a switch's alert and then a `maybe_wider` link of the same switch. A neighbour's fault had hidden
+its other links, or its rechecks' drops. We had guessed that the first alert claimed too much, but it was the second that said
+nothing new. With a ToR and one of its two leaves at 1%, it happened in 18 runs of 40, and now in none. `links.py` has most of the cure.
+
+| was wrong | now |
+| --- | --- |
+| any link of a switch with an open alert fired again | only a link that is surely one, and that the first alert's probes had not all crossed |
+| a link was sure if *some* link or chip of either end fitted | that very link must be needed. One that is alone on its side of a chip is `maybe_wider` |
+| seven rounds, 0.4 s, sufficed for `maybe_wider` | only if the other links are hidden. If they can be tried, or either end loses elsewhere, it waits up to 5 s |
+| clean bursts that crossed just before the onset cleared the other links | a link needs its lead from later rounds. Asking that of chips too cut those named from 26 of 63 to 11 of 52, so we do not |
+| the census's 512 bytes cleared a chip of dropping 1,000 | there are three sizes |
+| bursts cut off by a dying border, or tours spoilt after their last copy, were `loss` | the kind waits for a later burst, or for a lost reply, up to 1.5 s |
+| 94% loss before the first copy measured about 10%, and then fired as a black hole | a black hole is no news beside 3% of loss |
+| a dead switch was given a link | it has none |
+
+Over `quiet`, `whisper`, `rates`, `mixed` and `loud`, on different seeds. Other changes to the localizer lie between the two rows.
+
+| | faults | told twice | wrong link | wrong chip | wrong kind | list of the right switch fails | `quiet` p50, p99 | true links, chips named |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `7d272b6`, seeds from 1000 | 28,039 | 64 | 7 | 2 | 1 | 5 | 0.33, 2.15 s | 59%, 40% |
+| `6ee7f07`, seeds from 7100 | 17,309 | 2 | 3 | 0 | 0 | 1 | 0.35, 2.35 s | 54%, 55% |
+
+The old code's p99 was 2.59 s on seeds from 0. Not mended: both repeats, which are two of the wrong links, were a ToR's fault seen
+again by ways that its first alert had not covered, and taken for a sure link. One of them flapped. The third link was `maybe_wider`, behind stalled
+hosts, where 5 s brought no drop on another. The list was at 0.01%, of background drops. An earlier run had one wrong chip, whose cause still stands.
 
 ## Notices
 
