@@ -71,3 +71,10 @@ For a second, until the management path moves, some hops of most paths are dark.
 second on half of Larkfield. Eight pursuits took over 1 s, though only a third of the ToRs were dark: known faults hid in
 the paths' gaps, their leads were marked at full price, and second tries for late copies overdrew the allowance. Now a
 lead with a gap goes alone unless it is its rack's second, and second tries yield to new leads. Three took over 1 s.
+
+## A second lead waits for its turn
+
+A rack gets marked bursts at most every 0.2 s, and a lead that came sooner was dropped. In a trace of `larkfield`, two
+of the five slowest pursuits were of this kind: the first lead's lone burst lost nothing, the second lead was gone, and
+the third took up to a second to come. It now waits. Over 2,304 simulated ToR faults each, the p99 from the first drop
+to the first marked one fell from 0.54 s to 0.42 s. Other changes lie between those two runs; the median did not move.

@@ -35,3 +35,12 @@ def test_a_lead_with_gaps_in_its_path_is_traced_again_and_so_put_down_to_a_known
     pursuit.next_rounds(now=1.2)
     assert lead.path[:4] == [-1, spine, -1, tor]
     assert pursuit.counters["leads_explained"] and not pursuit.counters["leads_marked"]
+
+
+def test_a_lead_that_comes_just_after_another_at_its_rack_waits_for_its_turn(site):
+    pursuit, second = Pursuit(site.fabric, site.rates, site.promise.loss, seed=0), Flow(30001, 8, 1)
+    pursuit.suspect(Flow(30000, 8, 1), 1.0, site.promise.loss)
+    assert pursuit.next_rounds(now=1.0)
+    pursuit.suspect(second, 1.1, site.promise.loss)
+    assert not pursuit.next_rounds(now=1.1)
+    assert second in [burst.flow for focus in pursuit.next_rounds(now=1.25) for burst in focus.bursts]

@@ -194,7 +194,7 @@ class Pursuit:
         turn = lead.place, _sort_of(lead)
         worn = self._wear[turn] > WORN_TURNS  # such as a rack whose hosts drop a few probes all the time
         if now < self._marked_at[turn] + (WORN_GAP_S if worn else EVIDENCE_GAP_S):
-            return True
+            return worn or turn[1] != QUIET  # the last turn may show nothing, and the next lead be a second away
         above = [s for s in lead.path or () if 0 <= s < self._fabric.first_tor and self._fabric.level[s]]
         alone = now - self._crossed_at[above].max(initial=-np.inf) > SAME_CAUSE_S
         # Known faults can hide in a path's gaps, as when an analyzer is lost. A ToR's own soon makes a second lead.
