@@ -52,18 +52,29 @@ Each row adds to those above. They are scenarios with a false alert, and faults 
   the right theory. Only rounds with no clue at all had been dated by their sending; now all are.
 - **Bursts that straddle a loud fault's onset** lose different shares, so a leaf's fault fitted best as several bad links, and
   two were named from their sound ends (`mixed`, seed 8009, at `f7abb7a`). Bad links are now named from the end that they share.
+- **A flow that a dead spine killed counted as thousands of clean probes at the next leaf,** once its clue was no news. That cleared a faulty
+  leaf, and its other spine was named (`rates`, seed 11006, at `b9dfe73`). We first blamed the choice between a link's ends, wrongly.
 
 With fine shares we removed the rule that compares a link's ends one theory each. `rates` then named a sound spine beside
 20% of loss, so the rule is back, with the other faults kept in place. We did not show that its removal was the cause.
+
+Three runs on fresh seeds, from `fa88651` to `b9dfe73`, gave no false alert in 2,800 `huddle` scenarios (600 of them with 6 to 12 ToRs
+and four leaves in a pod) or in 520 of `murmur`. Of their 9,999 faults one was late.
 
 ## The price
 
 `quiet`, seeds 200 to 399, 3,233 faults, before and after all but the dating of rounds: p50 0.336 and 0.342 s, p99 2.04 and 2.04 s.
 On seeds 0 to 199, p50 was 0.360 s while a round cross-checked only the newest clue's neighbour, 0.347 s with two neighbours, as
 now, and about 0.342 s with huddles switched off. `whisper`'s p50 rose from 3.0 to 3.6 s, and its p99 fell from 32 to 29 s.
+On 300 fresh seeds, 1,798 of its 1,800 faults were in time; no probe could show the other two, behind stalled hosts.
+Five simulations of `tenth` gave p50 0.295 s and p99 1.15 s, and 0.293 and 1.12 s with huddles switched off.
 
 ## What is left
 
 All the ToRs of a pod, losing alike and eating their copies, look exactly like all of its leaves. No probe can tell, and the
 fewer faults win if they win by the margin: four such ToRs under two leaves would name the leaves. With a difference of
 only one fault, nothing is named. That also befalls a switch with just two neighbours on a side, while its twin is at fault.
+
+**One false alert is not mended** (`rates`, seed 13111, on the code that first had this paragraph, or just before). 0.2 s after a leaf began to
+lose 5%, a chip of the spine above it was named with a margin of 19.7. The first clue came from a long burst to stalled
+hosts. We suspect that clean probes from before the onset cleared the leaf, and have not shown it.

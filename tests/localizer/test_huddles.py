@@ -3,7 +3,7 @@
 from hopsight.config import Probing, Promise
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.scenario import Scenario, Shape
-from hopsight.localizer.boundaries import Symptom
+from hopsight.localizer.boundaries import Path, Symptom
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.detective import Detective
 from hopsight.localizer.dossier import MOST_CLUES
@@ -112,6 +112,16 @@ def test_links_that_lose_different_shares_are_named_from_the_end_that_they_share
     pod = Pod()
     pod.send({LEAF: [200, 20, 90, 4], TWIN: [0, 0, 0, 0]}, rounds=4)
     assert pod.weigh() == {LEAF}
+
+
+def test_a_flow_that_a_known_fault_kills_does_not_clear_the_switch_beyond() -> None:
+    pod = Pod()
+    pod.send({LEAF: [2, None, None, None]})
+    dossier = pod.detective.dossier
+    dossier.file(Path(FABRIC, burst(TWIN, TORS[0], SENT), lambda _: False, pod.now), [], set(), set(), pod.now)
+    inquiry = dossier.inquiry(Symptom.LOSS, TORS[0], [], pod.now)
+    assert inquiry
+    assert inquiry.exposures[inquiry.about(TORS[0])].max() == SENT
 
 
 def test_a_share_is_fitted_more_finely_than_those_that_are_tried() -> None:

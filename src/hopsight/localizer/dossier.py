@@ -80,6 +80,8 @@ class Dossier:
             return
         # A clue without the probes that it came from would look like loss at a very high rate.
         sure = {place.number for clue in clues for place in clue.places if place.weight == 1}
+        if (dead_at := path.dead_at) is not None:  # even if that is no clue, none of its probes got any further
+            shadow = shadow.union(range(dead_at + 1, 2 * len(path.hops)))
         shadow = shadow - sure
         if dead:  # how far it could have got is not known yet, so beyond its end each inquiry counts it afresh
             shadow |= set(range(dead.found.point + 1, 2 * len(path.hops)))
