@@ -75,6 +75,6 @@ All the ToRs of a pod, losing alike and eating their copies, look exactly like a
 fewer faults win if they win by the margin: four such ToRs under two leaves would name the leaves. With a difference of
 only one fault, nothing is named. That also befalls a switch with just two neighbours on a side, while its twin is at fault.
 
-**One false alert is not mended** (`rates`, seed 13111, on the code that first had this paragraph, or just before). 0.2 s after a leaf began to
+**One false alert is not mended** (`rates`, seed 13111, at `6ee7f07` with the change to `dossier.py` of `df60123`). 0.2 s after a leaf began to
 lose 5%, a chip of the spine above it was named with a margin of 19.7. The first clue came from a long burst to stalled
 hosts. We suspect that clean probes from before the onset cleared the leaf, and have not shown it.
