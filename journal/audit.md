@@ -127,3 +127,24 @@ Two more things came out of these runs:
   ways to have been seen clean: none of 32, but 11 of 16 that really were across say `any`.
 - **A drill failed for copies that had all arrived.** Its count ended at the last reading before the end, a second early, and a fifth of the copies came
   after that. The readings are now interpolated.
+
+## The runs since `7d272b6`
+
+On 8 cores unless it says otherwise. None had a false alert.
+
+| code | passed | broke a check |
+| --- | --- | --- |
+| `7d272b6` | 795810, 45120, and 45120 on 4 cores | 387962 on 4 cores: [outcomes and one alert late after the restart](deadlines.md#libraries-without-bytecode) |
+| with bytecode | | 387962 on 4 cores: the wrong `across`; and a gauge, added for a measurement, was served as a counter |
+| with [`healthy` to be earned](healthy.md), up to `19be20e` | 78639, 184961, 125762, 6517, 189617, 153839, and 177750 on 4 cores | 70182: the waiting prober, and an undisturbed rack got a notice |
+| `fa88651` | | 70182 and 52494: the waiting prober |
+| `54d42c6` | 70182, 79044, 272695 | |
+| `f7bfdbb` | 70182, 42549, 91238, 240209, 13698, 28833, 46678, 290201, 158462 | 310004: a stopped mirror was `partial` for over 10 s |
+| `d0c7171`, `9c44a24` | 52494, 217958, 144725 | 4003: 39 of a ToR's 58 drops were put on hosts |
+| `bf37d65` | 310004, 297548, 215311, 150468, 98873, 93641 | 186202: two undisturbed racks got a `last_hop_loss` notice |
+
+- **310004.** The rack was stalled, so its bursts' traces were kept for 7 s, and the garbage replays old copies. By the timing, those passed for
+  the mirror's signs of life. Only a copy that is new to its trace counts now.
+- **4003.** All 39 were replies from one NIC within 0.7 s, in which its 171 other recorded replies were all late. So the host was busy and the switch dropped
+  them too. The check excuses that for a surge, but not for the background's busy hosts. It stands as it was.
+- **186202 is not mended,** and its cause was not looked for.
