@@ -39,7 +39,8 @@ def looks(fabric: Fabric, replies: list[int], dropped: list[int]) -> Iterator[Tr
         traces["seen"][REPLY_DROPPED] |= REPLY_AT_TOR
         traces["seen"][dropped] ^= TOR_EGRESS
         traces["seen"][COPY_LOST] ^= TOR_EGRESS
-        yield from trails_of(fabric, FIRST_ID, plan, traces, unanswered, True, told)
+        [trail] = trails_of(fabric, FIRST_ID, plan, traces, unanswered, True, told)
+        yield trail
         told = replies_seen(traces, unanswered)
 
 

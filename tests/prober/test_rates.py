@@ -36,12 +36,13 @@ def paces_under(pacer: Pacer, round_trips_s: list[float]) -> list[float]:
     return paces
 
 
-def test_a_lagging_wire_sheds_scouts_until_it_recovers():
+@pytest.mark.parametrize(("lag_s", "lowest"), [(0.3, 0.546363), pytest.param(0.5, 0.49, id="30% a step at most")])
+def test_a_lagging_wire_sheds_scouts_until_it_recovers(lag_s, lowest):
     pacer = Pacer(headroom=4)
     assert pacer.pace > 1 / 4, "the promise holds from the start"
     assert paces_under(pacer, [0] * 5)[-1] == 1.0
-    paces = paces_under(pacer, [0, 0.3, 0, 0.3, 0.3, 0.3, *[0] * 20])
-    assert paces[:4] == [1.0] * 4 and min(paces) == pytest.approx(0.546, abs=0.001) and paces[-1] == 1.0
+    paces = paces_under(pacer, [0, lag_s, 0, lag_s, lag_s, lag_s, *[0] * 7])
+    assert paces[:4] == [1.0] * 4 and min(paces) == pytest.approx(lowest) and paces[-1] == 1.0
 
 
 def test_only_a_choked_wire_takes_the_pace_below_what_the_promise_needs():
