@@ -147,4 +147,6 @@ On 8 cores unless it says otherwise. None had a false alert.
   the mirror's signs of life. Only a copy that is new to its trace counts now.
 - **4003.** All 39 were replies from one NIC within 0.7 s, in which its 171 other recorded replies were all late. So the host was busy and the switch dropped
   them too. The check excuses that for a surge, but not for the background's busy hosts. It stands as it was.
-- **186202 is not mended,** and its cause was not looked for.
+- **186202.** Both racks lay under a leaf with a black hole, and each notice came within two seconds of a localizer's return. Until its
+  first survey, a localizer takes every mirror for silent, so a flow that died at the leaf seemed to have died beyond an unmirrored ToR.
+  It now reads no last hops until then. A unit test shows that mistake; that it caused these notices is an inference from their times.

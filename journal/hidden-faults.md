@@ -15,6 +15,8 @@ seeds. Some then failed every time, and others one time in ten, which was enough
 | a known fault on the same link | a quick look lacks the slower copies, so its drops spilled over the boundary | wait 0.25 s for copies, once a case drags or a lead is insisted on |
 | a loud border on most tours | one detour a second, for the whole fabric | one for each place, up to 8 |
 | the link's other end had an open alert for heavy loss, or for being down | that alert never fired again for a link, lest a black hole that ends within a burst look like one | it does. In 400 `mixed` scenarios 8 faults were told twice, and 9 before |
+| a flood of its own dead flows | replies that die on leaving a ToR count only after 3 s, and 96 newer ones pushed them out first | a full file takes no more of them |
+| the switch had an alert open for an earlier fault | a link that might be its whole chip did not fire again | it does, if the chip is news |
 | slow hosts | their clues are over a second old when they come, so the loss never seemed to be still happening | three rounds that showed it will do |
 
 **A wrong step.** The second cure first asked whether the leaf was losing *now*. When it recovered, its own old clues were read

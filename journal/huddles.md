@@ -75,6 +75,13 @@ All the ToRs of a pod, losing alike and eating their copies, look exactly like a
 fewer faults win if they win by the margin: four such ToRs under two leaves would name the leaves. With a difference of
 only one fault, nothing is named. That also befalls a switch with just two neighbours on a side, while its twin is at fault.
 
-**One false alert is not mended** (`rates`, seed 13111, at `6ee7f07` with the change to `dossier.py` of `df60123`). 0.2 s after a leaf began to
-lose 5%, a chip of the spine above it was named with a margin of 19.7. The first clue came from a long burst to stalled
-hosts. We suspect that clean probes from before the onset cleared the leaf, and have not shown it.
+## Clean probes from just before the onset
+
+`rates`, seed 13111, at `6ee7f07` with the change to `dossier.py` of `df60123`: 0.2 s after a leaf began to lose 5%, a chip of
+the spine above it was named, with a margin of 19.7. One round had straddled the onset. Its burst to stalled hosts lost 21
+replies that crossed after it, and the burst beside it had 6,000 that crossed before, by the same leaf and another chip.
+Both bear the round's date, so the 6,000 cleared the leaf.
+
+A switch is now not named while the later rounds alone would blame a neighbour instead. That seed then names only the leaf.
+Our first form of the rule searched greedily and had no end, and 12 of 710 `huddle` faults were late or missed under it.
+It now searches both ways, and for a quiet fault holds only for the first second.

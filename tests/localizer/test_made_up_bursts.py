@@ -53,7 +53,7 @@ def burst(way: str, drops: int = 0, after: int = LEAF, payload: int = 8, bunched
 class Bench:
     def __init__(self) -> None:
         self.now, self.alerts, self._mirrors = 100.0, list[AlertEvent](), Mirrors(FABRIC)
-        surveyor = Surveyor(Site.of(FABRIC, Promise(), Probing(), b"test"), self._mirrors)
+        self.surveyor = surveyor = Surveyor(Site.of(FABRIC, Promise(), Probing(), b"test"), self._mirrors)
         self.detective = Detective(FABRIC, self._mirrors, surveyor, lambda *order: None, self._accuse, Thresholds())
 
     def _accuse(self, finding: Finding, listed: list[Witness], kind: Kind) -> None:
@@ -129,3 +129,28 @@ def test_a_tor_with_no_egress_copy_is_also_tried_by_a_bounce() -> None:
     (clue,) = Bench().detective.dossier.clues_in(path, 0.0)
     flows = cross_checks(FABRIC, clue, path.tor, Random(0))
     assert any(flow.nic < 0 and path.tor in flow.waypoints for flow in flows)
+
+
+def test_a_localizer_that_has_just_started_puts_no_leafs_black_hole_on_the_last_hop() -> None:
+    bench, dead = Bench(), burst(BY_ONE_LEAF, SENT)
+    dead = dead._replace(copies=[copies * (point <= 2 * LEAF) for point, copies in enumerate(dead.copies)])
+    bench.detective.read([dead, burst(BY_THE_OTHER)], bench.now)
+    assert not bench.surveyor.report([], [], [], {}, bench.now).notices
+
+
+def test_clean_bursts_beside_the_first_clue_do_not_clear_the_switch_that_later_ones_blame() -> None:
+    """They crossed just before the leaf began to lose replies; the first clue's slow replies crossed just after."""
+    bench, leaf_again = Bench(), TOR_AGAIN + 1
+    bench.rounds(1, burst(BY_ONE_LEAF, 90, after=leaf_again), *[burst("border-1 spine-0-0 leaf-0-0 tor-0-1")] * 40)
+    ways = BY_ONE_LEAF, "border-0 spine-0-0 leaf-0-0 tor-0-2", "border-0 spine-0-1 leaf-0-0 tor-0-2"
+    named = bench.rounds(40, *(burst(way, 30, after=leaf_again) for way in ways))
+    assert {switch for switch, *_ in named} <= {"leaf-0-0"}
+
+
+def test_a_flood_of_replies_that_die_on_leaving_a_tor_does_not_push_out_the_clues_that_have_waited() -> None:
+    bench, dead = Bench(), burst(BY_ONE_LEAF, SENT, after=TOR_AGAIN)
+    dead = dead._replace(switches=[*dead.switches[: TOR_AGAIN + 1], -1, -1, -1])
+    for first in range(20000, 21000, 10):
+        flood = (dead._replace(flow=dead.flow._replace(port=first + port)) for port in range(10))
+        bench.rounds(1, *flood, burst(PAST_ONE_LEAF), burst(PAST_THE_OTHER))
+    assert {alert.switch for alert in bench.alerts} == {"tor-0-0"}

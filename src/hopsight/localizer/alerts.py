@@ -22,7 +22,8 @@ def is_news(firing: AlertEvent, said: AlertEvent) -> bool:
     off_link = link_only and any(not {said.peer, None} & {*near} for near in beside)
     corrupts = firing.kind == "corruption" != said.kind  # not the other way round: a spoilt checksum looks like loss
     on_the_wire = all(firing.peer in (probe.last_seen, probe.next) for probe in firing.evidence)
-    is_new_link = firing.peer not in (None, said.peer) and not firing.maybe_wider and on_the_wire
+    is_narrow = not firing.maybe_wider or firing.chip not in (None, said.chip)  # the link, or at most its chip
+    is_new_link = firing.peer not in (None, said.peer) and is_narrow and on_the_wire
     new_suspect = is_new_link and (said.peer is None or said.maybe_wider)
     return new_suspect or (said.kind != "down" and (worse or other_chip or off_link or corrupts))
 

@@ -8,6 +8,7 @@ log of how rare such a fault is, and an explanation is the set of theories with 
 
 from bisect import bisect
 from collections.abc import Callable
+from copy import copy
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -157,6 +158,13 @@ class Inquiry:
             return score, faults
         without = self.explain(allowed & (levels[self.switch] != levels[self.switch[faults[0].theory]]))
         return without if without[0] > score else (score, faults)
+
+    def blamed_after_onset(self, fault: Fault, levels: np.ndarray) -> set[int]:
+        """The switches that the clues would blame without those of the fault's first round. That round was under way
+        as it began, so the clean bursts beside it may have crossed just before, and cleared the wrong switch."""
+        later = copy(self)
+        later._counts = self._counts * (self._times > self._times[fault.since])
+        return {self.theory(each).switch for each in later.explain_either_way(levels)[1]}
 
     def strongest(self, allowed: np.ndarray) -> Fault | None:
         """The one theory with the most gain, however far from certain."""

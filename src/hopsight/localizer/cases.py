@@ -99,6 +99,10 @@ class Cases:
             looks_s = SLOW_HOST_LOOKS_S if slow_host else PATIENT_LOOKS_S if dragging else ()
             self._order(trail.prober, Order(bursts, looks_s, dragging))
 
+    def opened_at(self, symptom: Symptom, switches: set[int], now: float) -> float:
+        """When the oldest case about any of them was opened."""
+        return min([now, *(self._open[symptom, each].opened_at for each in switches if (symptom, each) in self._open)])
+
     def came_back(self, trail: Trail, now: float) -> None:
         """A burst that was ordered, at its first look."""
         for symptom in Symptom:

@@ -138,6 +138,8 @@ class Detective:
         switch, rivals = finding.switch, rivals_of(finding.switch, finding.clues)
         if rivals and finding.seems_over:
             return False  # and clean probes since then have cleared whoever was crossed most
+        if rivals and finding.peer is None and finding.hangs_on_its_onset(rivals, self._fabric.level, now):
+            return False
         if finding.peer is not None or len(rivals) < 2:
             return True
         inquiry = self.dossier.inquiry(finding.symptom, switch, self._killing(), now, also=rivals)
@@ -177,7 +179,8 @@ class Detective:
             return False  # it is in view, and more evidence will come
         if not (kind := kind_of(finding, mirrors, self._surveyor.carrying[switch], began, now)):
             return False
-        if not (claimed := within_bounds(finding, kind, self.culprits, mirrors, now)):
+        pursued_since = self._cases.opened_at(finding.symptom, finding.ends, now)
+        if not (claimed := within_bounds(finding, kind, self.culprits, mirrors, pursued_since, now)):
             return False
         blamed = set(self.culprits).union(*(culprit.peers for culprit in self.culprits.values()))
         if (listed := witnesses(claimed, shown, blamed, self._thresholds, now) if shown else []) is None:

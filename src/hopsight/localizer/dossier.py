@@ -87,6 +87,8 @@ class Dossier:
             shadow |= set(range(dead.found.point + 1, 2 * len(path.hops)))
             if UNKNOWN in dead.likely:
                 self._dead_end_at[list(dead.possible)] = now
+                if any(self._is_full_since(switch, now - 2 * DEAD_END_WAIT_S) for switch in dead.possible):
+                    return  # such clues count only once they have waited, so a flood must not push them all out first
         entered = [0 if place in shadow else probes for place, probes in enumerate(path.entered(clues))]
         shadow |= murky - sure
         counted = [0 if dead or place in shadow else probes for place, probes in enumerate(entered)]
@@ -113,6 +115,10 @@ class Dossier:
         for clue in clues:
             for switch in clue.possible:
                 self._blameless.pop((clue.symptom, switch), None)
+
+    def _is_full_since(self, switch: int, since: float) -> bool:
+        clues = self._clues.get(switch, [])
+        return len(clues) == MOST_CLUES and clues[0].at > since
 
     def set_aside(self, clues: list[Clue]) -> None:
         """A likely fault's clues say nothing about the background. Several quiet faults could hide in one they made."""

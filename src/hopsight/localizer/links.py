@@ -14,9 +14,10 @@ STRAY_SHARE = 0.1  # of the link's drops. The background leaves a few elsewhere,
 
 
 def within_bounds(
-    finding: Finding, kind: Kind, culprits: dict[int, Culprit], mirrors: Mirrors, now: float
+    finding: Finding, kind: Kind, culprits: dict[int, Culprit], mirrors: Mirrors, pursued_since: float, now: float
 ) -> Finding | None:
-    """The finding, claiming no more than was shown. None while more probes may yet show more."""
+    """The finding, claiming no more than was shown. None while more probes may yet show more.
+    A long pursuit pushes its own first clues out of the file, hence `pursued_since`."""
 
     def hides_its_links(switch: int) -> bool:
         return mirrors.is_dark(switch) or (switch in culprits and culprits[switch].explains(now))
@@ -33,7 +34,7 @@ def within_bounds(
     if peer in unexplained and peer in culprits and culprits[peer].harms:
         return None  # more likely the peer's fault has come back, and seems to be each link's in turn
     is_unsettled = unexplained or not all(map(hides_its_links, finding.others))
-    if is_unsettled and now - _first_seen_at(finding) < PATIENCE_S:
+    if is_unsettled and now - min(_first_seen_at(finding), pursued_since) < PATIENCE_S:
         return None  # one end may yet be named for all of it, or its other links be seen to be clean
     known = culprits.get(finding.switch)
     may_be_known = known and (peer in known.always_beside or hides_its_links(peer))

@@ -20,6 +20,7 @@ class Mirrors:
         self._heard_at, self._clear_at, self._murky_at, self._shown_at = np.full((4, len(fabric)), -np.inf)
         self._passed, self._missed = np.zeros((2, len(fabric)))
         self.silent = np.ones(len(fabric), bool)
+        self.are_measured = False  # until then all are taken to be silent
         self.bypassed = np.zeros(len(fabric), bool)  # packets have crossed it since it fell silent
         self._overflows: dict[str, float] = {}
         self._overflowed_at, self._behind_at, self._swamped = -np.inf, -np.inf, False
@@ -57,6 +58,7 @@ class Mirrors:
         self.silent = self._heard_at < now - SILENT_S - HEALTH_LAG_S
         dropping = now - self._overflowed_at < SWAMPED_S and self._missed.sum() > SWAMPED_SHARE * self._passed.sum()
         self._swamped = dropping or now - self._behind_at < SWAMPED_S
+        self.are_measured = True
         self.bypassed = self.silent & (self.bypassed | carrying)
 
     @property

@@ -10,6 +10,7 @@ import numpy as np
 from hopsight.localizer import blame
 from hopsight.localizer.blame import Fault, Inquiry
 from hopsight.localizer.boundaries import LIKELY, Clue, Symptom
+from hopsight.messages import LOUD_SHARE
 from hopsight.topology.fabric import Fabric
 
 
@@ -110,6 +111,15 @@ class Finding:
         trail = self.clues[-1].path.trail
         is_prompt = trail.flow.nic < 0 or not trail.burst_id
         return self.symptom is Symptom.LOSS and is_prompt and self.inquiry.gain_by_ending(self.fault) > ENDED
+
+    def hangs_on_its_onset(self, rivals: set[int], levels: np.ndarray, now: float) -> bool:
+        """Whether later rounds alone would blame one of the `rivals` instead. A quiet fault's first round soon weighs
+        little among the rest; a loud one's goes on counting."""
+        if self.fault.share < LOUD_SHARE and now - self.clues[0].at > FRESH_S:
+            return False
+        blamed = self.inquiry.blamed_after_onset(self.fault, levels)
+        fitted = {self.inquiry.theory(fault).switch for fault in self.explanation}
+        return self.switch not in blamed and bool(rivals & blamed - fitted)
 
     def awaits_replies(self, now: float) -> bool:
         """Whether late replies may yet weed out lost copies from its probes, before the first burst's last look."""
