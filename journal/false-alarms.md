@@ -80,6 +80,13 @@ So the arithmetic is about 40% too high, and 80% at the loosest threshold. That 
 We did not find why. On a smaller fabric, where it predicts 49 and about 29 are seen, it made no difference to switch off
 the rules on recent drops, on sure clues or on huddles.
 
+That smaller fabric is the one of `test_dozens_of_alarms_are_predicted_to_within_a_factor_of_two`, which has little room.
+**The rule of two bursts and the second cross-checked boundary were put into the arithmetic after that test failed.**
+Both are the detective's own rules and have no free constant. They take its prediction from 56.4 to 48.6, for 28 seen.
+Seeds 0 to 5 see 28, 25, 32, 30, 25 and 24, so the last would fail, on the safe side. At `7d272b6` it was no better:
+26, 16, 20 and 19, for 39 predicted. The test and the benchmark's loose trials switch off the wait for a surer list of
+probes, which the arithmetic leaves out; with it, seed 0 sees 20.
+
 No run of this length could show one alarm a month: that rests on the arithmetic, and on its being right where it can
 be checked. The trails have no stalled hosts and no bursts of lost copies; the `innocent` campaign in
 [simulator.md](simulator.md) has those. The hour at ten times the loss could not be finished at first:
