@@ -75,6 +75,15 @@ All the ToRs of a pod, losing alike and eating their copies, look exactly like a
 fewer faults win if they win by the margin: four such ToRs under two leaves would name the leaves. With a difference of
 only one fault, nothing is named. That also befalls a switch with just two neighbours on a side, while its twin is at fault.
 
+## Beside a known fault
+
+`huddle` seed 60931 at `fd082f5` named a sound leaf with a margin of 9.2, the only false alert in 448 scenarios. Another leaf had just been
+named, and so explained the loss of the ToRs that it shares with this one. Where a known fault touches a neighbour that fits every
+clue, the margin must now be 12. That is a higher bar and no proof: the figure was chosen, not derived.
+
+The opposite mistake cost `quiet` seed 25 its alert. A ToR's 0.1% was never named because its leaf had a theory of its own, at 0.01%.
+A neighbour now blocks a finding only with a fault at least a fifth as heavy.
+
 ## Clean probes from just before the onset
 
 `rates`, seed 13111, at `6ee7f07` with the change to `dossier.py` of `df60123`: 0.2 s after a leaf began to lose 5%, a chip of

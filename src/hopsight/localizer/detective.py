@@ -140,7 +140,14 @@ class Detective:
             return False  # and clean probes since then have cleared whoever was crossed most
         if rivals and finding.peer is None and finding.hangs_on_its_onset(rivals, self._fabric.level, now):
             return False
-        if finding.peer is not None or len(rivals) < 2:
+        if finding.peer is not None:
+            return True
+        above, below = self._fabric.above, self._fabric.below
+        beside = (near for end in finding.ends & rivals for near in (*above[end], *below[end]))
+        is_huddled = any(near in self.culprits and self.culprits[near].explains(now) for near in beside)
+        if is_huddled and finding.margin < self._thresholds.switch + self._thresholds.huddled:
+            return False
+        if len(rivals) < 2:
             return True
         inquiry = self.dossier.inquiry(finding.symptom, switch, self._killing(), now, also=rivals)
         margin = margin_over_huddles(self._fabric, inquiry, switch, set(self.culprits)) if inquiry else 0.0

@@ -20,6 +20,7 @@ class Thresholds:
 
     fault: float = 17.0  # net gain that shows there is a fault at all
     switch: float = 9.0  # what the best explanation must lose by leaving the switch out
+    huddled: float = 3.0  # and how much more, if a known fault may hide the loss of a neighbour that fits as well
     detail: float = 5.0  # and by leaving out a link or a chip, if that is to be named too
     witnesses: float = 5.8  # against two wrong probes in the alert's list, or it waits a little for better ones
     pursue: float = 1.5  # gain at which more probes are worth sending
@@ -168,7 +169,7 @@ def decide(
 ) -> Finding | None:
     """One of the best explanation's `faults` stands if it is strong, and none without its switch comes close.
     The `known` switches were found at fault earlier."""
-    at_fault = {inquiry.theory(each).switch for each in faults}
+    at_fault = {inquiry.theory(each).switch for each in faults if LIGHTER * each.share > fault.share}
 
     def worth(theories: np.ndarray) -> float:
         """A search from nothing may go astray at its first pick, so one also starts from the other faults."""
@@ -195,7 +196,7 @@ def decide(
     sure = (inquiry.certainty(fault) >= SURE) & (inquiry.weights[fault.theory] >= LIKELY)
     clues = [clue for clue, kept in zip(inquiry.clues, sure, strict=True) if kept and not clue.is_closed]
     ends = set.intersection(*(clue.likely for clue in clues)) if clues else set()
-    # A neighbour that all the clues would fit as well is not cleared if it is at fault too, or was not weighed.
+    # A neighbour that all the clues would fit as well is not cleared if it has a like fault, or was not weighed.
     if not clues or any(end in at_fault or not inquiry.about(end).any() for end in ends - {switch}):
         return None
     margin = worth(inquiry.about(switch))
