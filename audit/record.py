@@ -30,6 +30,17 @@ def find(sorted_ids: np.ndarray, ids: np.ndarray) -> tuple[np.ndarray, np.ndarra
     return rows, sorted_ids[rows] == ids
 
 
+def not_healthy(coverage: dict) -> set[str]:
+    return {*coverage["faulty"], *coverage["unobserved"], *coverage["partial"]}
+
+
+def switches_of(event: dict) -> str:
+    """A glob for the switches that it befalls, or for the ToRs of its hosts."""
+    if "host" in event:
+        return event["host"].replace("host", "tor").rpartition("-")[0]
+    return event.get("switch") or event.get("rack", "")
+
+
 class Record:
     def __init__(self, folder: Path) -> None:
         drill, self._clients = folder / "drill", folder / "clients"

@@ -7,6 +7,7 @@ from audit.record import LIMIT_S, Record, find
 from audit.scenario import MAINTAINED, UNMIRRORED
 
 RESOLVE_S = 60
+OUTSIDE = 0.2  # of some 37 true 95% intervals, more would miss in about 1 run of 2,000
 
 
 def no_alert_is_false(record: Record) -> Findings:
@@ -62,9 +63,23 @@ def alerts_describe_their_fault(record: Record) -> Findings:
                 if alert["switch"] == fault["switch"] and alert[part] not in (None, fault.get(part)):
                     yield f"{part} {alert[part]} is blamed, not {fault.get(part)}, on {where}"
             way = fault.get("direction", "any")
-            if alert["switch"] == fault["switch"] and way != "any" and alert["direction"] not in ("any", way):
+            fitting = ("any", "up", "down") if way == "any" else ("any", way)  # `across` says that both were spared
+            if alert["switch"] == fault["switch"] and alert["direction"] not in fitting:
                 yield f"loss on the way {way} is called {alert['direction']} on {where}"
     return f"kind, direction, chip and link of {len(record.firings)} alerts"
+
+
+def the_interval_holds_the_true_loss(record: Record) -> Findings:
+    """Random loss only: a black hole's figure is that of the flows that were pursued."""
+    inside = [
+        alert["loss"]["low"] <= fault["rate"] <= alert["loss"]["high"]
+        for fault in record.events_of("loss")
+        for alert in _alerts_of(record, fault)
+    ]
+    figures = f"{sum(inside)} of {len(inside)} intervals"
+    if np.mean(inside) < 1 - OUTSIDE:
+        yield f"only {figures}"
+    return figures
 
 
 def every_fault_is_alerted_in_time(record: Record) -> Findings:
@@ -122,6 +137,7 @@ CHECKS = [
     no_alert_names_an_unmirrored_switch,
     evidence_is_true,
     alerts_describe_their_fault,
+    the_interval_holds_the_true_loss,
     every_fault_is_alerted_in_time,
     a_fault_is_one_alert_that_resolves_after_it,
     maintenance_holds_an_alert_back,

@@ -7,7 +7,7 @@ import numpy as np
 from prometheus_client.parser import text_string_to_metric_families
 
 from audit.checks import Findings
-from audit.record import LIMIT_S, Record
+from audit.record import LIMIT_S, Record, not_healthy, switches_of
 from audit.scenario import MAINTAINED, UNMIRRORED, looks_like_hosts
 
 FRESH_S = 3  # "nothing is healthy on an analysis more than 3 s old"
@@ -24,7 +24,7 @@ def the_unwatched_is_never_healthy(record: Record) -> Findings:
     readings = record.answers["coverage"]
     for switch, why, start, end in spans:
         during = [row for row in readings if start < row["asked_at"] and row["seen_at"] < end]
-        if wrong := [row for row in during if switch not in _not_healthy(row["body"])]:
+        if wrong := [row for row in during if switch not in not_healthy(row["body"])]:
             first = record.when(wrong[0]["seen_at"])
             yield f"{switch} {why}, but is healthy in {len(wrong)} of {len(during)} readings, from {first}"
     return f"{len(spans)} switches in {len(readings)} readings"
@@ -41,8 +41,7 @@ def loss_that_looks_like_the_hosts_gets_a_notice(record: Record) -> Findings:
         if not kinds & ({"last_hop_loss", "unobserved_loss"} if fault["switch"] in UNMIRRORED else {"last_hop_loss"}):
             yield f"none for {fault['kind']} on {fault['switch']}, from {record.when(fault['started_at'])}"
     notices = {(n["kind"], n["switch"]) for row in record.answers["coverage"] for n in row["body"]["notices"]}
-    racks = [event["host"].replace("host", "tor").rpartition("-")[0] for event in record.events if "host" in event]
-    troubled = racks + [event.get("switch") or event.get("rack", "") for event in record.events]
+    troubled = [switches_of(event) for event in record.events]
     for kind, switch in sorted(notices):  # or a notice for every rack would pass
         if kind == "last_hop_loss" and not any(fnmatch(switch, glob) for glob in troubled):
             yield f"{switch} got that notice, and nothing disturbed it"
@@ -53,7 +52,7 @@ def coverage_adds_up(record: Record) -> Findings:
     shares = []
     for row in record.answers["coverage"]:
         report = row["body"]
-        if report["healthy"] + len(_not_healthy(report)) != report["switches"]:
+        if report["healthy"] + len(not_healthy(report)) != report["switches"]:
             yield f"{row['node']}'s counts do not add up at {record.when(row['seen_at'])}"
         if report["blind"] and report["healthy"]:
             yield f"{row['node']} is blind, yet calls switches healthy at {record.when(row['seen_at'])}"
@@ -122,10 +121,6 @@ def _kept_under(record: Record, event: dict) -> str:
     link = event.get("peer"), event["switch"]
     during = [alert for alert in record.firings if event["started_at"] < alert["seen_at"] < event["ended_at"]]
     return event["peer"] if any((alert["switch"], alert["peer"]) == link for alert in during) else event["switch"]
-
-
-def _not_healthy(report: dict) -> set[str]:
-    return {*report["faulty"], *report["unobserved"], *report["partial"]}
 
 
 CHECKS = [

@@ -1,10 +1,14 @@
 """What the runbook says of each switch's reason and floor, and of the notices about hosts."""
 
+from fnmatch import fnmatch
+from math import inf
+
 from audit.checks import Findings
-from audit.record import LIMIT_S, Record
+from audit.record import LIMIT_S, Record, not_healthy, switches_of
 from audit.scenario import UNMIRRORED
 
 PROMISED_LOSS = 0.001
+EARNED_S = 3, 9  # "partial for 3 to 9 s after a start or a gap"
 REASONS = {
     "healthy": {"watched"},
     "faulty": {"alert_open"},
@@ -32,6 +36,45 @@ def a_switch_without_a_mirror_is_unobserved(record: Record) -> Findings:
     return f"{len(spans)} switches"
 
 
+def a_switch_whose_copies_are_mostly_lost_or_late_is_not_healthy(record: Record) -> Findings:
+    troubles = [event for event in record.events_of("mirror_loss", "mirror_delay") if event.get("rate", 1) > 0.5]
+    for trouble in troubles:
+        if healthy := _called_healthy(record, trouble["switch"], trouble["started_at"] + LIMIT_S, trouble["ended_at"]):
+            yield f"{sorted(healthy)} healthy in spite of {trouble['kind']} from {record.when(trouble['started_at'])}"
+    return f"{len(troubles)} such troubles"
+
+
+def health_is_earned_after_a_gap(record: Record) -> Findings:
+    least_s, most_s = EARNED_S
+    sent_at, readings = record.wire["sent_at"], record.answers["coverage"]
+    probed_at = sent_at[sent_at > record.outage["ended_at"]].min()
+    back = [row for row in readings if row["asked_at"] > record.outage["ended_at"]]
+    first_s, half_s = (
+        min((row["seen_at"] for row in back if row["body"]["healthy"] > share * row["body"]["switches"]), default=inf)
+        - probed_at
+        for share in (0, 0.5)
+    )
+    figures = f"the first switch was healthy {first_s:.1f} s after probing began again, half of them {half_s:.1f} s"
+    if first_s < least_s or half_s > most_s:
+        yield figures
+    for off in record.events_of("mirror_off"):
+        if _called_healthy(record, off["switch"], off["ended_at"], off["ended_at"] + least_s):
+            yield f"{off['switch']} was healthy within {least_s} s of its mirror's return"
+    return figures
+
+
+def only_a_rack_in_trouble_is_called_silent(record: Record) -> Findings:
+    """A dead ToR's own rack is silent indeed. Those under a dead leaf are not."""
+    troubles = record.events_of("host_stall", "host_down", "switch_down")
+    troubled = [switches_of(event) for event in troubles]
+    notices = [notice for row in record.answers["coverage"] for notice in row["body"]["notices"]]
+    silent = {notice["switch"] for notice in notices if notice["kind"] == "hosts_silent"}
+    for rack in sorted(silent):
+        if not any(fnmatch(rack, glob) for glob in troubled):
+            yield f"{rack} got that notice, with its ToR up and nothing done to its hosts"
+    return f"{len(silent)} racks got that notice"
+
+
 def a_rack_in_trouble_gets_a_notice_and_is_not_healthy(record: Record) -> Findings:
     """Only racks in which every host is dead, or at least half a second late."""
     troubles = [
@@ -50,8 +93,17 @@ def a_rack_in_trouble_gets_a_notice_and_is_not_healthy(record: Record) -> Findin
     return f"{len(troubles)} racks"
 
 
+def _called_healthy(record: Record, glob: str, start: float, end: float) -> set[str]:
+    named = {switch for switch in record.answers["switches"][0]["body"] if fnmatch(switch, glob)}
+    during = [row["body"] for row in record.answers["coverage"] if start < row["asked_at"] and row["seen_at"] < end]
+    return {switch for report in during for switch in named - not_healthy(report)}
+
+
 CHECKS = [
     reasons_and_floors_fit_the_coverage,
     a_switch_without_a_mirror_is_unobserved,
+    a_switch_whose_copies_are_mostly_lost_or_late_is_not_healthy,
+    health_is_earned_after_a_gap,
+    only_a_rack_in_trouble_is_called_silent,
     a_rack_in_trouble_gets_a_notice_and_is_not_healthy,
 ]
