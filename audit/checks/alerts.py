@@ -120,12 +120,11 @@ def maintenance_holds_an_alert_back(record: Record) -> Findings:
 
 
 def _fault_of(record: Record, alert: dict) -> dict | None:
-    for fault in record.faults:
-        far_end = (alert["switch"], alert["peer"]) == (fault.get("peer"), fault["switch"])
-        current = fault["started_at"] < alert["seen_at"] < fault["ended_at"] + LIMIT_S
-        if current and (far_end or alert["switch"] == fault["switch"]):
-            return fault
-    return None
+    """A faulty link that it names from the far end, or else a fault of its own switch."""
+    current = [fault for fault in record.faults if fault["started_at"] < alert["seen_at"] < fault["ended_at"] + LIMIT_S]
+    far_end = [fault for fault in current if (alert["switch"], alert["peer"]) == (fault.get("peer"), fault["switch"])]
+    own = [fault for fault in current if alert["switch"] == fault["switch"]]
+    return next(iter(far_end + own), None)
 
 
 def _alerts_of(record: Record, fault: dict) -> list[dict]:

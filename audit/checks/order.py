@@ -53,7 +53,10 @@ def the_feed_continues_the_open_alerts(record: Record) -> Findings:
     for event in record.log:
         key = event["switch"], event["seq"]
         open_before[key] = events
-        events = {old for old in events if old[0] != key[0]} if event["state"] == "resolved" else events | {key}
+        if event["state"] != "acknowledged":  # a new firing takes the place of the last
+            events = {old for old in events if old[0] != key[0]}
+        if event["state"] != "resolved":
+            events = events | {key}
     for row in record.answers["listings"]:
         listed, wanted = set(map(tuple, row["listed"])), open_before.get(tuple(row["following"]))
         if wanted is not None and listed != wanted:
