@@ -150,3 +150,38 @@ On 8 cores unless it says otherwise. None had a false alert.
 - **186202.** Both racks lay under a leaf with a black hole, and each notice came within two seconds of a localizer's return. Until its
   first survey, a localizer takes every mirror for silent, so a flow that died at the leaf seemed to have died beyond an unmirrored ToR.
   It now reads no last hops until then. A unit test shows that mistake; that it caused these notices is an inference from their times.
+
+## Twelve runs at `91e2aa2`
+
+The seeds were drawn at random, and each was run once, on 8 cores. The drill's own verdict passed all twelve. All 534 faults were alerted
+in time, no sound switch was named, and no outcome took over 5.8 s. The rule that failed seed 4003 did not fail again.
+
+The documents were read afresh meanwhile, and four checks were added: earned health, lossy mirrors, notices of silent hosts, and the interval of
+the loss. Also, a fault in any direction may no longer be called `across`. We looked at six older records first, and then checked these twelve again.
+
+| seed | by the checks as they were | by the checks as they are |
+| --- | --- | --- |
+| 387087, 948854, 673671, 713147 | passed | passed |
+| 554876 | five checks broken, by two mistakes of the audit's | passed |
+| 172752, 377120 | passed | a lossy mirror was healthy |
+| 464723, 431608 | passed | two racks were called silent |
+| 959883 | passed | a lossy mirror was healthy; one rack was called silent |
+| 119382 | `across` was called `up` | that, and a lossy mirror was healthy |
+| 933126 | an undisturbed rack got a `last_hop_loss` notice | the same |
+
+None of the system's four mistakes was mended in that commit. The causes below are inferred from the records and the code.
+
+- **A lossy mirror was healthy.** Each time, `tor-17-24` began to lose 90% of its copies while its hosts were dead. It read `healthy` 3.5 to 3.9 s after they came
+  back, for up to 1 s. A copy counts as missed only if its probe is known to have got further, and dead hosts give no such
+  sign. So both counts start when the hosts return, and the probes for `healthy` are there before the copies for `mirror_lossy`.
+- **Racks were called silent,** five in all, for up to 2 s. Each one's ToR was harming 1 to 3%, or just had been. In 959883 the notice said that 50% of probes got no prompt reply,
+  while the wire has one late host of 20, and 2% loss. A NIC whose flow has raised a lead is left out of its rack's count. At such loss few are left, and one busy
+  host is half of them.
+- **`across` was called `up`,** on four probes. One was a tour that crossed the leaf twice, first across and then up. If both places count, all that they share is `up`.
+- **The notice** was for a rack under a dead leaf, 1.4 s after the end of an analyzer's cut, and lasted 10 s. That is much like seed 186202, so the change made for it
+  was not the whole cure.
+- **The audit's mistakes.** A link's fault began 1.6 s after the end of one on the spine at its other end. The spine's open alert fired again in 3.1 s and named the link, which is right.
+  The audit gave that firing to the older fault; now a faulty link that an alert names comes first. It also expected `/alerts` to list both firings, where the second takes the place of the first.
+
+Two things in the older records are not checked. A dead ToR's own rack got a `hosts_silent` notice in all six; its replies really do not come. And a black hole for 1% of flows
+was given an interval that began between 8 and 23%.
