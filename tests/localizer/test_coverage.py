@@ -13,7 +13,9 @@ STEP_S = 0.5
 
 
 class Timeline:
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, due: int = 60, missed: int = 0) -> None:
+        """Of each switch's copies in one step. A rack of 20 is due at least 60."""
+        self._due, self._missed = due, missed
         self._site, self._mirrors, self._now = site, Mirrors(site.fabric), 100.0
         self._surveyor = Surveyor(site, self._mirrors)
 
@@ -26,7 +28,7 @@ class Timeline:
             self._now = now = self._now + STEP_S
             if headroom:
                 self._surveyor.hear("prober-0", Watch(STEP_S, 0, racks, tours, 0 * tours, 1.0, 1.0, {}), now)
-            self._mirrors.count("analyzer-0", MirrorHealth(each, each, 0 * each, {}), now)
+            self._mirrors.count("analyzer-0", MirrorHealth(each, self._due * each, self._missed * each, {}), now)
             self._mirrors.age(now, STEP_S, self._surveyor.carrying)
             self._surveyor.survey([], in_maintenance, now, STEP_S)
             healthy.append(self._surveyor.report([], [], in_maintenance, {}, now).reasons[-1] == Reason.watched)
@@ -59,3 +61,18 @@ def test_a_gap_that_the_headroom_covers_costs_nothing_afterwards(site):
     timeline.run(15, 4.1)
     timeline.run(5, 0)
     assert all(timeline.run(15, 4.1))
+
+
+def test_a_mirror_that_has_missed_most_of_a_few_copies_is_not_yet_taken_for_sound(site):
+    assert not any(Timeline(site, due=2, missed=2).run(6, 4.1))
+
+
+@pytest.mark.parametrize(("counted", "notices"), [(1.0, 1), (0.1, 0)])
+def test_hosts_are_called_silent_only_on_a_fair_share_of_their_probes(site, counted, notices):
+    fabric, surveyor = site.fabric, Surveyor(site, Mirrors(site.fabric))
+    racks, tours = np.tile([4000.0, 4000, 0], (len(fabric) - fabric.first_tor, 1)), np.full((len(fabric), 3), 4000.0)
+    racks[0] = 4000 * counted, 2000 * counted, 0
+    for now in np.arange(100, 104, STEP_S):
+        surveyor.hear("prober-0", Watch(STEP_S, 0, racks, tours, 0 * tours, 1.0, 1.0, {}), now)
+        surveyor.survey([], [], now, STEP_S)
+    assert len(surveyor.report([], [], [], {}, now).notices) == notices

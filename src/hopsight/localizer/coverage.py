@@ -16,7 +16,7 @@ SENT, PROMPT, SLOW = range(3)
 TROUBLED_SHARE, SLOW_SHARE = 0.75, 0.02  # of a rack's probes: with fewer prompt replies; with more slow ones
 STARVED_SHARE = 0.7  # of its planned probes: a switch that fewer cross is given tours of its own
 NOTICE_AFTER_S, SLOW_MEMORY_S, LAST_HOP_MEMORY_S = 2.0, 3.0, 5.0
-LAST_HOP_LOSSES, MOST_NOTICES = 5, 200
+LAST_HOP_LOSSES, MOST_NOTICES, NOTICE_SHARE = 5, 200, 0.125
 MOST_BOOST = 4  # makes up for one dead switch of two
 
 
@@ -146,7 +146,7 @@ class Surveyor:
         rate, starved = np.minimum(rate, self._vigil.rate(now)), self.starved_racks()
         reasons = np.zeros(len(fabric), np.uint8)
         for where, reason in (  # the last that applies is the one given
-            (rate < needed, Reason.too_few_probes),
+            ((rate < needed) | mirrors.unproven, Reason.too_few_probes),
             (starved[~self._cut_off[starved - fabric.first_tor]], Reason.hosts_not_answering),
             (last_hop, Reason.last_hop_loss),
             (now - self.unlocated_at < LINGER_S, Reason.loss_not_located),
@@ -169,6 +169,12 @@ class Surveyor:
             topology=fabric.fingerprint,
         )
 
+    def _well_counted(self) -> np.ndarray:
+        """A flow that has raised a lead is left out of its rack's count. Under a lossy ToR, one busy host may then be
+        half of what is left, so the unanswered must also be many for a rack of that size."""
+        sent, prompt, _ = self._racks.T / self._site.rates.rack_rate(np.diff(self._site.fabric.rack_start))
+        return sent - prompt > NOTICE_SHARE * np.median(sent)
+
     def _notices(self, unseen_loss: list[int], last_hop: np.ndarray, now: float) -> list[Notice]:
         names, first_tor = self._site.fabric.names, self._site.fabric.first_tor
         tors = np.flatnonzero(last_hop)[:MOST_NOTICES].tolist()
@@ -184,7 +190,8 @@ class Surveyor:
         for tor in (tor for tor in tors if tor not in dark):
             text = f"probes or flows vanish between {names[tor]} and its hosts; either could be the cause"
             notices.append(Notice(kind="last_hop_loss", switch=names[tor], text=text))
-        for rack in np.flatnonzero(self._troubled_for >= NOTICE_AFTER_S)[:MOST_NOTICES].tolist():
+        troubled = (self._troubled_for >= NOTICE_AFTER_S) & self._well_counted()
+        for rack in np.flatnonzero(troubled)[:MOST_NOTICES].tolist():
             name, slow = names[first_tor + rack], now - self._slow_at[rack] < SLOW_MEMORY_S
             share = 1 - self._racks[rack, PROMPT] / self._racks[rack, SENT]
             state = "overloaded" if slow else "silent"

@@ -24,8 +24,8 @@ class LastHops:
 
     def read(self, paths: list[Path], now: float) -> None:
         """Bursts that were sent side by side."""
-        if not self._mirrors.are_measured:
-            return  # every ToR seems to have no mirror, so a flow that died at a leaf would seem to have died beyond it
+        if not self._mirrors.are_heard:
+            return  # its ToR seems to have no mirror, so a flow that died at a leaf would seem to have died beyond it
         to_hosts = [path for path in paths if path.trail.flow.nic >= 0]
         answering = {path.trail.flow.nic for path in to_hosts if 2 * path.trail.answered > path.trail.sent}
         for path in to_hosts:

@@ -20,7 +20,6 @@ class Mirrors:
         self._heard_at, self._clear_at, self._murky_at, self._shown_at = np.full((4, len(fabric)), -np.inf)
         self._passed, self._missed = np.zeros((2, len(fabric)))
         self.silent = np.ones(len(fabric), bool)
-        self.are_measured = False  # until then all are taken to be silent
         self.bypassed = np.zeros(len(fabric), bool)  # packets have crossed it since it fell silent
         self._overflows: dict[str, float] = {}
         self._overflowed_at, self._behind_at, self._swamped = -np.inf, -np.inf, False
@@ -58,13 +57,22 @@ class Mirrors:
         self.silent = self._heard_at < now - SILENT_S - HEALTH_LAG_S
         dropping = now - self._overflowed_at < SWAMPED_S and self._missed.sum() > SWAMPED_SHARE * self._passed.sum()
         self._swamped = dropping or now - self._behind_at < SWAMPED_S
-        self.are_measured = True
         self.bypassed = self.silent & (self.bypassed | carrying)
 
     @property
     def lossy(self) -> np.ndarray:
         """A swamped capture costs whole bursts their copies, and nearly every path needs it: no mirror is sound."""
         return (self._missed > LOSSY_SHARE * self._passed + np.sqrt(self._passed) + 2) | self._swamped
+
+    @property
+    def unproven(self) -> np.ndarray:
+        """Too few copies were due to show that it is not lossy, as when a ToR's hosts have only just come back."""
+        return self._missed > LOSSY_SHARE * self._passed - np.sqrt(self._passed) - 2
+
+    @property
+    def are_heard(self) -> bool:
+        """If most seem silent, it is more likely this localizer that has just started, or was cut off."""
+        return bool(2 * np.count_nonzero(self.silent & self._declared) <= np.count_nonzero(self._declared))
 
     def is_late(self, switch: int, passed: int, missed: int) -> bool:
         """Whether a burst missed many of its copies that, by the running counts, do arrive in the end."""

@@ -50,12 +50,10 @@ def firing(fabric: Fabric, finding: Finding, listed: list[Witness], kind: Kind, 
 
 def _direction(finding: Finding, shown: list[Clue]):
     """What all the harmed probes had in common. A direction that no probe has tested is not claimed to be clean."""
-    places = [(clue.path.hops[place.hop], place) for clue in shown for place in clue.places]
-    ways = {
-        (hop.from_below, hop.to_below)
-        for hop, place in places
-        if hop.switch == finding.switch and place.weight >= LIKELY
-    }
+    hops = ([clue.path.hops[place.hop] for place in clue.places if place.weight >= LIKELY] for clue in shown)
+    each = [{(hop.from_below, hop.to_below) for hop in some if hop.switch == finding.switch} for some in hops]
+    # A tour that may have been lost on either of two crossings does not show that both ways are bad.
+    ways = set().union(*([some for some in each if len(some) == 1] or each))
     if ways == {(True, True)}:
         return "across" if _spares_through_traffic(finding) else "any"
     down = not any(from_below for from_below, _ in ways) or all(to_below for _, to_below in ways)
