@@ -7,6 +7,7 @@ import shutil
 import sysconfig
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlencode
 
@@ -71,6 +72,11 @@ class ObjectStore:
         if self._server:
             self._server.kill()
             self._server = None
+            # It leaves these behind, and then no other account could start one on the same ports.
+            for port in self._ports.values():
+                for left in Path("/tmp").glob(f"seaweedfs-*-{port}.sock"):
+                    with suppress(OSError):
+                        left.unlink()
 
     def files(self) -> pyarrow.fs.S3FileSystem:
         return pyarrow.fs.S3FileSystem(
