@@ -64,7 +64,7 @@ def alerts_describe_their_fault(record: Record) -> Findings:
                     yield f"{part} {alert[part]} is blamed, not {fault.get(part)}, on {where}"
             way = fault.get("direction", "any")
             fitting = ("any", "up", "down") if way == "any" else ("any", way)  # `across` says that both were spared
-            if alert["switch"] == fault["switch"] and alert["direction"] not in fitting:
+            if (way == "any" or alert["switch"] == fault["switch"]) and alert["direction"] not in fitting:
                 yield f"loss on the way {way} is called {alert['direction']} on {where}"
     return f"kind, direction, chip and link of {len(record.firings)} alerts"
 

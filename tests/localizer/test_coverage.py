@@ -13,8 +13,8 @@ STEP_S = 0.5
 
 
 class Timeline:
-    def __init__(self, site: Site, due: int = 60, missed: int = 0) -> None:
-        """Of each switch's copies in one step. A rack of 20 is due at least 60."""
+    def __init__(self, site: Site, due: int = 3, missed: int = 0) -> None:
+        """Of each switch's copies in one step. The smallest rack, of one host and with no egress copies, is due 3."""
         self._due, self._missed = due, missed
         self._site, self._mirrors, self._now = site, Mirrors(site.fabric), 100.0
         self._surveyor = Surveyor(site, self._mirrors)

@@ -3,6 +3,7 @@
 from random import Random
 
 import numpy as np
+import pytest
 
 from hopsight.config import Probing, Promise
 from hopsight.lab.network.clos import topology_of
@@ -131,10 +132,14 @@ def test_a_tor_with_no_egress_copy_is_also_tried_by_a_bounce() -> None:
     assert any(flow.nic < 0 and path.tor in flow.waypoints for flow in flows)
 
 
-def test_a_localizer_that_has_heard_no_mirror_lately_puts_no_leafs_black_hole_on_the_last_hop() -> None:
+@pytest.mark.parametrize("just_started", [True, False])
+def test_a_localizer_that_has_heard_no_mirror_lately_puts_no_leafs_black_hole_on_the_last_hop(just_started) -> None:
     bench, dead = Bench(), burst(BY_ONE_LEAF, SENT)
     dead = dead._replace(copies=[copies * (point <= 2 * LEAF) for point, copies in enumerate(dead.copies)])
-    bench._mirrors.age(bench.now, ROUND_S, np.ones(len(FABRIC), bool))
+    if not just_started:
+        bench.rounds(1)
+        bench.now += 6
+        bench._mirrors.age(bench.now, 6, np.ones(len(FABRIC), bool))
     bench.detective.read([dead, burst(BY_THE_OTHER)], bench.now)
     assert not bench.surveyor.report([], [], [], {}, bench.now).notices
 
