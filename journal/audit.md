@@ -185,3 +185,50 @@ None of the system's four mistakes was mended in that commit. The causes below a
 
 Two things in the older records are not checked. A dead ToR's own rack got a `hosts_silent` notice in all six; its replies really do not come. And a black hole for 1% of flows
 was given an interval that began between 8 and 23%.
+
+## Twelve runs at `15f7587`
+
+That commit made one change for each of the four mistakes.
+
+| mistake | change | in these runs |
+| --- | --- | --- |
+| a lossy mirror was healthy | `healthy` also takes enough copies to show that the mirror is not lossy: 9 due if none is missed, and more if some are. Until then the reason is `too_few_probes` | not seen |
+| racks were called silent | a notice about hosts also takes unanswered probes that are an eighth of what the median rack, scaled to its size, has counted | **seen once** |
+| `across` was called `up` | a probe that may have been lost on either of two crossings is left out of the direction, if any other is clear | not seen. It has no test of its own |
+| a notice under a dead leaf | no last hops are read while most mirrors seem silent. Before, that held only until the first survey, which left out a localizer that had been cut off | **seen once**, with no localizer returning |
+
+Four seeds that had failed were run on the new code, and eight were drawn at random. Each was run once, on 8 cores. A seed fixes the scenario and
+not the timing, so the first four prove little. All 527 faults were alerted in time, no sound switch was named, and no outcome took over 6.3 s.
+
+| seed | result |
+| --- | --- |
+| 959883, 119382, 933126, 464723, which had failed | passed |
+| 894261, 694414, 864405, 379178, 23804 | passed |
+| 942556 | eleven ToRs with late copies were healthy for one reading too long |
+| 934568 | an undisturbed rack got a `last_hop_loss` notice; another was called silent |
+| 19857 | the audit's checks held, but the drill's own "the drill was real" did not |
+
+None of these is mended. The causes are inferred from the records and the code.
+
+- **942556.** Copies were 2 to 7 s late from 80.5 s. The ToRs turned `partial` 10.06 s later, and one API node still said `healthy` at 10.1 s. In two other
+  runs that took 6.2 and 6.8 s. A prober was paused from 86 to 92 s. Missed copies are counted only when a prober reports its round, so the counts
+  for its racks stood still until the other had taken them over.
+- **934568, the notice.** `leaf-7-3` was dead from 27.9 s, an analyzer was killed at 38 s, and `tor-7-31` had the notice from 39.7 to 49.5 s. The analyzer came back only at 44 s,
+  and the notice was not the kind for a silent mirror, so the guard above does not apply. Our guess: replies died at the leaf, and their ToR's copies were lost with the analyzer.
+  All three such runs that we looked into had a leaf that killed whole flows, and an analyzer that had just gone or come back.
+- **934568, the silent rack.** `tor-0-11` corrupted 3% until 63.5 s, and one host of its 20 was late from 62.2 to 63.9 s. One reading, at 64.8 s, said that 51% of probes got no prompt reply.
+  That is the old mistake, so the new bound makes it rarer at best: one rack in these runs, and five in the twelve before.
+- **19857.** A leaf's corruption was recorded on 20,534 probes, 87% of what its rate and matches give, and 60 fewer than the check allows. Another leaf and a ToR of its pod were dead for 11.5 of its 14 s.
+  The wire keeps one fate for each probe, so one that is corrupted and then dropped counts only as dropped. An eighth of the replies and a fiftieth of the racks is about that shortfall.
+  In the other run that we looked at, the share was 98%. The check stands.
+
+### A fourth look
+
+By someone who had written neither the system nor the audit. The twelve records were checked again afterwards, with the same results.
+
+| change | finding | now |
+| --- | --- | --- |
+| a firing belongs first to the faulty link that it names | As strict: each firing still counts for one fault, and each fault needs exactly one. But an alert from a link's far end never had its direction checked, and this sends more alerts that way | it may not say `across`. Its chip is still unchecked |
+| a second firing takes the first one's place in `/alerts` | As strict: the list must still equal one set exactly. The runbook says that such a firing needs a new acknowledgement, and the old one is still checked to be in the feed | unchanged |
+| `test_coverage.py`: 60 copies due in a step, for 1 | The times asserted are the same, and six tests still fail if `healthy` need not be earned. With 1, no switch is healthy any more. But 60 would hide a rule that kept small racks `partial` | 3, which is what a rack of one host is due |
+| `test_made_up_bursts.py`: a localizer that has heard no mirror | It gained a survey, and so lost the case of a localizer that has made none | both: one just started, and one that heard every mirror and then none for 6 s. Each fails without the guard |
