@@ -67,12 +67,12 @@ def test_a_mirror_that_has_missed_most_of_a_few_copies_is_not_yet_taken_for_soun
     assert not any(Timeline(site, due=2, missed=2).run(6, 4.1))
 
 
-@pytest.mark.parametrize(("counted", "notices"), [(1.0, 1), (0.1, 0)])
-def test_hosts_are_called_silent_only_on_a_fair_share_of_their_probes(site, counted, notices):
+@pytest.mark.parametrize(("counted", "alerted", "notices"), [(1.0, False, 1), (0.1, False, 0), (1.0, True, 0)])
+def test_hosts_are_called_silent_only_on_a_fair_share_of_their_probes(site, counted, alerted, notices):
     fabric, surveyor = site.fabric, Surveyor(site, Mirrors(site.fabric))
     racks, tours = np.tile([4000.0, 4000, 0], (len(fabric) - fabric.first_tor, 1)), np.full((len(fabric), 3), 4000.0)
     racks[0] = 4000 * counted, 2000 * counted, 0
     for now in np.arange(100, 104, STEP_S):
         surveyor.hear("prober-0", Watch(STEP_S, 0, racks, tours, 0 * tours, 1.0, 1.0, {}), now)
         surveyor.survey([], [], now, STEP_S)
-    assert len(surveyor.report([], [], [], {}, now).notices) == notices
+    assert len(surveyor.report([fabric.first_tor] * alerted, [], [], {}, now).notices) == notices

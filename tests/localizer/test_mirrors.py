@@ -22,3 +22,11 @@ def test_no_mirror_is_sound_while_a_capture_is_far_behind_though_it_drops_nothin
     mirrors.count("analyzer-0", MirrorHealth(each, 100 * each, 0 * each, {"capture_behind_seconds": behind_s}), 0)
     mirrors.age(at, 0.5, each > 0)
     assert mirrors.lossy.tolist() == [lossy] * len(each)
+
+
+def test_a_mirror_that_was_sound_is_lossy_within_three_seconds_of_counts(site):
+    mirrors, each = Mirrors(site.fabric), np.ones(len(site.fabric), np.uint32)
+    for step, missed in enumerate([0] * 40 + [60] * 6):
+        mirrors.count("analyzer-0", MirrorHealth(each, 60 * each, missed * each, {}), step / 2)
+        mirrors.age(step / 2, 0.5, each > 0)
+    assert mirrors.lossy.all()

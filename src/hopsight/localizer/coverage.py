@@ -17,6 +17,7 @@ TROUBLED_SHARE, SLOW_SHARE = 0.75, 0.02  # of a rack's probes: with fewer prompt
 STARVED_SHARE = 0.7  # of its planned probes: a switch that fewer cross is given tours of its own
 NOTICE_AFTER_S, SLOW_MEMORY_S, LAST_HOP_MEMORY_S = 2.0, 3.0, 5.0
 LAST_HOP_LOSSES, MOST_NOTICES, NOTICE_SHARE = 5, 200, 0.125
+DEAD_SHARE = 0.9  # of a rack's probes, unanswered
 MOST_BOOST = 4  # makes up for one dead switch of two
 
 
@@ -164,7 +165,7 @@ class Surveyor:
         return Coverage(
             reasons,
             floors.astype(np.float32),
-            self._notices(unseen_loss, last_hop, now),
+            self._notices(alerted, unseen_loss, last_hop, now),
             nodes,
             topology=fabric.fingerprint,
         )
@@ -175,7 +176,7 @@ class Surveyor:
         sent, prompt, _ = self._racks.T / self._site.rates.rack_rate(np.diff(self._site.fabric.rack_start))
         return sent - prompt > NOTICE_SHARE * np.median(sent)
 
-    def _notices(self, unseen_loss: list[int], last_hop: np.ndarray, now: float) -> list[Notice]:
+    def _notices(self, alerted: list[int], unseen_loss: list[int], last_hop: np.ndarray, now: float) -> list[Notice]:
         names, first_tor = self._site.fabric.names, self._site.fabric.first_tor
         tors = np.flatnonzero(last_hop)[:MOST_NOTICES].tolist()
         dark = dict.fromkeys([*unseen_loss, *filter(self._mirrors.is_dark, tors)])
@@ -194,6 +195,8 @@ class Surveyor:
         for rack in np.flatnonzero(troubled)[:MOST_NOTICES].tolist():
             name, slow = names[first_tor + rack], now - self._slow_at[rack] < SLOW_MEMORY_S
             share = 1 - self._racks[rack, PROMPT] / self._racks[rack, SENT]
+            if first_tor + rack in alerted and not slow and share < DEAD_SHARE:
+                continue  # its own fault thins the count, and may be what takes the replies
             state = "overloaded" if slow else "silent"
             text = f"hosts under {name} are {state}: {share:.0%} of probes get no prompt reply"
             notices.append(Notice(kind="hosts_overloaded" if slow else "hosts_silent", switch=name, text=text))

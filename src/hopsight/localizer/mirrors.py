@@ -11,6 +11,7 @@ TELLING_PASSES, MURKY_SHARE = 16, 0.45  # in one burst: copies due, and the shar
 SOUND_SHARE, LOSSY_SHARE = 0.3, 0.6  # of copies missing in the running counts
 # Measured in journal/healthy.md.
 SWAMPED_SHARE, SWAMPED_S = 0.1, 2.0  # of the whole fleet's copies missing, so soon after a capture overflowed
+SHORT_MEMORY_S = 2.0  # counts come late, and later still after a prober's pause: the long memory may miss the 10 s
 FAR_BEHIND_S = 0.8  # no burst waits longer for its copies
 
 
@@ -19,6 +20,7 @@ class Mirrors:
         self._declared = fabric.erspan > 0
         self._heard_at, self._clear_at, self._murky_at, self._shown_at = np.full((4, len(fabric)), -np.inf)
         self._passed, self._missed = np.zeros((2, len(fabric)))
+        self._lately = np.zeros((2, len(fabric)))  # the same two counts, with a shorter memory
         self.silent = np.ones(len(fabric), bool)
         self.bypassed = np.zeros(len(fabric), bool)  # packets have crossed it since it fell silent
         self._overflows: dict[str, float] = {}
@@ -34,6 +36,7 @@ class Mirrors:
         self._heard_at[health.copies > 0] = now - HEALTH_LAG_S
         self._passed += health.passed
         self._missed += health.missed
+        self._lately += (health.passed, health.missed)
 
     def watch(self, path: Path, now: float) -> None:
         for switch, (passed, missed) in path.by_switch.items():
@@ -54,6 +57,7 @@ class Mirrors:
     def age(self, now: float, seconds: float, carrying: np.ndarray) -> None:
         self._passed *= np.exp(-seconds / MEMORY_S)
         self._missed *= np.exp(-seconds / MEMORY_S)
+        self._lately *= np.exp(-seconds / SHORT_MEMORY_S)
         self.silent = self._heard_at < now - SILENT_S - HEALTH_LAG_S
         dropping = now - self._overflowed_at < SWAMPED_S and self._missed.sum() > SWAMPED_SHARE * self._passed.sum()
         self._swamped = dropping or now - self._behind_at < SWAMPED_S
@@ -62,7 +66,7 @@ class Mirrors:
     @property
     def lossy(self) -> np.ndarray:
         """A swamped capture costs whole bursts their copies, and nearly every path needs it: no mirror is sound."""
-        return (self._missed > LOSSY_SHARE * self._passed + np.sqrt(self._passed) + 2) | self._swamped
+        return _are_lossy(self._passed, self._missed) | _are_lossy(*self._lately) | self._swamped
 
     @property
     def unproven(self) -> np.ndarray:
@@ -92,3 +96,7 @@ class Mirrors:
 
     def heard(self, switch: int, since: float) -> bool:
         return self._declared[switch] and max(self._heard_at[switch], self._clear_at[switch]) >= since
+
+
+def _are_lossy(passed: np.ndarray, missed: np.ndarray) -> np.ndarray:
+    return missed > LOSSY_SHARE * passed + np.sqrt(passed) + 2
