@@ -137,3 +137,9 @@ leaf, and the notice is `unobserved_loss`.
   border died, from calling it `loss` (seed 7011).
 
 One more, a sound leaf named for its faulty ToRs, has [its own file](huddles.md).
+
+## A list spoilt by the background alone
+
+In one real run on half of Larkfield, an alert for a ToR that ate its copies listed three probes, and two had been dropped by sound leaves.
+Both were background drops at the same boundary in the same round, of 89 that all leaves had among marked probes in that minute. Nothing tells such a probe
+from the ToR's nine. By our estimate it befalls one such alert in 10,000 or fewer, and we changed nothing.
