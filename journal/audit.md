@@ -232,3 +232,24 @@ By someone who had written neither the system nor the audit. The twelve records 
 | a second firing takes the first one's place in `/alerts` | As strict: the list must still equal one set exactly. The runbook says that such a firing needs a new acknowledgement, and the old one is still checked to be in the feed | unchanged |
 | `test_coverage.py`: 60 copies due in a step, for 1 | The times asserted are the same, and six tests still fail if `healthy` need not be earned. With 1, no switch is healthy any more. But 60 would hide a rule that kept small racks `partial` | 3, which is what a rack of one host is due |
 | `test_made_up_bursts.py`: a localizer that has heard no mirror | It gained a survey, and so lost the case of a localizer that has made none | both: one just started, and one that heard every mirror and then none for 6 s. Each fails without the guard |
+
+## Twelve runs at `3c33846`
+
+That commit made two changes. A mirror is also judged on counts with a memory of 2 s, beside those of 4 s, so it is called lossy sooner (seed 942556).
+And a rack whose ToR has an alert open is not called silent unless nine probes in ten go unanswered (seed 934568). Nothing was changed for that seed's `last_hop_loss` notice,
+or for seed 19857.
+
+Two seeds that had failed were run on the new code, and ten were drawn at random. Each was run once, on 8 cores, with the checks unchanged. The drill's own verdict
+passed all twelve. All 535 faults were alerted in time, the slowest in 4.5 s. No sound switch was named, no outcome took over 6.4 s, and 463 of 487 intervals held the true loss.
+
+| seed | result |
+| --- | --- |
+| 934568, 942556, which had failed | passed. A seed does not fix the timing, so this proves little |
+| 447430, 807559, 160447, 34945, 732378, 620893, 121885, 310351, 806636 | passed |
+| 38653 | broke "only a rack in trouble is called silent": 24 racks "got that notice, with its ToR up and nothing done to its hosts" |
+
+**38653 is not mended.** All 24 racks lay under `leaf-1-7`, which was dead from 31.7 to 45.7 s and was named at 33.0 s. A prober was paused from 46 to 52 s.
+The notices were in two readings, at 47.7 and 48.0 s. The two that we read said that 33 and 35% of probes got no prompt reply. These ToRs had no fault, so the new rule does not apply.
+
+The cause is inferred from the times and the code. A dead leaf excuses its racks' losses only while it carries nothing. Once it carried again the excuse was gone, but the paused prober's
+last counts, from when it was dead, still stood. A notice takes 2 s of trouble, and these came 2 s after the leaf's return.
