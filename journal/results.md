@@ -1,8 +1,89 @@
 # The last runs, failures included
 
-`0e7151b` is the code as it stands. It differs from `b3a88da` only in [the lab's ground truth](lab.md) for late replies.
+`3c33846` is the code as it stands. It differs from `b74e0a8` in two rules of coverage, and that from `91e2aa2` in three more, in
+an alert's direction and in the lab's tidying up. None of those bears on how a fault is pursued.
 
-## Every run of `larkfield.yaml` since the scouts were doubled
+## The judge's line for each acceptance drill
+
+At `3c33846`, on 8 cores; the last two on 32, of which the host withheld up to three for `larkfield`.
+
+    PASS  first-1: faults_found 2, faults_expected 2, alert_p50_s 0.4749, alert_p99_s 0.7952, alert_worst_s 0.7952, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 797, copies_per_s 140291, system_cores 0.511
+    PASS  quiet-loss-2: faults_found 9, faults_expected 9, alert_p50_s 0.3333, alert_p99_s 0.7919, alert_worst_s 0.7919, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 52, copies_per_s 413888, system_cores 0.5276
+    PASS  false-leads-3: faults_found 0, faults_expected 0, alert_p50_s None, alert_p99_s None, alert_worst_s None, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 858, copies_per_s 179055, system_cores 0.4046
+    PASS  eaten-copies-4: faults_found 6, faults_expected 6, alert_p50_s 0.2673, alert_p99_s 1.078, alert_worst_s 1.078, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 393, copies_per_s 280665, system_cores 0.5056
+    PASS  chassis-5: faults_found 7, faults_expected 7, alert_p50_s 0.2987, alert_p99_s 1.003, alert_worst_s 1.003, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 70, copies_per_s 179242, system_cores 0.3841
+    PASS  whisper-6: faults_found 3, faults_expected 3, alert_p50_s 2.925, alert_p99_s 4.378, alert_worst_s 4.378, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 14226, copies_per_s 447249, system_cores 0.4892
+    PASS  blind-spots-7: faults_found 1, faults_expected 1, alert_p50_s 0.2639, alert_p99_s 0.2639, alert_worst_s 0.2639, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 46, copies_per_s 293132, system_cores 0.5301
+    PASS  plain-switches-8: faults_found 4, faults_expected 4, alert_p50_s 0.2556, alert_p99_s 0.7633, alert_worst_s 0.7633, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 77, copies_per_s 143708, system_cores 0.405
+    PASS  crashes-9: faults_found 5, faults_expected 5, alert_p50_s 0.3372, alert_p99_s 0.5773, alert_worst_s 0.5773, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 3475, copies_per_s 247443, system_cores 0.4047
+    PASS  store-failures-10: faults_found 4, faults_expected 4, alert_p50_s 0.2121, alert_p99_s 0.4767, alert_worst_s 0.4767, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 41, copies_per_s 64309, system_cores 0.5
+    PASS  bench-11: faults_found 11, faults_expected 11, alert_p50_s 0.4305, alert_p99_s 0.8976, alert_worst_s 0.8976, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 808, copies_per_s 542788, system_cores 0.5567
+    PASS  tenth-100: faults_found 60, faults_expected 60, alert_p50_s 0.3337, alert_p99_s 1.503, alert_worst_s 1.503, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 105, copies_per_s 1526994, system_cores 1.19
+    PASS  larkfield-census: faults_found 60, faults_expected 60, alert_p50_s 0.9015, alert_p99_s 4.545, alert_worst_s 4.545, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 245, copies_per_s 7600197, system_cores 4.643
+    PASS  larkfield: faults_found 300, faults_expected 300, alert_p50_s 0.6162, alert_p99_s 1.773, alert_worst_s 2.336, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 114, copies_per_s 11139923, system_cores 12.66
+
+24 more runs all passed: three other seeds of each hard case, and other seeds or drills of our own. All 36 also passed at `9b30eb2`,
+`91e2aa2` and `15f7587`, with other seeds each time.
+
+## `larkfield.yaml`, old and new alternately
+
+Every run alerted 300 of 300 in time, with no false alert, and passed. Three runs each, in their order.
+
+| machine | commit | p99 | worst | cores |
+| --- | --- | --- | --- | --- |
+| 32 quiet cores | `7d272b6` | 1.56, 1.54, 1.50 s | 1.94, 1.83, 2.46 s | 11.9, 11.8, 11.8 |
+| | `b74e0a8` | 1.57, 1.18, 1.25 s | 2.21, 1.76, 1.41 s | 12.0, 12.1, 12.0 |
+| the same, earlier | `7d272b6` | 1.34, 1.64, 1.53 s | 1.72, 1.78, 1.99 s | 11.8, 11.8, 11.9 |
+| | `b22e826` | 1.42, 1.24, 1.33 s | 2.28, 1.40, 1.67 s | 12.1, 11.9, 12.0 |
+| 24 quiet cores, seed 8123 | `7d272b6` | 1.80, 1.43, 1.32 s | 2.86, 2.77, 1.38 s | 10.9, 10.9, 10.7 |
+| | `91e2aa2` | 1.57, 1.27, 1.37 s | 2.14, 1.68, 1.76 s | 11.1, 10.9, 11.0 |
+
+The median of nine fell from 1.53 to 1.33 s, for 0.15 more cores. But the ranges overlap, and three of the old runs had their cores
+withheld for 45 to 109 s, so that gain is not proven. The p99 of 300 is the third worst, and mostly the wait for a first drop.
+
+## `larkfield.yaml` on a host that withholds its cores
+
+Here [the send window](send-window.md) counts. These were not run alternately, and the host's share was not in our hands.
+
+| commit | cores given; withheld | in time | p50, p99, worst | verdict |
+| --- | --- | --- | --- | --- |
+| `7d272b6` | 24; not read, and about 2 | 299; 300 | 0.82, 8.5, 12.2 s; 0.82, 6.4, 9.3 s | **both fail** |
+| `b74e0a8` | 32; up to 14 | 300 | 1.00, 3.22, 5.34 s | **fail**: 24% of switches not called healthy |
+| `b74e0a8` | 32; up to 4 | 300 | 0.63, 2.20, 3.35 s | pass |
+| `b74e0a8` | 32; up to 3 | 300 | 0.46, 1.68, 1.77 s | pass |
+| `3c33846` | 32; up to 3 | 300 | 0.62, 1.77, 2.34 s | pass |
+
+In the failed run the probers sent 29 M probes a second, not 52 M, and in the worst stretches too few for the promise. Coverage said so.
+
+With a prober killed, an analyzer paused, the stores' leader killed and a prober paused in one run, on 24 cores at `326baf8`: p99 1.55 s, worst 3.28 s, and a pass.
+
+## `make bench` against the first version, alternately
+
+| commit | cores | p50 | worst |
+| --- | --- | --- | --- |
+| `4f43c7c` | 3.04, 2.79, 2.55 | 0.93, 0.84, 0.58 s | 5.30, 1.93, 1.25 s |
+| `91e2aa2` | 0.82, 0.80, 0.69 | 0.53, 0.34, 0.30 s | 1.05, 0.55, 0.48 s |
+
+The ratio of the cores is 0.29, so **the goal of a quarter is still missed**.
+
+## The simulator
+
+| `benchmarks/accuracy.py` | 0.1% in 10 s | 0.01% in 90 s | other rates | healthy switches named |
+| --- | --- | --- | --- | --- |
+| default seeds, `3c33846` | 2,997 of 3,000 | 298 of 300 | 211 of 211 | 0 |
+| the published rule on the same | 557 of 3,000 | 99 of 300 | 95 of 211 | 2,377 |
+| `--seed 900000`, `91e2aa2` | 3,006 of 3,008 | 300 of 300 | 209 of 211 | 0 |
+
+The default seeds are no fair sample, since we mended what they missed; seeds from 900000 had never been run. All five misses at 0.1% are behind stalled
+hosts, where [no probe can show the loss](stalled-racks.md#what-cannot-be-alerted). They come about once in 1,500, so some draws of 3,000 will fall short of 99.9%.
+The two rows also had three wrong lists of probes, and one wrong chip that fired twice.
+
+1,000 `innocent` scenarios raised no alert at `91e2aa2`, nor 1,000 others at `15f7587`. At `91e2aa2`, nor did a fleet-day of background loss, or an hour at ten times it.
+`hopsight chaos --failures 50 --clusters 2` passed at both.
+
+## Before the send window
+
+### Every run of `larkfield.yaml` since the scouts were doubled
 
 All on 32 cores. "Stolen" is how long the machine's cores waited for their host, in all. Starred figures cover a run of
 `make bench` too. No run had a false alert.
@@ -28,31 +109,13 @@ analyzers took 5.5 cores for fewer copies than usually cost 4.3. Their records w
 the missed switches were called healthy, nor whether the second marked allowance of `b3a88da` made it worse. That is the
 first thing to measure. Headroom 4 against 3 buys about 0.15 s of p99 for 0.9 cores, since a prober is near its limit.
 
-## The judge's line for each acceptance drill
+### The other drills at `b3a88da`
 
-At `b3a88da` on 8 cores; the second `false-leads` and `larkfield` at `0e7151b`; the last two on 32 cores.
-
-    PASS  first-1: faults_found 2, faults_expected 2, alert_p50_s 0.1653, alert_p99_s 0.2022, alert_worst_s 0.2022, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 780, copies_per_s 132938, system_cores 0.6357
-    PASS  quiet-loss-2: faults_found 9, faults_expected 9, alert_p50_s 0.3102, alert_p99_s 0.5421, alert_worst_s 0.5421, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 142, copies_per_s 327213, system_cores 0.7189
-    FAIL  false-leads-3: faults_found 0, faults_expected 0, alert_p50_s None, alert_p99_s None, alert_worst_s None, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 25906, copies_per_s 231861, system_cores 0.6997
-    PASS  false-leads-3: faults_found 0, faults_expected 0, alert_p50_s None, alert_p99_s None, alert_worst_s None, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 2755, copies_per_s 257496, system_cores 0.6703
-    PASS  eaten-copies-4: faults_found 6, faults_expected 6, alert_p50_s 0.3462, alert_p99_s 1.145, alert_worst_s 1.145, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 253, copies_per_s 231182, system_cores 0.8183
-    PASS  chassis-5: faults_found 7, faults_expected 7, alert_p50_s 0.2804, alert_p99_s 0.7428, alert_worst_s 0.7428, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 90, copies_per_s 159254, system_cores 0.6417
-    PASS  whisper-6: faults_found 3, faults_expected 3, alert_p50_s 3.923, alert_p99_s 5.493, alert_worst_s 5.493, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 20293, copies_per_s 460384, system_cores 0.7619
-    PASS  blind-spots-7: faults_found 1, faults_expected 1, alert_p50_s 0.2467, alert_p99_s 0.2467, alert_worst_s 0.2467, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 148, copies_per_s 245154, system_cores 0.7457
-    PASS  plain-switches-8: faults_found 4, faults_expected 4, alert_p50_s 0.3732, alert_p99_s 0.4659, alert_worst_s 0.4659, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 239, copies_per_s 111163, system_cores 0.6218
-    PASS  crashes-9: faults_found 5, faults_expected 5, alert_p50_s 0.2553, alert_p99_s 0.4553, alert_worst_s 0.4553, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 2100, copies_per_s 200102, system_cores 0.7095
-    PASS  store-failures-10: faults_found 4, faults_expected 4, alert_p50_s 0.2638, alert_p99_s 0.6313, alert_worst_s 0.6313, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 81, copies_per_s 76567, system_cores 0.9022
-    PASS  bench-11: faults_found 11, faults_expected 11, alert_p50_s 0.4102, alert_p99_s 0.6228, alert_worst_s 0.6228, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 1033, copies_per_s 561482, system_cores 0.7355
-    PASS  tenth-100: faults_found 60, faults_expected 60, alert_p50_s 0.3558, alert_p99_s 1.066, alert_worst_s 1.066, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 176, copies_per_s 1443652, system_cores 1.659
-    PASS  larkfield-census: faults_found 60, faults_expected 60, alert_p50_s 0.83, alert_p99_s 3.556, alert_worst_s 3.556, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 311, copies_per_s 7664404, system_cores 4.658
-    PASS  larkfield: faults_found 300, faults_expected 300, alert_p50_s 0.4775, alert_p99_s 1.291, alert_worst_s 1.841, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 164, copies_per_s 12233411, system_cores 12.17
-
-25 more runs, with other seeds or of our own drills, all passed, three other seeds of each hard case among them.
+All the acceptance drills passed but `false-leads`, once. 25 more runs, with other seeds or of our own drills, all passed, three other seeds of each hard case among them.
 [The one failure](lab.md#a-late-reply-that-the-ground-truth-called-prompt) is put down to the lab, by inference.
 A second `larkfield-census` passed with a worst alert of 7.3 s. `headroom` took 16.7 to 16.8 M copies a second three times, with no outcome late.
 
-## `make bench` against the first version, alternately
+### `make bench` against the first version, alternately
 
 | machine | first version: cores; p50 | this one: cores; p50 | ratio of medians |
 | --- | --- | --- | --- |
@@ -61,9 +124,9 @@ A second `larkfield-census` passed with a worst alert of 7.3 s. `headroom` took 
 
 **The goal of a quarter is missed.** [small-fleets.md](small-fleets.md) has what was tried.
 
-## Before the scouts were doubled
+### Before the scouts were doubled
 
-### Every run of `larkfield.yaml` on 32 cores since it first passed
+#### Every run of `larkfield.yaml` on 32 cores since it first passed
 
 "Stolen" is how long the machine's cores waited for their host, in all, over about 175 s.
 
@@ -87,7 +150,7 @@ starved host, which is too few to say whether it helps. That is the first thing 
 
 `headroom.yaml`, once, at `d09c114`: 16.8 M copies a second for 65 s, no outcome late.
 
-### The smaller drills, on 8-core machines
+#### The smaller drills, on 8-core machines
 
 - At `1263d2b`, ten drills with four seeds each: 38 passed, one result was not collected, and `plain-switches` failed
   once, with 1,370 prompt replies called `host_timeout` where 1,355 are allowed. That is about one slice, so we think the
