@@ -65,7 +65,26 @@ class Promise(Strict):
     miss_chance: float = Field(1e-4, gt=0, lt=1)
 
 
+class Alerting(Strict):
+    """Loss from `critical` up pages. Loss under `warning` is a switch's ordinary background, and raises no alert."""
+
+    critical: float = Field(0.001, gt=0, lt=1)
+    warning: float = Field(0.0001, gt=0, lt=1)
+    congestion: float = Field(0.002, gt=0, lt=1, description="a switch's mean loss to full queues that is a warning")
+
+
+class TrafficClass(Strict):
+    """Two DSCP values that the switches put in the same queue."""
+
+    dscp: int = Field(ge=0, lt=64)
+    mark: int = Field(gt=0, lt=64, description="switches mirror this one, from or to a prober's address")
+
+
 class Probing(Strict):
+    classes: dict[str, TrafficClass] = Field(
+        {"default": TrafficClass(dscp=0, mark=1)}, min_length=1, max_length=4, description="each is held to the promise"
+    )
+    nic_cap: int = Field(2000, gt=0, description="cap on the probes that any one NIC gets in any second")
     port: int = Field(47011, gt=0, lt=65536, description="a TCP port that is closed on every host")
     dscp: int = Field(46, gt=0, lt=64, description="the mark that switches mirror")
     headroom: float = Field(4.0, ge=1, description="probe this many times faster than the promise needs")
@@ -73,6 +92,11 @@ class Probing(Strict):
     longest_sweep: int = Field(8, ge=1, description="switches that one east-west probe may cross, hops permitting")
     budget: float | None = Field(None, gt=0, description="cap on probes a second for each NIC, fleet average")
     max_rate: int = Field(8_000_000, gt=0, description="hard cap on one prober's probes a second")
+
+    @property
+    def marks(self) -> list[int]:
+        """The DSCP values that switches are asked to mirror."""
+        return [self.dscp, *(traffic.mark for traffic in self.classes.values())]
 
 
 class Prober(Strict):
@@ -187,6 +211,7 @@ class Config(Strict):
     state_dir: Path = Field(Path("state"), description="each node keeps its disk in a folder of its name here")
     secret_file: Path = Field(description="at least 16 random bytes, the same on every machine; keys the tokens")
     promise: Promise = Promise()
+    alerting: Alerting = Alerting()
     probing: Probing = Probing()
     probers: dict[str, Prober] = Field(min_length=1)
     analyzers: dict[str, Analyzer] = Field(min_length=1)

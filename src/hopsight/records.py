@@ -85,18 +85,25 @@ class Loss(BaseModel):
         return cls(estimate=estimate, low=low, high=high, lost=round(lost), of=round(of))
 
 
-Kind = Literal["loss", "blackhole", "corruption", "down"]
+Kind = Literal["loss", "blackhole", "corruption", "down", "congestion"]
+Severity = Literal["critical", "warning"]
 
 
 class AlertEvent(BaseModel):
     switch: str
     seq: int
-    state: Literal["firing", "acknowledged", "resolved"]
+    state: Literal["firing", "updated", "acknowledged", "resolved"]
     kind: Kind
+    severity: Severity = "critical"
     at: float  # the writer's wall clock: for people, never for ordering
     peer: str | None = None
     maybe_wider: bool = False  # all the loss was seen on the link with `peer`, but other links were not shown clean
     chip: int | None = None
+    interface: str | None = None  # the switch's port that faces `peer`
+    servers_affected: int | None = None  # those whose traffic can cross the named part
+    traffic_class: str | None = None  # if the loss is in one class alone
+    large_packets: bool = False  # the loss falls mainly on large packets
+    congestion_ruled_out: bool = False  # the probes that got through beside the lost ones met no queue
     direction: Literal["down", "up", "across", "any"] = "any"
     loss: Loss | None = None
     evidence: list[Evidence] = []
@@ -131,6 +138,9 @@ class Reason(IntEnum):
     loss_not_located = 9
     blind = 10
     maintenance = 11
+    out_of_service = 12
+    congested = 13
+    masked = 14
 
     @property
     def coverage(self) -> str:
@@ -154,14 +164,39 @@ _REASONS = {
     Reason.loss_not_located: ("partial", "probes vanish near it, and the evidence names no switch"),
     Reason.blind: ("unobserved", "hopsight cannot reach its ledger or has no fresh analysis"),
     Reason.maintenance: ("unobserved", "it is in maintenance, so its loss raises no alert"),
+    Reason.out_of_service: ("unobserved", "all of its links are shut"),
+    Reason.congested: ("partial", "its full queues drop enough to hide a fault"),
+    Reason.masked: ("partial", "a neighbour's fault or missing mirror would hide a fault of its own"),
 }
 
 
 class Notice(BaseModel):
     """Trouble that is not a switch alert."""
 
-    kind: Literal["hosts_overloaded", "hosts_silent", "last_hop_loss", "unobserved_loss"]
+    kind: Literal[
+        "hosts_overloaded",
+        "hosts_silent",
+        "hosts_off",
+        "host_moved",
+        "last_hop_loss",
+        "unobserved_loss",
+        "ambiguous_loss",
+        "link_shut",
+        "out_of_service",
+        "maintenance",
+        "decap_limited",
+        "prober_loss",
+        "blind",
+    ]
+    switch: str  # the prober's name for `prober_loss`, and empty for `blind`
+    text: str
+
+
+class Suspect(BaseModel):
+    """A switch near which probes are being lost, and why it has no alert."""
+
     switch: str
+    waiting_for: str  # a short name, by which the localizer also counts it
     text: str
 
 
@@ -184,6 +219,8 @@ class Coverage:
     after_revision: int = 0  # the ledger's revision as its writer had last seen it
     after_s: float = 0.0  # how long after seeing that it was made
     clean_s: dict[str, float] = field(default_factory=dict)  # for each open alert, how long it has been seen clean
+    suspects: list[Suspect] = field(default_factory=list)
+    untested: list[str] = field(default_factory=list)  # what `healthy` says nothing about, in sentences
 
 
 class Publication(NamedTuple):

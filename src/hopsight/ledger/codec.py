@@ -6,7 +6,7 @@ import msgpack
 import numpy as np
 import zstandard
 
-from hopsight.records import AlertEvent, Coverage, Intent, Notice, Outcome, Seal, Tally
+from hopsight.records import AlertEvent, Coverage, Intent, Notice, Outcome, Seal, Suspect, Tally
 
 _ZSTD_LEVEL = 1
 
@@ -55,11 +55,16 @@ def encode_coverage(coverage: Coverage) -> bytes:
     reasons, floors = coverage.reasons.astype(np.uint8).tobytes(), coverage.floors.astype("<f4").tobytes()
     notices = [notice.model_dump() for notice in coverage.notices]
     tallies, date = (coverage.rechecks, coverage.peers), (coverage.after_revision, coverage.after_s)
-    return _pack(reasons, floors, notices, coverage.nodes, *tallies, coverage.topology, *date, coverage.clean_s)
+    doubts = [suspect.model_dump() for suspect in coverage.suspects], coverage.untested
+    return _pack(
+        reasons, floors, notices, coverage.nodes, *tallies, coverage.topology, *date, coverage.clean_s, *doubts
+    )
 
 
 def decode_coverage(data: bytes) -> Coverage:
-    reasons, floors, notices, nodes, rechecks, peers, topology, *rest = _unpack(data)
+    reasons, floors, notices, nodes, rechecks, peers, topology, revision, after_s, clean_s, suspects, untested = (
+        _unpack(data)
+    )
     return Coverage(
         np.frombuffer(reasons, np.uint8),
         np.frombuffer(floors, "<f4"),
@@ -68,5 +73,9 @@ def decode_coverage(data: bytes) -> Coverage:
         {switch: Tally(*counts) for switch, counts in rechecks.items()},
         Tally(*peers),
         topology,
-        *rest,
+        revision,
+        after_s,
+        clean_s,
+        [Suspect(**suspect) for suspect in suspects],
+        untested,
     )
