@@ -7,10 +7,26 @@ import re
 from pathlib import Path
 from typing import Annotated, Literal, Self
 
-from pydantic import AfterValidator, ConfigDict, Field, RootModel, field_validator, model_validator
+from pydantic import AfterValidator, Field, RootModel, field_validator, model_validator
 
-from hopsight.config import Probing
+from hopsight.config import Probing, TrafficClass
 from hopsight.inputs import Strict, read_model, validate
+from hopsight.lab.conditions import (
+    Chance,
+    Condition,
+    Congestion,
+    LinkDown,
+    OnHosts,
+    PlannedWork,
+    ProberLoss,
+    Queue,
+    Rebalance,
+    SwitchLimit,
+    SwitchOff,
+    Timed,
+)
+
+CLASSES = {"default": TrafficClass(dscp=0, mark=1), "storage": TrafficClass(dscp=26, mark=27)}
 
 
 def _rising(pair: tuple[float, float]) -> tuple[float, float]:
@@ -19,7 +35,6 @@ def _rising(pair: tuple[float, float]) -> tuple[float, float]:
     return pair
 
 
-Chance = Annotated[float, Field(ge=0, le=1)]
 Count = Annotated[int, Field(ge=1, le=4096)]
 Delay = Annotated[float, Field(le=120_000)]
 Range = Annotated[tuple[Delay, Delay], AfterValidator(_rising)]
@@ -75,6 +90,19 @@ class Shape(Strict):
             return False
         return all(int(n) < size for n, size in zip(place, sizes, strict=True))
 
+    def linked(self, switch: str) -> list[str]:
+        """The switches that it has a link to, those towards the probers first."""
+        tier, *place = switch.split("-")
+        first, last = place[0], place[-1]
+        planes, spines = range(self.leaves_per_pod), range(self.spines_per_plane)
+        if tier == "border":
+            return [f"spine-{plane}-{spine}" for plane in planes for spine in spines]
+        if tier == "spine":
+            return [f"border-{n}" for n in range(self.borders)] + [f"leaf-{pod}-{first}" for pod in range(self.pods)]
+        if tier == "leaf":
+            return [f"spine-{last}-{n}" for n in spines] + [f"tor-{first}-{n}" for n in range(self.tors_per_pod)]
+        return [f"leaf-{first}-{plane}" for plane in planes]
+
     def matching(self, glob: str) -> list[str]:
         """The switches that a name or a glob stands for."""
         if self.has(glob):
@@ -93,12 +121,28 @@ class Machines(Strict):
 
 
 class Noise(Strict):
-    loss: Chance = 0
+    loss: Chance | tuple[Chance, Chance] = Field(0, description="or a range, from which each switch draws its own")
     mirror_loss: Chance = 0
     mirror_delay_ms: Range = Field((0, 0), description="median and 99.9th percentile")
     mirror_duplicate: Chance = 0
     clock_skew_ms: float = Field(0, ge=0)
     busy_hosts: float = Field(0, ge=0, lt=1)
+
+    @field_validator("loss")
+    @classmethod
+    def _log_uniform(cls, loss: float | tuple[float, float]) -> float | tuple[float, float]:
+        if isinstance(loss, tuple) and not 0 < loss[0] <= loss[1]:
+            raise ValueError("expected [low, high] with 0 < low <= high")
+        return loss
+
+    @property
+    def loss_range(self) -> tuple[float, float]:
+        return self.loss if isinstance(self.loss, tuple) else (self.loss, self.loss)
+
+    @property
+    def mean_loss(self) -> float:
+        low, high = self.loss_range
+        return low if low == high else (high - low) / math.log(high / low)
 
 
 class Record(Strict):
@@ -112,14 +156,12 @@ class Record(Strict):
         return sample
 
 
-class Timed(Strict):
-    model_config = ConfigDict(populate_by_name=True, serialize_by_alias=True)
+class HostsSwapped(Strict):
+    """The system's topology file has each of two hosts under the other's ToR."""
 
-    at: float = Field(ge=0)
-    lasts: float | None = Field(None, alias="for", gt=0, description="seconds; without it, until the drill ends")
-
-    def ends_at(self, duration: float) -> float:
-        return duration if self.lasts is None else min(duration, self.at + self.lasts)
+    kind: Literal["hosts_swapped"]
+    name: str
+    other: str
 
 
 class SwitchFault(Timed):
@@ -132,10 +174,13 @@ class SwitchFault(Timed):
     chip: int | None = Field(None, ge=0)
     peer: str | None = None
     min_bytes: int = Field(0, ge=0, le=65535)
+    queue: Queue = "any"
+    per_bytes: int | None = Field(None, gt=0, description="bit errors: `rate` holds for IP packets this long")
+    burst_ms: float | None = Field(None, gt=0, description="all is lost for this long at a time; `rate` is the mean")
     eats_mirror: bool = False
     every: float | None = Field(None, gt=0)
     active: float | None = Field(None, gt=0)
-    expect: Literal["alert", "either"] = "alert"
+    expect: Literal["alert", "either", "not_healthy"] = "alert"
     within: float = Field(10, gt=0)
 
     @model_validator(mode="after")
@@ -147,19 +192,10 @@ class SwitchFault(Timed):
         return self
 
 
-class HostTrouble(Timed):
+class HostTrouble(OnHosts):
     kind: Literal["host_stall", "host_down"]
-    rack: str | None = None
-    host: str | None = None
-    share: Chance = 1
     delay_ms: Range = (0, 0)
     drop: Chance = 0
-
-    @model_validator(mode="after")
-    def _one_place(self) -> Self:
-        if (self.rack is None) == (self.host is None):
-            raise ValueError("rack: give either `rack` or `host`")
-        return self
 
 
 class MirrorTrouble(Timed):
@@ -189,7 +225,7 @@ class ProcessFailure(Timed):
     disk: Literal["kept", "empty", "old"] = "kept"
 
 
-LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Garbage
+LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | Garbage
 Event = Annotated[LabEvent | ProcessFailure, Field(discriminator="kind")]
 
 
@@ -200,6 +236,9 @@ class Scenario(Strict):
     fabric: Shape
     cluster: Machines = Machines()
     probe_budget: float | None = Field(None, gt=0)
+    nic_cap: int = Field(Probing().nic_cap, gt=0)
+    classes: list[Literal["default", "storage"]] = Field(["default"], min_length=1)
+    topology_mistakes: list[HostsSwapped] = []
     probing: Probing = Field(Probing(), description="the system's own settings, for experiments; no drill needs it")
     noise: Noise = Noise()
     record: Record = Record()
@@ -207,7 +246,10 @@ class Scenario(Strict):
 
     @property
     def system_probing(self) -> Probing:
-        return self.probing.model_copy(update={"budget": self.probe_budget})
+        classes = {name: CLASSES[name] for name in self.classes}
+        return self.probing.model_copy(
+            update={"budget": self.probe_budget, "nic_cap": self.nic_cap, "classes": classes}
+        )
 
     @model_validator(mode="before")
     @classmethod
@@ -219,6 +261,10 @@ class Scenario(Strict):
         for glob in self.fabric.unmirrored:
             if not self.fabric.matching(glob):
                 raise ValueError(f"fabric.unmirrored: no switch {glob}")
+        for index, mistake in enumerate(self.topology_mistakes):
+            for field, host in (("name", mistake.name), ("other", mistake.other)):
+                if not (host.startswith("host") and self.fabric.has(host)):
+                    raise ValueError(f"topology_mistakes.{index}.{field}: no host {host}")
         for index, event in enumerate(self.events):
             if problem := self.problem_with(event):
                 raise ValueError(f"events.{index}.{problem}")
@@ -230,17 +276,23 @@ class Scenario(Strict):
         """What an event names that this fabric or cluster does not have, as `field: problem`."""
         shape, processes = self.fabric, self.cluster.names()
         match event:
-            case SwitchFault() if not shape.has(event.switch) or event.switch.startswith("host"):
+            case SwitchFault() | LinkDown() | SwitchOff() | PlannedWork() if shape.matching(event.switch) != [
+                event.switch
+            ]:
                 return f"switch: no switch {event.switch}"
             case SwitchFault(peer=str(peer)) if not shape.has(peer) and peer not in processes[: self.cluster.probers]:
                 return f"peer: no switch, host or prober {peer}"
             case SwitchFault(chip=int(chip)) if chip >= (shape.spine_chips if event.switch.startswith("spine") else 1):
                 return f"chip: {event.switch} has no chip {chip}"
-            case HostTrouble(rack=str(rack)) if not any(name.startswith("tor") for name in shape.matching(rack)):
+            case LinkDown() if event.peer not in shape.linked(event.switch):
+                return f"peer: {event.switch} has no link to a switch {event.peer}"
+            case ProberLoss() if event.prober not in processes[: self.cluster.probers]:
+                return f"prober: no prober {event.prober}"
+            case OnHosts(rack=str(rack)) if not any(name.startswith("tor") for name in shape.matching(rack)):
                 return f"rack: no ToR {rack}"
-            case HostTrouble(host=str(host)) if not (host.startswith("host") and shape.has(host)):
+            case OnHosts(host=str(host)) if not (host.startswith("host") and shape.has(host)):
                 return f"host: no host {host}"
-            case MirrorTrouble() if not shape.matching(event.switch):
+            case MirrorTrouble() | Congestion() | Rebalance() | SwitchLimit() if not shape.matching(event.switch):
                 return f"switch: no switch {event.switch}"
             case ProcessFailure() if event.process not in (*processes, "store-leader", "all"):
                 return f"process: no process {event.process}"

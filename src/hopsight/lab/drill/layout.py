@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable
 
-from hopsight.lab.network.clos import linked_switches
 from hopsight.lab.scenario import Event, HostTrouble, MirrorTrouble, Shape, SwitchFault
 
 
@@ -20,8 +19,7 @@ class Layout:
         self.smallest_rack_nics = shape.hosts_per_tor[0] * shape.nics_per_host
 
     def neighbours(self, switch: str) -> list[str]:
-        tier, *place = switch.split("-")
-        return linked_switches(self._shape, tier, place[0], place[-1])
+        return self._shape.linked(switch)
 
     def around(self, switches: Iterable[str]) -> frozenset[str]:
         """These switches and their neighbours."""

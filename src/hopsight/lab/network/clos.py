@@ -20,7 +20,7 @@ def topology_of(scenario: Scenario) -> TopologyFile:
     switches = []
     for number, name in enumerate(names):
         tier, *place = name.split("-")
-        ports = linked_switches(shape, tier, place[0], place[-1])
+        ports = shape.linked(name)
         ports += probers if tier == "border" else [host for host, nics in racks.get(name, {}).items() for _ in nics]
         chance.shuffle(ports)
         switches.append(
@@ -61,18 +61,6 @@ def _racks(shape: Shape, tors: list[str], chance: random.Random) -> dict[str, di
         }
         for rack, tor in enumerate(tors)
     }
-
-
-def linked_switches(shape: Shape, tier: str, first: str, last: str) -> list[str]:
-    """`first` and `last` are the numbers in the switch's name."""
-    planes, spines = range(shape.leaves_per_pod), range(shape.spines_per_plane)
-    if tier == "border":
-        return [f"spine-{plane}-{spine}" for plane in planes for spine in spines]
-    if tier == "spine":
-        return [f"border-{n}" for n in range(shape.borders)] + [f"leaf-{pod}-{first}" for pod in range(shape.pods)]
-    if tier == "leaf":
-        return [f"spine-{last}-{n}" for n in spines] + [f"tor-{first}-{n}" for n in range(shape.tors_per_pod)]
-    return [f"leaf-{first}-{plane}" for plane in planes]
 
 
 def _mirror(shape: Shape, tier: str) -> Mirror:

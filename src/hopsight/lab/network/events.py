@@ -37,7 +37,7 @@ class Events:
     def begin(self, index: int, event: LabEvent, now: float) -> None:
         if index in self.active or index >= len(self._tables.events):
             raise BadInput(f"event {index}: it has already begun, or this lab has had too many")
-        if not isinstance(event, Garbage):
+        if isinstance(event, SwitchFault | HostTrouble | MirrorTrouble):
             chance = np.random.default_rng([self._scenario.seed, index])
             row = self._tables.events[index]
             row["started_at"], row["kind"], row["seed"] = now, KINDS[event.kind], chance.integers(1 << 62)

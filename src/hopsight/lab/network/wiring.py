@@ -113,7 +113,7 @@ def _settings(scenario: Scenario, fabric: Fabric, dscp: int) -> np.ndarray:
         first_nic=len(fabric),
         first_prober=len(fabric) + len(fabric.nic_address),
         dscp=dscp,
-        loss=noise.loss,
+        loss=noise.mean_loss,
         mirror_loss=noise.mirror_loss,
         mirror_duplicate=noise.mirror_duplicate,
         sample=scenario.record.sample,

@@ -29,7 +29,7 @@ def check(record: Record) -> Iterator[str]:
         yield from _at_its_rate(record, downtime, fault, len(rows), sent)
     yield from _hosts_suffered(record, downtime)
     # A probe crosses 8 switches on its way to a host and back; a tour, or one that is lost, more or fewer.
-    drops, per_switch = np.sum(wire.event[harmed] == NULL), record.scenario.noise.loss * record.run.probes_sent
+    drops, per_switch = np.sum(wire.event[harmed] == NULL), record.scenario.noise.mean_loss * record.run.probes_sent
     if not fewest(2 * per_switch) <= drops <= most(32 * per_switch):
         yield f"background loss dropped {drops} probes, where about {8 * per_switch:.0f} were due"
 
