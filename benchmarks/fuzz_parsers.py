@@ -144,7 +144,7 @@ class Outbox:
     def live(self, role: str) -> list[str]:
         return [self.name]
 
-    def ask(self, method: str, *args: object, then: Callable[[object], None]) -> None:
+    def ask(self, method: str, *args: object, then: Callable[[object], None], by: float = 0) -> None:
         pass
 
 

@@ -197,4 +197,6 @@ def active_localizers(post: Post) -> list[str]:
 class Clerk(Protocol):
     """A node's link to the ledger. `then` gets the result later, or an exception if the ledger was unavailable."""
 
-    def ask(self, method: str, *args: object, then: Callable[[Any], None]) -> None: ...
+    def ask(self, method: str, *args: object, then: Callable[[Any], None], by: float = np.inf) -> None:
+        """Calls are made, and answered, in order. One that cannot be begun `by` that time fails unsent."""
+        ...

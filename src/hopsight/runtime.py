@@ -2,6 +2,7 @@
 
 import ctypes
 import gc
+import math
 import os
 import queue
 import signal
@@ -40,14 +41,16 @@ class ThreadClerk:
         self._answers: deque[tuple[Callable[[Any], None], object]] = deque()
         threading.Thread(target=self._work, daemon=True).start()
 
-    def ask(self, method: str, *args: object, then: Callable[[Any], None]) -> None:
+    def ask(self, method: str, *args: object, then: Callable[[Any], None], by: float = math.inf) -> None:
         """`then` is called on the node's own thread, with the result or with the LedgerUnavailable."""
-        self._calls.put((method, args, then))
+        self._calls.put((method, args, then, by))
 
     def _work(self) -> None:
         while True:
-            method, args, then = self._calls.get()
+            method, args, then, by = self._calls.get()
             try:
+                if time.monotonic() > by:
+                    raise LedgerUnavailable(f"{method} was held up for too long to be sent")
                 answer = getattr(self._ledger, method)(*args)
                 self._contact.answered_at = time.monotonic()
             except Exception as error:

@@ -52,7 +52,9 @@ FABRIC = build_fabric(topology_of(Scenario(duration=1, fabric=SHAPE)))
 
 def restart_after(pause: tuple[float, float] = (0, 0), **said: object) -> tuple[Agenda, MemoryLedger]:
     """A localizer that starts at second 100, on a ledger whose last view said that."""
-    agenda, roster = Agenda(100), {PROBER: {}, ANALYZER: {}}
+    agenda, roster = Agenda(100), {}
+    for role in (PROBER, ANALYZER):
+        SimulatedNode(agenda, roster, role, role).serve(lambda _: np.inf)
     ledger = MemoryLedger(agenda, lambda at, seal: None)
     ledger.publish_coverage(Coverage(*np.zeros((2, len(FABRIC))), topology=FABRIC.fingerprint, **said))
     node = SimulatedNode(agenda, roster, LOCALIZER, "a")

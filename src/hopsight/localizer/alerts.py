@@ -1,102 +1,120 @@
-"""This localizer's copy of each switch's last alert event, and its appends, which are compare-and-set."""
+"""The alert writer: what the ledger last said of each switch, and appends to that by compare-and-set.
 
+A decision is tried once, as the successor of the event that its maker knew of. It is never kept, retried or
+renumbered, since by then it may be false. So the caller compares its evidence with `open` at each tick, and writes
+whenever the two differ: see journal/alert-writer.md.
+"""
+
+import math
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
 from hopsight.messages import Clerk
 from hopsight.records import AlertEvent, Maintenance
 
-REFRESH_S = 1.5
-GRAVE_SHARE = 0.03  # a black hole is no worse than such loss, and loss of nearly everything may be measured this low
+REFRESH_S = 1.0
+RETRY_S = 0.1  # after a reading that failed
+FRESH_S = 3.0  # a refresh, and the time for which the ledger's client may wait out an election
+SEND_WITHIN_S = 1.0  # a decision that other calls, or a pause, have held up for longer is not sent
 
 
-def is_news(firing: AlertEvent, said: AlertEvent) -> bool:
-    """Whether it is worth firing again on a switch whose alert is open, and perhaps acknowledged. Only if it cannot be
-    the same fault seen another way: it is of another kind, or away from the link or the chip that was named.
-    Or if it is surely of one link, and so may be the fault of a neighbour that has not been named."""
-    harmed = 1.0 if said.kind == "blackhole" else said.loss.high if said.loss else 0.0
-    worse = firing.kind == "down" or (firing.kind == "blackhole" and harmed < GRAVE_SHARE)
-    other_chip = None not in (firing.chip, said.chip) and firing.chip != said.chip
-    beside = (probe.path[max(0, probe.last_point // 2 - 1) : probe.last_point // 2 + 3] for probe in firing.evidence)
-    link_only = said.peer not in (None, firing.peer) and not said.maybe_wider
-    off_link = link_only and any(not {said.peer, None} & {*near} for near in beside)
-    corrupts = firing.kind == "corruption" != said.kind  # not the other way round: a spoilt checksum looks like loss
-    on_the_wire = all(firing.peer in (probe.last_seen, probe.next) for probe in firing.evidence)
-    is_narrow = not firing.maybe_wider or firing.chip not in (None, said.chip)  # the link, or at most its chip
-    is_new_link = firing.peer not in (None, said.peer) and is_narrow and on_the_wire
-    new_suspect = is_new_link and (said.peer is None or said.maybe_wider)
-    return new_suspect or (said.kind != "down" and (worse or other_chip or off_link or corrupts))
-
-
-class AlertBook:
-    def __init__(self, clerk: Clerk, changed: Callable[[AlertEvent], None]) -> None:
-        self._clerk, self._changed = clerk, changed
+class AlertWriter:
+    def __init__(
+        self, clerk: Clerk, counters: Counter[str], changed: Callable[[AlertEvent], None] = lambda event: None
+    ) -> None:
+        """`changed` is told of each switch's last event when it is learnt, whoever wrote it."""
+        self._clerk, self._counters, self._changed = clerk, counters, changed
         self.latest: dict[str, AlertEvent] = {}
-        self.wanted: dict[str, AlertEvent] = {}  # events not yet known to be in the ledger
-        self._said: dict[str, list[AlertEvent]] = {}  # for each switch, its events since it last resolved
-        self.in_maintenance: set[str] = set()
-        self.silenced: set[str] = set()  # at fault, but with no alert because of maintenance
+        self.maintenance: set[str] = set()
+        self._claims: dict[str, AlertEvent] = {}
         self._writing: set[str] = set()
-        self._refresh_at, self._loaded = 0.0, False
+        self._in_doubt: set[str] = set()  # their last write failed, and the ledger has not been read since
+        self._now = self._read_at = self._refresh_at = -math.inf
+        self._reading = False
 
-    def is_open(self, switch: str) -> bool:
-        return switch in self.latest and self.latest[switch].state != "resolved"
+    def is_fresh(self, now: float) -> bool:
+        """Whether the ledger was read lately enough to decide by."""
+        return now - self._read_at <= FRESH_S
 
-    def append(self, event: AlertEvent) -> None:
-        """Its `seq` is filled in. It is dropped if another localizer makes the same change first."""
-        self.wanted[event.switch] = event
-        self._write()
+    def open(self, switch: str) -> AlertEvent | None:
+        """What the switch's open alert says: its last `firing` or `updated`, or an acknowledgement's copy of that."""
+        return self._claims.get(switch)
 
-    def _is_due(self, event: AlertEvent) -> bool:
+    def open_switches(self) -> list[str]:
+        return sorted(self._claims)
+
+    def in_maintenance(self, switch: str) -> bool:
+        return switch in self.maintenance
+
+    def is_writing(self, switch: str) -> bool:
+        """From `write` until `open` shows what came of it."""
+        return switch in self._writing or switch in self._in_doubt
+
+    def write(self, event: AlertEvent, now: float) -> bool:
+        """Whether the event was sent, with its `seq` filled in. It may still fail, or lose to another writer's."""
+        if refusal := self._refusal(event, now):
+            self._counters[f"alerts_held_{refusal}"] += 1
+            return False
+        last, self._now = self.latest.get(event.switch), now
+        event = event.model_copy(update={"seq": last.seq + 1 if last else 1})
+        self._writing.add(event.switch)
+        self._clerk.ask("append_alert", event, then=partial(self._written, event), by=now + SEND_WITHIN_S)
+        return True
+
+    def _refusal(self, event: AlertEvent, now: float) -> str | None:
+        if not self.is_fresh(now):
+            return "ledger_not_read"
+        if self.is_writing(event.switch):
+            return "already_writing"
         if event.state == "firing":
-            return all(is_news(event, said) for said in self._said.get(event.switch, ()))
-        return self.is_open(event.switch)
-
-    def tick(self, now: float) -> None:
-        if now >= self._refresh_at:
-            self._refresh_at = float("inf")
-            self._clerk.ask("maintenance", then=self._note_maintenance)
-            self._clerk.ask("latest_alerts", then=partial(self._refreshed, now))
-
-    def _note_maintenance(self, works: list[Maintenance] | Exception) -> None:
-        if not isinstance(works, Exception):
-            self.in_maintenance = {work.switch for work in works}
-
-    def _refreshed(self, asked_at: float, latest: dict[str, AlertEvent] | Exception) -> None:
-        self._refresh_at = asked_at + REFRESH_S
-        if not isinstance(latest, Exception):
-            self._loaded = True
-            for event in latest.values():
-                self._learn(event)
-            self._write()
-
-    def _learn(self, event: AlertEvent) -> None:
-        if event.switch not in self.latest or event.seq > self.latest[event.switch].seq:
-            earlier = self._said.pop(event.switch, [])
-            if event.state != "resolved":
-                self._said[event.switch] = [*earlier, event]
-            self.latest[event.switch] = event
-            self.silenced.discard(event.switch)
-            self._changed(event)
-
-    def _write(self) -> None:
-        for switch in sorted(self.wanted.keys() - self._writing) if self._loaded else ():
-            if not self._is_due(self.wanted[switch]):
-                del self.wanted[switch]
-                continue
-            if switch in self.in_maintenance and self.wanted[switch].state == "firing":
-                del self.wanted[switch]
-                self.silenced |= set() if self.is_open(switch) else {switch}
-                continue
-            seq = self.latest[switch].seq + 1 if switch in self.latest else 1
-            event = self.wanted[switch].model_copy(update={"seq": seq})
-            self._writing.add(switch)
-            self._clerk.ask("append_alert", event, then=partial(self._written, event))
+            return "in_maintenance" if self.in_maintenance(event.switch) else None
+        return None if self.open(event.switch) else "not_open"
 
     def _written(self, event: AlertEvent, won: bool | Exception) -> None:
-        self._writing.discard(event.switch)
+        self._writing.remove(event.switch)
         if won is True:
-            self.wanted.pop(event.switch, None)
+            self._counters["alerts_written"] += 1
             self._learn(event)
-        elif self._refresh_at < float("inf"):
-            self._refresh_at = 0.0
+        else:
+            self._counters["alerts_forestalled" if won is False else "alerts_unconfirmed"] += 1
+            self._in_doubt.add(event.switch)
+            self._refresh()
+
+    def tick(self, now: float) -> None:
+        self._now = now
+        if now >= self._refresh_at:
+            self._refresh()
+
+    def _refresh(self) -> None:
+        """Calls are made in order, so a reading that is still to be answered also comes after any answered write."""
+        if not self._reading:
+            self._reading = True
+            self._clerk.ask("maintenance", then=self._note_maintenance)
+            self._clerk.ask("latest_alerts", then=partial(self._refreshed, self._now))
+
+    def _note_maintenance(self, works: list[Maintenance] | Exception) -> None:
+        """If this fails, the ledger itself still refuses a new alert for a switch in maintenance."""
+        if not isinstance(works, Exception):
+            self.maintenance = {work.switch for work in works}
+
+    def _refreshed(self, asked_at: float, latest: dict[str, AlertEvent] | Exception) -> None:
+        self._reading = False
+        if isinstance(latest, Exception):
+            self._refresh_at = asked_at + RETRY_S
+            return
+        self._read_at, self._refresh_at = asked_at, asked_at + REFRESH_S
+        self._in_doubt.clear()
+        for event in latest.values():
+            self._learn(event)
+
+    def _learn(self, event: AlertEvent) -> None:
+        last = self.latest.get(event.switch)
+        if last and event.seq <= last.seq:
+            return
+        self.latest[event.switch] = event
+        if event.state == "resolved":
+            self._claims.pop(event.switch, None)
+        elif not (event.state == "acknowledged" and last and last.seq == event.seq - 1 and self.open(event.switch)):
+            self._claims[event.switch] = event
+        self._changed(event)

@@ -97,6 +97,12 @@ class Culprit:
         self.clean_probes += passed
         self.rechecked += path.trail.sent
 
+    def went_unwatched(self, seconds: float, now: float) -> None:
+        """Time without probes is not clean time, and the fault may have come back in it."""
+        if self.recheck and not self.is_losing(now):
+            self.losing_at += min(seconds, now - self.losing_at - LOSING_S)
+        self.clean_probes = 0
+
     def explains(self, now: float) -> bool:
         """Once its rechecks come back clean, loss beside it is news again: it may be a neighbour's."""
         return self.belief >= STILL_LOSING or now - self.losing_at < IN_FLIGHT_S

@@ -8,19 +8,20 @@ from random import Random
 import numpy as np
 
 from hopsight import messages
-from hopsight.localizer.alerts import AlertBook
+from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.cases import SHORTEST_ROUND, SLOW_HOST_LOOKS_S
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.culprits import CLEAN_DROPS, UNSEEN_MEMORY_S, Culprit
 from hopsight.localizer.detective import Detective
 from hopsight.localizer.doubts import beside_known_faults
 from hopsight.localizer.mirrors import Mirrors
+from hopsight.localizer.news import is_news
 from hopsight.localizer.publisher import Publisher
 from hopsight.localizer.rechecks import rechecks_of
 from hopsight.localizer.statement import firing
 from hopsight.localizer.verdict import Finding, Thresholds
 from hopsight.localizer.witnesses import Witness
-from hopsight.messages import LOCALIZER, PROBER, Clerk, Order, Post
+from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Order, Post
 from hopsight.plan import LOWEST_PORT, Burst, Flow
 from hopsight.records import AlertEvent, Coverage, Kind, Tally
 from hopsight.site import Site
@@ -42,7 +43,8 @@ class Localizer:
         """`notary` is kept for alerts, so that they never queue behind coverage."""
         self._site, self._post, self._thresholds = site, post, thresholds or Thresholds()
         self.counters: Counter[str] = Counter()
-        self._book = AlertBook(notary, self._alert_changed)
+        self._book = AlertWriter(notary, self.counters, self._alert_changed)
+        self._said: dict[str, list[AlertEvent]] = {}  # for each switch, its events since it last resolved
         self._handed_over: dict[int, tuple[float, float]] = {}  # for each switch: when told, and when it last lost
         self._random, self._clerk = Random(0), clerk
         self._now = self._surveyed_at = self._rechecked_at = 0.0
@@ -57,14 +59,15 @@ class Localizer:
             self._site.fabric, self._mirrors, self._surveyor, self._order, self._accuse, self._thresholds
         )
         self._active_since = np.inf
-        self._book.wanted.clear()
-        self._book.silenced.clear()
+        self._wanted: dict[str, AlertEvent] = {}  # findings that no alert tells of yet
+        self._silenced: set[str] = set()  # at fault, but with no alert because of maintenance
         for event in self._book.latest.values():
-            self._alert_changed(event)
+            self._follow(event)
 
     def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
         """Returns when it next has something to do."""
-        asleep, self._now = now - self._now > ASLEEP_S, now
+        elapsed, self._now = now - self._now, now
+        asleep = elapsed > ASLEEP_S
         active = self.is_active()
         if self._active_since < np.inf and (asleep or not active):
             self._start_afresh()
@@ -77,8 +80,12 @@ class Localizer:
             self._active_since = self._surveyed_at = now
         for sender, message in letters:
             self._read(sender, message, now)
+        if not (self._post.live(PROBER) and self._post.live(ANALYZER)):
+            for culprit in self._detective.culprits.values():
+                culprit.went_unwatched(elapsed, now)
         behind = self._detective.work(now)
         self._book.tick(now)
+        self._fire(now)
         if predecessor := self._publisher.refused_for(now):
             number = self._site.fabric.number
             self._take_over([(number[name], s) for name, s in predecessor.clean_s.items() if name in number], now)
@@ -127,15 +134,44 @@ class Localizer:
         event = firing(self._site.fabric, finding, listed, kind, time.time())
         culprit = self._detective.culprits[finding.switch]
         culprit.recheck = [*rechecks_of(self._site.fabric, event), *culprit.recheck][:MOST_RECHECK_FLOWS]
-        self._book.append(event)
+        self._wanted[event.switch] = event
+        self._fire(self._now)
         self._advise(self._now)
 
+    def _fire(self, now: float) -> None:
+        """A finding is written only while its switch is still seen to lose."""
+        culprits, book = self._detective.culprits, self._book
+        for name, event in list(self._wanted.items()):
+            switch = self._site.fabric.number[name]
+            if book.is_writing(name):
+                continue
+            if not all(is_news(event, said) for said in self._said.get(name, ())):
+                del self._wanted[name]
+            elif book.in_maintenance(name):
+                del self._wanted[name]
+                self._silenced |= set() if book.open(name) else {name}
+            elif switch in culprits and culprits[switch].is_losing(now):
+                book.write(event, now)
+            else:
+                del self._wanted[name]
+                if not book.open(name):
+                    culprits.pop(switch, None)  # so that any loss from now on is news
+
     def _alert_changed(self, event: AlertEvent) -> None:
+        earlier = self._said.pop(event.switch, [])
+        if event.state != "resolved":
+            self._said[event.switch] = [*earlier, event]
+        if (wanted := self._wanted.get(event.switch)) and wanted.at == event.at:
+            del self._wanted[event.switch]
+        self._silenced.discard(event.switch)
+        self._follow(event)
+
+    def _follow(self, event: AlertEvent) -> None:
         if (switch := self._site.fabric.number.get(event.switch)) is None:
             return
         culprits = self._detective.culprits
         if event.state == "resolved":
-            if self._book.wanted.get(event.switch, event).state == "resolved":
+            if event.switch not in self._wanted:
                 culprits.pop(switch, None)
         elif switch not in culprits or not culprits[switch].recheck:
             culprits[switch] = replace(Culprit.of_alert(self._site.fabric, event, self._now), inherited=True)
@@ -159,9 +195,9 @@ class Localizer:
         fabric, rechecks = self._site.fabric, defaultdict[int, list[Burst]](list)
         for switch, culprit in list(self._detective.culprits.items()):
             name = fabric.names[switch]
-            if name in self._book.silenced and (name not in self._book.in_maintenance or culprit.is_clean(now)):
+            if name in self._silenced and (not self._book.in_maintenance(name) or culprit.is_clean(now)):
                 del self._detective.culprits[switch]  # so that any loss from now on is news
-                self._book.silenced.remove(name)
+                self._silenced.remove(name)
             elif not culprit.recheck:  # loss in the dark is looked at anew when it stops, or the mirror is back
                 if now - culprit.losing_at > UNSEEN_MEMORY_S or self._mirrors.heard(switch, now - RECHECK_S):
                     del self._detective.culprits[switch]
@@ -170,18 +206,18 @@ class Localizer:
                 probes = int(np.clip(1 / culprit.share, SHORTEST_ROUND, LONGEST_RECHECK))
                 if culprit.clean_probes * culprit.share < CLEAN_DROPS or self._random.random() < IDLE_RECHECKS:
                     rechecks[prober].append(Burst(flow, probes))
-            elif self._book.is_open(name):
+            elif self._book.open(name):
                 self._resolve(name)
         for prober, bursts in rechecks.items():
             self._order(prober, Order(bursts))
         self._watch_starved_racks()
         if self._post.live(PROBER) == sorted(fabric.prober_names):  # so none still probes by another topology
-            for name in filter(self._book.is_open, self._book.latest.keys() - fabric.number.keys()):
+            for name in filter(self._book.open, self._book.latest.keys() - fabric.number.keys()):
                 self._resolve(name, "the topology no longer has this switch")
 
     def _resolve(self, name: str, note: str | None = None) -> None:
         cleared = {"state": "resolved", "at": time.time(), "evidence": [], "by": None, "note": note}
-        self._book.append(self._book.latest[name].model_copy(update=cleared))
+        self._book.write(self._book.latest[name].model_copy(update=cleared), self._now)
 
     def _watch_starved_racks(self) -> None:
         """Scouts say nothing about a rack whose hosts are slow, so its host ports are tested with marked probes.
@@ -228,7 +264,7 @@ class Localizer:
 
     def _in_maintenance(self) -> list[int]:
         number = self._site.fabric.number
-        return [number[name] for name in self._book.in_maintenance if name in number]
+        return [number[name] for name in self._book.maintenance if name in number]
 
     def _with_tallies(self, coverage: Coverage, now: float) -> Coverage:
         culprits, names = self._detective.culprits, self._site.fabric.names

@@ -8,6 +8,7 @@ from typing import Any
 
 from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.ledger import MemoryLedger
+from hopsight.ledger.client import LedgerUnavailable
 
 LETTER_S, LEDGER_CALL_S = 0.001, (0.002, 0.008)
 SHORTEST_SLEEP_S, LONGEST_SLEEP_S = 0.0005, 0.1
@@ -56,10 +57,11 @@ class SimulatedClerk:
         self._agenda, self._ledger, self._node, self._random = agenda, ledger, node, random
         self._free_at = 0.0
 
-    def ask(self, method: str, *args: object, then: Callable[[Any], None]) -> None:
+    def ask(self, method: str, *args: object, then: Callable[[Any], None], by: float = math.inf) -> None:
         def answer() -> None:
-            then(getattr(self._ledger, method)(*args))
+            then(getattr(self._ledger, method)(*args) if begins_at <= by else LedgerUnavailable("held up"))
             self._node.wake(self._agenda.now)
 
-        self._free_at = max(self._free_at, self._agenda.now) + self._random.uniform(*LEDGER_CALL_S)
+        begins_at = max(self._free_at, self._agenda.now)
+        self._free_at = begins_at + self._random.uniform(*LEDGER_CALL_S)
         self._agenda.at(self._free_at, answer)
