@@ -1,4 +1,4 @@
-"""What encrypting the mail costs: the CPU of a sender and a receiver together, for letters of several sizes."""
+"""What a message between nodes costs, CURVE included: the CPU of a sender and a receiver together."""
 
 import statistics
 import tempfile
@@ -12,12 +12,13 @@ from hopsight.config import Config
 from hopsight.lab.ports import Ports
 from hopsight.mailbox import Mailbox
 from hopsight.messages import ANALYZER, COPY, LOCALIZER, Copies
+from hopsight.runtime import keep_freed_memory
 
-COPIES_PER_LETTER = (1, 100, 10_000)
+COPIES_PER_LETTER = (1, 100, 1000, 10_000, 100_000)
 IN_FLIGHT, RUN_S, RUNS = 8, 1.0, 3
 
 
-def configure(secret_file: Path, ports: Ports, encrypt_mail: bool) -> Config:
+def configure(secret_file: Path, ports: Ports) -> Config:
     settings = {
         "topology": "unused",
         "secret_file": secret_file,
@@ -25,7 +26,6 @@ def configure(secret_file: Path, ports: Ports, encrypt_mail: bool) -> Config:
         "analyzers": {"a": {"mailbox": ports.take(), "localizer": ports.take(), "capture": 1, "health": 1}},
         "etcd": [1],
         "apis": {"unused": {"http": 1}},
-        "security": {"encrypt_mail": encrypt_mail},
     }
     return Config.model_validate(settings)
 
@@ -48,17 +48,14 @@ def cpu_us_per_letter(config: Config, letter: Copies) -> float:
 
 
 def main() -> None:
+    keep_freed_memory()
     with tempfile.NamedTemporaryFile(buffering=0) as secret, closing(Ports()) as ports:
         secret.write(b"the benchmark's own secret")
         for copies in COPIES_PER_LETTER:
             letter = Copies(np.zeros(copies, COPY))
-            plain_us, encrypted_us = (
-                statistics.median(
-                    cpu_us_per_letter(configure(Path(secret.name), ports, on), letter) for _ in range(RUNS)
-                )
-                for on in (False, True)
-            )
-            print(f"{letter.records.nbytes:7,} bytes: {plain_us:6.1f} us plain, {encrypted_us:6.1f} us encrypted")
+            runs = (cpu_us_per_letter(configure(Path(secret.name), ports), letter) for _ in range(RUNS))
+            cpu_us, size = statistics.median(runs), letter.records.nbytes
+            print(f"{size:9,} bytes: {cpu_us:7.1f} us a message, {1000 * cpu_us / size:7.2f} ms a MB")
 
 
 if __name__ == "__main__":

@@ -5,7 +5,6 @@ secret_file: keys/secret
 
 security:
   tokens_file: tokens.yaml
-  encrypt_mail: true
   tls: &own {certificate: keys/machine.pem, key: keys/machine.key, authority: keys/authority.pem}
   https: *own # or a certificate and key that your browsers already trust, with no `authority`
 

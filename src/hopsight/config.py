@@ -169,8 +169,7 @@ class Security(Strict):
     tokens_file: Path | None = Field(None, description="who may use the API; `hopsight keys grant` writes it")
     https: Https | None = Field(None, description="TLS for the API")
     tls: Tls | None = Field(None, description="mutual TLS for etcd's clients and peers, and for the stores' guards")
-    encrypt_mail: bool = Field(False, description="between probers, analyzers and localizers, under the secret")
-    trusted_network: bool = Field(False, description="do without those three off loopback; tokens are still needed")
+    trusted_network: bool = Field(False, description="do without those two off loopback; tokens are still needed")
 
     def anchor(self, folder: Path) -> None:
         self.tokens_file = self.tokens_file and folder / self.tokens_file
@@ -237,8 +236,8 @@ class Config(Strict):
             section = field.partition(".")[0]
             if section == "apis" and not self.security.tokens_file:
                 raise ValueError(f"security.tokens_file: is needed, since {field} is not on loopback")
-            needed = {"apis": "https", "stores": "tls", "etcd": "tls"}.get(section, "encrypt_mail")
-            if not (getattr(self.security, needed) or self.security.trusted_network):
+            needed = {"apis": "https", "stores": "tls", "etcd": "tls"}.get(section)  # mailboxes always use CURVE
+            if needed and not (getattr(self.security, needed) or self.security.trusted_network):
                 raise ValueError(f"security.{needed}: is needed, since {field} is not on loopback (or trusted_network)")
         return self
 

@@ -5,12 +5,9 @@ so tells a letter's age by its own clock alone, drops what sat in a buffer throu
 calls a peer live only while letters pass both ways. A prober or a localizer is of no use without the ledger, so a
 node that can reach the ledger does not count one that says it cannot.
 
-A letter's header is signed, which keeps strangers and other clusters out. Only `security.encrypt_mail` also keeps
-out someone who can read or change the traffic.
+Every connection is under CURVE, so only a holder of the cluster's secret can send, read, change or replay a message.
 """
 
-import hashlib
-import hmac
 import time
 from collections import Counter, deque
 from dataclasses import dataclass
@@ -25,7 +22,7 @@ from hopsight.messages import ANALYZER, LOCALIZER, PROBER
 from hopsight.security.curve import Curve
 
 HEARTBEAT_S, LIVE_S, STALE_S = 0.25, 1.2, 3.0
-QUEUE_LETTERS, MAX_LETTER_BYTES, SEAL_BYTES = 1000, 64 << 20, 16
+QUEUE_LETTERS, MAX_LETTER_BYTES = 1000, 64 << 20
 STRANDED_S, IN_TOUCH_S, STEADY_S = 2.5, 1.5, 3.0
 
 
@@ -67,7 +64,6 @@ class Mailbox:
         self.name, self.label, self._topology = name, f"{role}/{name}", topology
         self.counters: Counter[str] = Counter()
         self.ledger = LedgerContact()
-        self._key = hashlib.blake2b(config.secret(), person=b"mailbox", digest_size=32).digest()
         self._context = zmq.Context()
         self._context.setsockopt(zmq.LINGER, 0)
         self._peers: dict[str, Peer] = {}
@@ -78,9 +74,8 @@ class Mailbox:
         self.address = services[self.label].reach
         self.inbox = self._context.socket(zmq.PULL)
         self.inbox.setsockopt(zmq.MAXMSGSIZE, MAX_LETTER_BYTES)
-        self._curve = Curve(self._context, config.secret()) if config.security.encrypt_mail else None
-        if self._curve:
-            self._curve.protect_inbox(self.inbox)
+        self._curve = Curve(self._context, config.secret())
+        self._curve.protect_inbox(self.inbox, self.label)
         self.inbox.bind(f"tcp://{services[self.label].listen}")
         self._configured = {label: service.reach for label, service in services.items()}
         self.meet({})
@@ -101,8 +96,7 @@ class Mailbox:
             socket.setsockopt(zmq.HEARTBEAT_TIMEOUT, 3000)
             socket.setsockopt(zmq.CONNECT_TIMEOUT, 1000)
             socket.setsockopt(zmq.HANDSHAKE_IVL, 2000)
-            if self._curve:
-                self._curve.protect_sender(socket)
+            self._curve.protect_sender(socket, label)
             socket.connect(f"tcp://{address}")
             self._peers[label] = Peer(address, socket)
 
@@ -121,14 +115,11 @@ class Mailbox:
         stranded = self.ledger.stranded(peer.written_at) and not self.label.startswith(ANALYZER)  # it has a standby
         header = msgpack.packb([self.label, peer.written_at, peer.stamp, self._topology, stranded])
         try:
-            peer.socket.send(b"".join((self._sign(header), bytes([len(header)]), header, body)), zmq.NOBLOCK)
+            peer.socket.send(b"".join((bytes([len(header)]), header, body)), zmq.NOBLOCK)
             peer.refusing = False
         except zmq.Again:
             self.counters["letters_dropped"] += bool(body)
             self._beat_at, peer.refusing = self._beat_at * peer.refusing, True
-
-    def _sign(self, header: bytes) -> bytes:
-        return hashlib.blake2b(header, key=self._key, digest_size=SEAL_BYTES).digest()
 
     def collect(self) -> list[tuple[str, tuple]]:
         """The letters waiting, each with its sender's name. Also keeps the heartbeats going."""
@@ -141,18 +132,20 @@ class Mailbox:
         return letters
 
     def _open(self, letter: bytes) -> tuple[str, tuple] | None:
-        body = SEAL_BYTES + 1 + int.from_bytes(letter[SEAL_BYTES : SEAL_BYTES + 1])
-        header = letter[SEAL_BYTES + 1 : body]
-        if not hmac.compare_digest(letter[:SEAL_BYTES], self._sign(header)):
-            self.counters["letters_forged"] += 1
+        body = 1 + int.from_bytes(letter[:1])
+        try:
+            label, stamp, echo, topology, stranded = msgpack.unpackb(letter[1:body])
+        except MALFORMED:
+            self.counters["letters_malformed"] += 1
             return None
-        label, stamp, echo, topology, stranded = msgpack.unpackb(header)
         if topology != self._topology:
             self.counters["letters_from_another_topology"] += 1
             return None
         if not (peer := self._peers.get(label)):
             return None
-        peer.stamp = stamp
+        # An earlier connection may still deliver old heartbeats. A clock truly goes back only if its machine restarts.
+        if stamp > peer.stamp or time.monotonic() - peer.echo > LIVE_S:
+            peer.stamp = stamp
         if not 0 <= time.monotonic() - echo <= STALE_S:
             self.counters["letters_stale"] += len(letter) > body
             return None
@@ -170,8 +163,7 @@ class Mailbox:
 
     def _beat(self, now: float) -> None:
         self._beat_at, self._live = now + HEARTBEAT_S / 4, {}
-        if self._curve:
-            self.counters["callers_refused"] += self._curve.answer_door()
+        self.counters["callers_refused"] += self._curve.answer_door()
         for label in sorted([self.label, *self._peers]):
             peer = self._peers.get(label)
             if peer and now - peer.written_at >= HEARTBEAT_S:

@@ -32,6 +32,13 @@ M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
 Tick = Callable[[list[tuple[str, tuple]]], float]
 
 
+def keep_freed_memory() -> None:
+    """Batches' arrays come and go many times a second; handing them back to the kernel costs page faults."""
+    libc = ctypes.CDLL(None)
+    libc.mallopt(M_MMAP_THRESHOLD, 32 << 20)
+    libc.mallopt(M_TRIM_THRESHOLD, 256 << 20)
+
+
 class ThreadClerk:
     """Makes ledger calls in order, on a thread of its own, so that a slow store never holds up packets."""
 
@@ -80,10 +87,7 @@ class Node:
         self._poller.register(self.mailbox.inbox, zmq.POLLIN)
         self._poller.register(self._wake, zmq.POLLIN)
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "running", False))
-        # Batches' arrays come and go many times a second; handing them back to the kernel costs page faults.
-        libc = ctypes.CDLL(None)
-        libc.mallopt(M_MMAP_THRESHOLD, 32 << 20)
-        libc.mallopt(M_TRIM_THRESHOLD, 256 << 20)
+        keep_freed_memory()
 
     def clerk(self) -> ThreadClerk:
         self._clerks.append(ThreadClerk(self._ledger, self._wake, self.mailbox.ledger))

@@ -38,7 +38,7 @@ def shake_hands(client: ssl.SSLContext, server: ssl.SSLContext, host: str) -> No
 def test_everything_is_switched_on_and_each_node_has_a_machine(machines):
     config = next(iter(machines.values()))
     security = config.security
-    assert security.tokens_file and security.https and security.tls and security.encrypt_mail
+    assert security.tokens_file and security.https and security.tls
     assert not security.trusted_network and config.archive.url.startswith("s3://")
     assert len(machines) == sum(map(len, (config.probers, config.analyzers, config.stores, config.apis)))
     assert len({each.secret() for each in machines.values()}) == 1

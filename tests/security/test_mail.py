@@ -3,6 +3,7 @@
 import socket
 import threading
 import time
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
@@ -20,13 +21,13 @@ class Tap:
     """Passes bytes on, keeps what goes to the inbox, and may change the last byte of the next long stretch."""
 
     def __init__(self, listener: socket.socket, inbox_port: int) -> None:
-        self.seen, self.tamper = bytearray(), False
-        threading.Thread(target=self._accept, args=(listener, inbox_port), daemon=True).start()
+        self.seen, self.tamper, self.inbox = bytearray(), False, (LOOPBACK, inbox_port)
+        threading.Thread(target=self._accept, args=(listener,), daemon=True).start()
 
-    def _accept(self, listener: socket.socket, inbox_port: int) -> None:
+    def _accept(self, listener: socket.socket) -> None:
         with suppress(OSError):
             while True:
-                ends = listener.accept()[0], socket.create_connection((LOOPBACK, inbox_port))
+                ends = listener.accept()[0], socket.create_connection(self.inbox)
                 for source, sink in (ends, ends[::-1]):
                     threading.Thread(target=self._carry, args=(source, sink), daemon=True).start()
 
@@ -35,55 +36,85 @@ class Tap:
             while chunk := bytearray(source.recv(1 << 16)):
                 if self.tamper and len(chunk) > len(LETTER.plan):
                     chunk[-1], self.tamper = chunk[-1] ^ 1, False
-                self.seen += chunk
+                self.seen += chunk if sink.getpeername() == self.inbox else b""
                 sink.sendall(chunk)
             sink.shutdown(socket.SHUT_RDWR)
 
 
 class Pair:
-    def __init__(self, folder: Path, stack: ExitStack, encrypt_mail: bool) -> None:
+    """An analyzer and a prober. The tap is on the way to the prober."""
+
+    def __init__(self, folder: Path, stack: ExitStack) -> None:
         port = stack.enter_context(closing(Ports())).take
         inbox, tapped = port(), port()
         (folder / "secret").write_text("sixteen bytes, or a few more")
-        analyzer = {"mailbox": {"listen": inbox, "advertise": tapped}, "localizer": port(), "capture": 1, "health": 1}
+        analyzer = {"mailbox": port(), "localizer": port(), "capture": 1, "health": 1}
         settings = {
             "topology": "unused",
             "secret_file": folder / "secret",
-            "probers": {"p": {"mailbox": port(), "replies": 1, "gateway": 1}},
+            "probers": {"p": {"mailbox": {"listen": inbox, "advertise": tapped}, "replies": 1, "gateway": 1}},
             "analyzers": {"a": analyzer},
             "etcd": [1],
             "apis": {"api": {"http": 1}},
-            "security": {"encrypt_mail": encrypt_mail},
         }
         config = Config.model_validate(settings)
-        self._receiver = stack.enter_context(closing(mailbox.Mailbox(config, ANALYZER, "a")))
+        self.prober = stack.enter_context(closing(mailbox.Mailbox(config, PROBER, "p")))
         self.tap = Tap(stack.enter_context(socket.create_server((LOOPBACK, tapped))), inbox)
-        self._sender = stack.enter_context(closing(mailbox.Mailbox(config, PROBER, "p")))
-        while not (self._sender.live(ANALYZER) and self._receiver.live(PROBER)):
-            self._collect(0.05)
+        self.analyzer = stack.enter_context(closing(mailbox.Mailbox(config, ANALYZER, "a")))
+        while not (self.analyzer.live(PROBER) and self.prober.live(ANALYZER)):
+            self.run(0.05)
 
     def exchange(self) -> list[tuple]:
-        self._sender.send(ANALYZER, "a", LETTER)
-        return self._collect(1.0)
+        self.analyzer.send(PROBER, "p", LETTER)
+        return self.run(1.0)
 
-    def _collect(self, seconds: float) -> list[tuple]:
+    def run(self, seconds: float, meanwhile: Callable[[], None] = lambda: None) -> list[tuple]:
         letters, until = [], time.monotonic() + seconds
         while time.monotonic() < until:
-            self._sender.collect()
-            letters += [letter for _, letter in self._receiver.collect()]
+            self.analyzer.collect()
+            letters += [letter for _, letter in self.prober.collect()]
+            meanwhile()
             time.sleep(0.005)
         return letters
 
 
-@pytest.mark.parametrize("encrypt_mail", [True, False])
-def test_only_encrypted_mail_cannot_be_read_or_changed_on_the_way(tmp_path: Path, encrypt_mail: bool):
+@pytest.fixture
+def pair(tmp_path: Path) -> Iterator[Pair]:
     with ExitStack() as stack:
-        pair = Pair(tmp_path, stack, encrypt_mail)
-        assert pair.exchange() == [LETTER]
-        assert (LETTER.plan in pair.tap.seen) != encrypt_mail
-        pair.tap.tamper = True
-        assert len(pair.exchange()) == (0 if encrypt_mail else 1)
-        assert pair.exchange() == [LETTER]
+        yield Pair(tmp_path, stack)
+
+
+def test_a_message_cannot_be_read_or_changed_on_the_way(pair: Pair):
+    assert pair.exchange() == [LETTER]
+    assert LETTER.plan not in pair.tap.seen
+    pair.tap.tamper = True
+    assert pair.exchange() == []
+    assert pair.exchange() == [LETTER]
+
+
+def assert_the_prober_stays_live(pair: Pair, attack: Callable[[], None]) -> None:
+    def attack_and_look() -> None:
+        attack()
+        assert pair.analyzer.live(PROBER) == ["p"]
+
+    pair.run(2 * mailbox.LIVE_S, attack_and_look)
+
+
+def test_heartbeats_replayed_from_the_wire_do_not_make_a_live_prober_look_dead(pair: Pair):
+    recording = bytes(pair.tap.seen)
+    with ExitStack() as connections:
+
+        def replay() -> None:
+            connections.enter_context(socket.create_connection(pair.tap.inbox)).sendall(recording)
+
+        assert_the_prober_stays_live(pair, replay)
+
+
+def test_a_true_heartbeat_that_comes_late_does_not_make_a_live_prober_look_dead(pair: Pair):
+    while not pair.prober.inbox.poll(10):
+        pair.analyzer.collect()
+    heartbeat, connection = pair.prober.inbox.recv(), pair.analyzer._peers["prober/p"].socket
+    assert_the_prober_stays_live(pair, lambda: connection.send(heartbeat))
 
 
 def test_a_letter_nested_without_end_is_malformed_and_no_crash():

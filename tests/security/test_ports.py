@@ -170,11 +170,12 @@ def admitted(address: str, inbox_key: bytes | None = None, own_keys: tuple[bytes
 
 def test_a_mailbox_admits_only_holders_of_the_secret(cluster: Cluster):
     secret, other = cluster.config.secret(), b"another cluster's secret"
-    inbox_key, sender_keys = key_pair(secret, b"inbox")[0], key_pair(secret, b"sender")
-    for service in configured_mailboxes(cluster.config).values():
+    for node, service in configured_mailboxes(cluster.config).items():
+        inbox_key, sender_keys = key_pair(secret, node)[0], key_pair(secret, "sender")
         assert admitted(service.reach, inbox_key, sender_keys)
         assert not admitted(service.reach)
-        assert not admitted(service.reach, key_pair(other, b"inbox")[0], key_pair(other, b"sender"))
+        assert not admitted(service.reach, key_pair(other, node)[0], key_pair(other, "sender"))
+        assert not admitted(service.reach, key_pair(secret, "prober/another")[0], sender_keys)
         assert not admitted(service.reach, inbox_key, zmq.curve_keypair())
         assert not admitted(service.reach, inbox_key, (sender_keys[0], zmq.curve_keypair()[1]))
 

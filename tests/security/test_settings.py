@@ -11,7 +11,7 @@ from hopsight.inputs import BadInput, validate
 from hopsight.security import keys, tokens
 
 FILES = {"certificate": "machine.pem", "key": "machine.key", "authority": "authority.pem"}
-EVERYTHING = {"tokens_file": "tokens.yaml", "https": FILES, "tls": FILES, "encrypt_mail": True}
+EVERYTHING = {"tokens_file": "tokens.yaml", "https": FILES, "tls": FILES}
 OUTSIDE = ["0.0.0.0:80", "192.0.2.1:80", "box.example:80", {"listen": 80, "advertise": "192.0.2.1:80"}]
 
 
@@ -40,8 +40,7 @@ def test_a_port_alone_means_loopback():
 @pytest.mark.parametrize("address", OUTSIDE)
 @pytest.mark.parametrize(
     ("port", "needed"),
-    [("http", "tokens_file"), ("http", "https"), ("mailbox", "encrypt_mail"), ("localizer", "encrypt_mail")]
-    + [(port, "tls") for port in ("client", "peer", "guard")],
+    [("http", "tokens_file"), ("http", "https")] + [(port, "tls") for port in ("client", "peer", "guard")],
 )
 def test_a_port_off_loopback_needs_its_protection(port, needed, address):
     config(EVERYTHING, **{port: address})

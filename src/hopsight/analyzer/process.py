@@ -14,6 +14,9 @@ from hopsight.wire.trains import TrainReceiver
 
 ECHO_S, BUFFER_BYTES = 0.05, 96 << 20  # a longer queue would only make every copy too late to use
 TRAINS_AT_ONCE = 16  # they are still in the core's own cache when they are parsed
+# Anyone can send to the health port, and a check gets through junk only if the junk is read too.
+# The cap leaves most of the analyzer's time to copies, whatever comes.
+ECHOES_AT_ONCE, HEALTH_BUFFER_BYTES, ECHO_BYTES = 2048, 2 << 20, 64
 
 
 def open_capture(config: Config, name: str) -> Tap | TrainReceiver:
@@ -25,10 +28,21 @@ def open_capture(config: Config, name: str) -> Tap | TrainReceiver:
         return Tap(own.interface, ONLY_GRE, group, BUFFER_BYTES)
 
 
+def echo_health_checks(health: socket.socket) -> None:
+    for _ in range(ECHOES_AT_ONCE):
+        try:
+            check = health.recvfrom(ECHO_BYTES)
+        except OSError:
+            return
+        with contextlib.suppress(OSError):  # a forged source may be one that cannot be answered
+            health.sendto(*check)
+
+
 def run(config: Config, name: str) -> None:
     own = config.analyzers[name]
     node, copies = Node(config, ANALYZER, name), open_capture(config, name)
     health = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+    health.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, HEALTH_BUFFER_BYTES)
     health.bind(split_address(str(own.health)))
     analyzer = Analyzer(node.site, copies.receive, node.mailbox, node.clerk())
     echo_at = 0.0
@@ -38,9 +52,7 @@ def run(config: Config, name: str) -> None:
         now = time.monotonic()
         if now >= echo_at:
             echo_at, analyzer.counters["capture_overflowed"] = now + ECHO_S, copies.overflows()
-            with contextlib.suppress(OSError):
-                for _ in range(16):
-                    health.sendto(*health.recvfrom(64))
+            echo_health_checks(health)
         return analyzer.tick(letters, now)
 
     node.serve(tick, analyzer.counters, analyzer.expecting)

@@ -21,7 +21,7 @@ Records = Annotated[Path, typer.Option(help="Each record gets a folder here.")]
 Cores = Annotated[int, typer.Option(min=1, help="Cores for each drill. As many run at once as there are cores for.")]
 Judge = Annotated[str | None, typer.Option(help="A command that must also exit 0, given each record's folder.")]
 Keep = Annotated[bool, typer.Option("--keep", help="Keep the records that passed, too.")]
-Secure = Annotated[bool, typer.Option("--secure", help="With tokens, TLS, encrypted mail and an S3 archive.")]
+Secure = Annotated[bool, typer.Option("--secure", help="With tokens, TLS and an S3 archive.")]
 
 
 @app.command(rich_help_panel=PANEL)

@@ -4,10 +4,9 @@ _EVERY_NODE = {
     "wakeups": "Turns of its main loop.",
     "callers_refused": "Connections to the mailbox without the cluster's key.",
     "letters_dropped": "Messages to another node that were dropped because its queue was full.",
-    "letters_forged": "Messages with a wrong signature.",
     "letters_stale": "Messages that came too late to be believed.",
     "letters_from_another_topology": "Messages from a node with a different topology file.",
-    "letters_malformed": "Signed messages that could not be read.",
+    "letters_malformed": "Messages from a node of the cluster that could not be read.",
 }
 
 COUNTERS = {

@@ -1,4 +1,4 @@
-"""Everything that production switches on, for a local cluster: tokens, TLS, encrypted mail and an S3 archive."""
+"""Everything that production switches on, for a local cluster: tokens, TLS and an S3 archive."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -26,6 +26,6 @@ class Lockdown:
         https, tls = self._tls.model_dump(mode="json"), self._tls.model_dump(mode="json")
         return settings | {
             "secret_file": str(self._keys / keys.SECRET),
-            "security": {"tokens_file": str(self._tokens_file), "https": https, "tls": tls, "encrypt_mail": True},
+            "security": {"tokens_file": str(self._tokens_file), "https": https, "tls": tls},
             "archive": {"url": self.objects.url, "file_seconds": FILE_SECONDS},
         }

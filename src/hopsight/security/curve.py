@@ -9,9 +9,9 @@ HANDSHAKES_AT_ONCE = 256
 _ZAP_ADDRESS = "inproc://zeromq.zap.01"  # where ZeroMQ asks whether to admit a caller
 
 
-def key_pair(secret: bytes, use: bytes) -> tuple[bytes, bytes]:
-    """Public and private, in Z85."""
-    private = z85.encode(hashlib.blake2b(secret, person=b"curve " + use, digest_size=32).digest())
+def key_pair(secret: bytes, use: str) -> tuple[bytes, bytes]:
+    """Public and private, in Z85. Each inbox has its own, so no connection can be diverted to another node."""
+    private = z85.encode(hashlib.blake2b(use.encode() + b"\0" + secret, person=b"curve", digest_size=32).digest())
     return zmq.curve_public(private), private
 
 
@@ -19,17 +19,17 @@ class Curve:
     """By itself CURVE admits any caller who knows the inbox's public key. This admits only holders of the secret."""
 
     def __init__(self, context: zmq.Context, secret: bytes) -> None:
-        self._inbox_keys, self._sender_keys = key_pair(secret, b"inbox"), key_pair(secret, b"sender")
+        self._secret, self._sender_keys = secret, key_pair(secret, "sender")
         self._door = context.socket(zmq.REP)
         self._door.bind(_ZAP_ADDRESS)
 
-    def protect_inbox(self, socket: zmq.Socket) -> None:
-        socket.curve_publickey, socket.curve_secretkey = self._inbox_keys
+    def protect_inbox(self, socket: zmq.Socket, node: str) -> None:
+        socket.curve_publickey, socket.curve_secretkey = key_pair(self._secret, node)
         socket.curve_server, socket.zap_domain = True, b"hopsight"
 
-    def protect_sender(self, socket: zmq.Socket) -> None:
+    def protect_sender(self, socket: zmq.Socket, to_node: str) -> None:
         socket.curve_publickey, socket.curve_secretkey = self._sender_keys
-        socket.curve_serverkey = self._inbox_keys[0]
+        socket.curve_serverkey = key_pair(self._secret, to_node)[0]
 
     def answer_door(self) -> int:
         """Lets the waiting handshakes finish. Returns how many it refused."""
