@@ -5,7 +5,7 @@ from enum import IntEnum
 from typing import Literal, NamedTuple
 
 import numpy as np
-from pydantic import BaseModel
+from pydantic import BaseModel, computed_field
 
 # A probe ID is (epoch, batch number, index). A batch's ID is that of its first probe.
 INDEX_BITS, NUMBER_BITS = 22, 24
@@ -114,13 +114,23 @@ class AlertEvent(BaseModel):
     note: str | None = None
 
 
+MAINTENANCE_S, LONGEST_MAINTENANCE_S = 4 * 3600, 7 * 86_400
+
+
 class Maintenance(BaseModel):
-    """While this is in the ledger, the ledger takes no new alert for the switch."""
+    """Until this is ended or expires, the ledger takes no new alert for the switch."""
 
     switch: str
     by: str
     note: str = ""
     at: float  # the writer's wall clock
+    for_s: float = MAINTENANCE_S
+
+    @computed_field  # type: ignore[prop-decorator]
+    @property
+    def until(self) -> float:
+        """When it expires, by each reader's wall clock."""
+        return self.at + self.for_s
 
 
 class Reason(IntEnum):

@@ -124,9 +124,13 @@ def show_status(status: Status) -> None:
         say(f"{node}: {', '.join(counts) or 'standing by'}")
 
 
+def day_and_time(at: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M", time.localtime(at))
+
+
 def show_maintenance(work: Maintenance) -> None:
-    since = time.strftime("%Y-%m-%d %H:%M", time.localtime(work.at))
-    say(f"{work.switch}: since {since}, by {work.by}" + (f": {work.note}" if work.note else ""))
+    span = f"since {day_and_time(work.at)}, until {day_and_time(work.until)}"
+    say(f"{work.switch}: {span}, by {work.by}" + (f": {work.note}" if work.note else ""))
 
 
 def show_capture(copies: list["Copy"], paths: list["HopPath"], others: int) -> None:

@@ -15,13 +15,16 @@ def start(
     name: SwitchName,
     by: Annotated[str | None, typer.Option(help="Who is at work; your login name by default.")] = None,
     note: Annotated[str, typer.Option(help="What is being done.")] = "",
+    hours: Annotated[float, typer.Option(help="After which it ends by itself; a week at most.")] = 4,
     apis: Apis = None,
     config_file: ConfigFile = LOCAL_CONFIG,
 ) -> None:
     """Put a switch in maintenance. Its loss is still located, so that no neighbour is blamed for it."""
+    from hopsight.cli import display
+
     with connect(apis, config_file) as client:
-        client.start_maintenance(name, by or getpass.getuser(), note)
-    print(f"{name} is in maintenance, and raises no alert")
+        work = client.start_maintenance(name, by or getpass.getuser(), note, hours * 3600)
+    print(f"{name} is in maintenance, and raises no alert until {display.day_and_time(work.until)}")
 
 
 @app.command()

@@ -18,19 +18,20 @@ from hopsight.console import arrow, metrics
 from hopsight.console.gate import DOCUMENTED, Caller, Gate
 from hopsight.console.notify.courier import Courier
 from hopsight.console.schema import (
+    AS_OF_HEADER,
     Acknowledgement,
     AlertPage,
     CoverageReport,
+    MaintenanceRequest,
     ProbeReport,
     Problem,
-    Signature,
     Status,
     SwitchCoverage,
     SwitchReport,
 )
 from hopsight.console.tracker import Tracker
 from hopsight.ledger.archiver import Archiver
-from hopsight.ledger.client import ALERTS_PER_READ, Ledger, LedgerUnavailable
+from hopsight.ledger.client import ALERTS_PER_READ, Ledger, LedgerUnavailable, Overtaken
 from hopsight.ledger.history import BadCursor, History, NotOpen
 from hopsight.ledger.outcomes import Selection, outcome_of
 from hopsight.records import AlertEvent, Maintenance
@@ -39,13 +40,13 @@ from hopsight.topology.fabric import Fabric
 
 MAX_WAIT_S = 10
 MAX_THREADS = 256  # each long poll holds one
-_STATUS_CODES = {LedgerUnavailable: 503, NotOpen: 409, BadCursor: 410}
+_STATUS_CODES = {LedgerUnavailable: 503, NotOpen: 409, Overtaken: 409, BadCursor: 410}
 _MEANINGS = {
     400: "The sample or the partition makes no sense.",
     401: "The token is missing, unknown or revoked.",
     403: "The token is a viewer's, and this needs an operator's.",
     404: "There is no such switch, or the probe has no outcome yet or is past its retention.",
-    409: "There is no such open alert.",
+    409: "There is no such open alert, or the switch's maintenance was changed meanwhile.",
     410: "The cursor is beyond the feed's end or past its retention.",
     503: "This node cannot reach the ledger or the archive. Try another; every request is safe to repeat.",
 }
@@ -173,27 +174,36 @@ def acknowledge(node: Node, switch: str, ack: Acknowledgement, caller: Caller) -
     return node.history.acknowledge(switch, caller.name if caller else ack.by, ack.note or None, ack.seq)
 
 
+AsOf = Annotated[
+    int | None,
+    Query(ge=0, lt=2**62, description="from `GET /maintenance`; a request that is held up then undoes no later one"),
+]
+
+
 @router.get("/maintenance", responses=problems(503))
-def maintenance(node: Node) -> list[Maintenance]:
-    """The switches in maintenance."""
+def maintenance(node: Node, response: Response) -> list[Maintenance]:
+    """The switches in maintenance. The header `Hopsight-As-Of` has the `as_of` for a change."""
+    response.headers[AS_OF_HEADER] = str(node.ledger.revision())
     return node.ledger.maintenance()
 
 
-@router.put("/maintenance/{switch:path}", responses=problems(404, 503))
-def start_maintenance(node: Node, switch: str, signature: Signature, caller: Caller) -> Maintenance:
-    """Once this answers, the switch raises no new alert. One that is open stays so until the switch is clean."""
+@router.put("/maintenance/{switch:path}", responses=problems(404, 409, 503))
+def start_maintenance(
+    node: Node, switch: str, asked: MaintenanceRequest, caller: Caller, as_of: AsOf = None
+) -> Maintenance:
+    """From this answer until it expires, the switch raises no new alert. An open one stays until it is clean."""
     number_of(switch, node.fabric)
-    work = Maintenance(switch=switch, by=caller.name if caller else signature.by, note=signature.note, at=time.time())
-    node.ledger.start_maintenance(work)
-    return work
+    by = caller.name if caller else asked.by
+    work = Maintenance(switch=switch, by=by, note=asked.note, at=time.time(), for_s=asked.for_s)
+    return node.ledger.start_maintenance(work, as_of)
 
 
-@router.delete("/maintenance/{switch:path}", status_code=204, responses=problems(404, 503))
-def end_maintenance(node: Node, switch: str) -> None:
+@router.delete("/maintenance/{switch:path}", status_code=204, responses=problems(404, 409, 503))
+def end_maintenance(node: Node, switch: str, as_of: AsOf = None) -> None:
     """If the switch still drops packets, an alert follows."""
     if all(work.switch != switch for work in node.ledger.maintenance()):  # it may have left the topology
         number_of(switch, node.fabric)
-    node.ledger.end_maintenance(switch)
+    node.ledger.end_maintenance(switch, as_of)
 
 
 @router.get("/probes/{probe_id}", responses=problems(404, 503))

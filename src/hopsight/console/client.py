@@ -16,6 +16,7 @@ import pyarrow as pa
 from hopsight.config import Config
 from hopsight.console import arrow
 from hopsight.console.schema import (
+    AS_OF_HEADER,
     Acknowledgement,
     AlertPage,
     CoverageReport,
@@ -24,7 +25,7 @@ from hopsight.console.schema import (
     SwitchCoverage,
     SwitchReport,
 )
-from hopsight.records import AlertEvent, Maintenance
+from hopsight.records import MAINTENANCE_S, AlertEvent, Maintenance
 from hopsight.security import tls
 
 ALERT_POLL_S, STOP_CHECK_S = 5.0, 0.25
@@ -109,11 +110,18 @@ class Client:
     def maintenance(self) -> list[Maintenance]:
         return [Maintenance.model_validate(work) for work in self._ask("GET", "/maintenance").json()]
 
-    def start_maintenance(self, switch: str, by: str, note: str = "") -> None:
-        self._ask("PUT", f"/maintenance/{quote(switch, safe='')}", BULK_PATIENCE_S, json={"by": by, "note": note})
+    def start_maintenance(self, switch: str, by: str, note: str = "", for_s: float = MAINTENANCE_S) -> Maintenance:
+        reply = self._change_maintenance("PUT", switch, json={"by": by, "note": note, "for_s": for_s})
+        return Maintenance.model_validate(reply.json())
 
     def end_maintenance(self, switch: str) -> None:
-        self._ask("DELETE", f"/maintenance/{quote(switch, safe='')}", BULK_PATIENCE_S)
+        self._change_maintenance("DELETE", switch)
+
+    def _change_maintenance(self, method: str, switch: str, **request: Any) -> httpx.Response:
+        """A paused node carries out our request when it wakes, so the request says what it must not undo."""
+        as_of = self._ask("GET", "/maintenance", BULK_PATIENCE_S).headers[AS_OF_HEADER]
+        path = f"/maintenance/{quote(switch, safe='')}"
+        return self._ask(method, path, BULK_PATIENCE_S, params={"as_of": as_of}, **request)
 
     def alert_page(self, cursor: str = "", wait_s: float = 0) -> AlertPage:
         query = {"cursor": cursor, "wait_s": wait_s}

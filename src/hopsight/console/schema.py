@@ -5,9 +5,10 @@ from typing import Literal
 from pydantic import BaseModel, Field
 
 from hopsight.inputs import Strict
-from hopsight.records import AlertEvent, Notice
+from hopsight.records import LONGEST_MAINTENANCE_S, MAINTENANCE_S, AlertEvent, Notice
 
 State = Literal["healthy", "partial", "unobserved", "faulty"]
+AS_OF_HEADER = "Hopsight-As-Of"
 
 
 class AlertPage(BaseModel):
@@ -23,6 +24,10 @@ class Signature(Strict):
 
 class Acknowledgement(Signature):
     seq: int | None = Field(None, ge=1, description="of the firing event; if given, no later alert is acknowledged")
+
+
+class MaintenanceRequest(Signature):
+    for_s: float = Field(MAINTENANCE_S, ge=1, le=LONGEST_MAINTENANCE_S, description="seconds until it expires")
 
 
 class CoverageReport(BaseModel):

@@ -1,11 +1,14 @@
 """The ledger's rules: epochs, intents, one seal for each batch, and alerts in order.
 
 Each write is one transaction whose condition can be true only once, so a repeat or a straggler changes nothing.
+One that would mislead by coming late, such as an alert, also carries a deadline. A late intent, seal or view is still
+true: an intent allows probes but does not claim them, and a view carries its age.
 """
 
 import math
 import threading
 import time
+from collections.abc import Sequence
 
 import structlog
 
@@ -31,13 +34,17 @@ from hopsight.ledger.room import Room, measure_room
 from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, OpenBatch, Publication, Seal, epoch_of
 from hopsight.security import tls
 
-__all__ = ["Ledger", "LedgerUnavailable"]
+__all__ = ["Ledger", "LedgerUnavailable", "Overtaken"]
 
 ROOM_CHECK_S = 2.0
 ALERTS_PER_READ = 500
 POSITIONS_TRIED = 3  # in one commit: since its own last alert, a writer has often missed an acknowledgement or two
 
 log = structlog.get_logger()
+
+
+class Overtaken(Exception):
+    """A switch's maintenance was changed after the request was made, and that change stands."""
 
 
 class Ledger:
@@ -59,7 +66,7 @@ class Ledger:
 
     def new_epoch(self, prober: str) -> int:
         """Never repeats, across all probers. The prober's previous epoch can commit no more intents."""
-        prober_key = keys.named(keys.PROBER, prober)
+        prober_key, deadline = keys.named(keys.PROBER, prober), self.etcd.deadline()
         while True:
             counter, previous = self.etcd.read(get(keys.EPOCH_COUNTER), get(prober_key))
             epoch = times_written(counter) + 1
@@ -68,6 +75,7 @@ class Ledger:
                 put(prober_key, keys.digits(epoch)),
                 put(keys.numbered(keys.FENCE, epoch), b"0"),  # sorts before every batch
                 delete(keys.numbered(keys.FENCE, keys.number_held(previous))),
+                deadline,
             ]
             if self.etcd.txn([written(keys.EPOCH_COUNTER, epoch - 1)], take).succeeded:
                 return epoch
@@ -113,12 +121,12 @@ class Ledger:
         """False unless `event.seq` follows the switch's last, and for a new alert on a switch in maintenance."""
         latest_key, value = keys.named(keys.LATEST_ALERT, event.switch), codec.encode_alert(event)
         silenced = keys.named(keys.MAINTENANCE, event.switch) if event.state == "firing" else keys.NOTHING
-        counter_now = get(keys.ALERT_COUNTER)
+        counter_now, deadline, not_silenced = get(keys.ALERT_COUNTER), self.etcd.deadline(), written(silenced, 0)
 
         def following(last: int) -> Choice:
-            when = [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last), written(silenced, 0)]
+            when = [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last), not_silenced]
             puts = [put(latest_key, value), put(keys.numbered(keys.ALERT, last + 1), value), put(keys.ALERT_COUNTER)]
-            return when, [*puts, counter_now]
+            return when, [*puts, deadline, counter_now]
 
         while True:
             choices = [following(self._last_alert_position + missed) for missed in range(POSITIONS_TRIED)]
@@ -127,8 +135,9 @@ class Ledger:
             self._last_alert_position = times_written(counter)
             if reply.succeeded:
                 return True
-            if times_written(latest) != event.seq - 1 or maintenance:
+            if times_written(latest) != event.seq - 1 or _in_force(maintenance):
                 return any(stored.value == value for stored in latest)
+            not_silenced = unchanged_since(silenced, maintenance[0].mod_revision if maintenance else 0)
 
     def alerts_after(self, position: int, limit: int = ALERTS_PER_READ) -> list[AlertEvent]:
         """The events at the next positions, in the order of their commits. The first ever is at 1."""
@@ -150,18 +159,37 @@ class Ledger:
                 self._latest_position = self._last_alert_position = position
             return dict(self._latest)
 
-    def start_maintenance(self, work: Maintenance) -> None:
-        self.etcd.write(put(keys.named(keys.MAINTENANCE, work.switch), work.model_dump_json().encode()))
+    def start_maintenance(self, work: Maintenance, as_of: int | None = None) -> Maintenance:
+        """Returns what is in force: after a repeat, the first. Raises Overtaken; see `_change_maintenance`."""
+        key, value = keys.named(keys.MAINTENANCE, work.switch), work.model_dump_json().encode()
+        for stored in self._change_maintenance(work.switch, put(key, value), as_of):
+            if stored.model_copy(update={"at": work.at}) == work:
+                return stored
+        raise Overtaken(f"the maintenance of {work.switch} was changed meanwhile")
 
-    def end_maintenance(self, switch: str) -> None:
-        self.etcd.write(delete(keys.named(keys.MAINTENANCE, switch)))
+    def end_maintenance(self, switch: str, as_of: int | None = None) -> None:
+        if self._change_maintenance(switch, delete(keys.named(keys.MAINTENANCE, switch)), as_of):
+            raise Overtaken(f"{switch} was put in maintenance meanwhile")
 
     def maintenance(self) -> list[Maintenance]:
-        (stored,) = self.etcd.read(get_under(keys.MAINTENANCE))
-        return [Maintenance.model_validate_json(work.value) for work in stored]
+        """What has neither ended nor expired."""
+        return _in_force(*self.etcd.read(get_under(keys.MAINTENANCE)))
+
+    def revision(self) -> int:
+        """A moment in the ledger's order, no earlier than any confirmed write."""
+        return self.etcd.txn((), [get(keys.NOTHING)]).header.revision
+
+    def _change_maintenance(self, switch: str, change: Message, as_of: int | None) -> list[Maintenance]:
+        """Only if there was no change after the revision `as_of`, by default the present. Returns what is in force."""
+        deadline, changed = self.etcd.deadline(), keys.named(keys.MAINTENANCE_CHANGED, switch)
+        untouched = unchanged_since(changed, self.revision() if as_of is None else as_of)
+        result = get(keys.named(keys.MAINTENANCE, switch))
+        return _in_force(found(self.etcd.txn([untouched], [change, put(changed), deadline, result], [result]))[-1])
 
     def register(self, name: str, address: str) -> None:
-        self.etcd.write(put(keys.named(keys.MEMBER, name), address.encode()))
+        """Gives way to a registration that comes between. A node checks its own from time to time."""
+        key, deadline = keys.named(keys.MEMBER, name), self.etcd.deadline()
+        self.etcd.txn([unchanged_since(key, self.revision())], [put(key, address.encode()), deadline])
 
     def members(self) -> dict[str, str]:
         (members,) = self.etcd.read(get_under(keys.MEMBER))
@@ -188,6 +216,11 @@ class Ledger:
                 log.warning(refusal or "the ledger has room again, so probing resumes")
             self._was_full, self._room_checked_at = bool(refusal), time.monotonic()
         return self._was_full
+
+
+def _in_force(stored: Sequence[Message]) -> list[Maintenance]:
+    works = (Maintenance.model_validate_json(work.value) for work in stored)
+    return [work for work in works if time.time() < work.until]
 
 
 def _publication(reply: Message) -> Publication:

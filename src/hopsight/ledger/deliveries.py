@@ -5,7 +5,7 @@ import secrets
 from pydantic import BaseModel, Field
 
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Etcd, found, get, get_under, put, times_written, written
+from hopsight.ledger.etcd import Etcd, Message, found, get, get_under, put, times_written, written
 
 
 class Progress(BaseModel, frozen=True):
@@ -36,18 +36,18 @@ class Deliveries:
 
     def begin(self, webhook: str, position: int) -> None:
         """Does nothing if the webhook has begun already."""
-        self._write(webhook, Progress(position=position, writes=1))
+        self._write(webhook, Progress(position=position, writes=1), self._etcd.deadline())
 
     def claim(self, webhook: str, seen: Progress) -> Progress | None:
         """None if anything has changed since `seen`."""
         claim = Progress(position=seen.position, claimed=secrets.token_hex(8), writes=seen.writes + 1)
-        return claim if self._write(webhook, claim) else None
+        return claim if self._write(webhook, claim, self._etcd.deadline()) else None
 
     def release(self, webhook: str, claim: Progress, position: int) -> None:
         """Does nothing if the claim was taken over, so a position never goes back."""
         self._write(webhook, Progress(position=position, writes=claim.writes + 1))
 
-    def _write(self, webhook: str, progress: Progress) -> bool:
+    def _write(self, webhook: str, progress: Progress, *also: Message) -> bool:
         key, value = keys.named(keys.DELIVERY, webhook), progress.model_dump_json().encode()
-        reply = self._etcd.txn([written(key, progress.writes - 1)], [put(key, value)], [get(key)])
+        reply = self._etcd.txn([written(key, progress.writes - 1)], [put(key, value), *also], [get(key)])
         return reply.succeeded or any(stored.value == value for stored in found(reply)[0])

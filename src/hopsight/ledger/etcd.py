@@ -22,6 +22,8 @@ GIVE_UP_S = 2.0
 # Later ones are longer, so that a store that is merely slow still gets to answer.
 ATTEMPT_S = (0.2, 0.2, 0.2, 0.3, 0.3, 0.8)
 ELECTION_POLL_S = 0.025
+LEASE_S = 2  # as long as a call is tried. etcd looks for expired leases twice a second
+LEASED_KEY = b"hopsight/leased"
 
 
 class LedgerUnavailable(Exception):
@@ -80,6 +82,17 @@ class Etcd:
                 self._preferred = index
                 return reply
         raise LedgerUnavailable(f"no quorum of the ledger answered in {GIVE_UP_S:g} s; last, {problem}")
+
+    def deadline(self) -> Message:
+        """An operation that makes etcd refuse its whole transaction from LEASE_S after now, whoever held it up.
+
+        Getting it takes a commit, so a write that needs it is not even sent to stores that have no quorum.
+        """
+        asked_at = time.monotonic()
+        lease = self.call("Lease/LeaseGrant", rpc.LeaseGrantRequest(TTL=LEASE_S)).ID
+        if time.monotonic() - asked_at > GIVE_UP_S:
+            raise LedgerUnavailable("this process was held up while it asked the ledger for a lease")
+        return rpc.RequestOp(request_put=rpc.PutRequest(key=LEASED_KEY, lease=lease))
 
     def txn(self, when: Sequence[Message], then: Sequence[Message], otherwise: Sequence[Message] = ()) -> Message:
         return self.call("KV/Txn", rpc.TxnRequest(compare=when, success=then, failure=otherwise))

@@ -25,11 +25,13 @@ ALERT = b"hopsight/alert/"  # position -> AlertEvent, kept for ever
 LATEST_ALERT = b"hopsight/latest/"  # switch -> its last AlertEvent; put once for each `seq`
 DELIVERY = b"hopsight/delivery/"  # webhook -> Progress through the alerts
 
-MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON
+MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON; it stays after its expiry
+MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # switch -> nothing; put at each start and end
 
 MEMBER = b"hopsight/member/"  # name -> mailbox address
 COVERAGE = b"hopsight/coverage"  # the newest Coverage
 DISK_FULL = b"hopsight/disk-full"  # a sentence, while a store is short of disk
+DISK_CHECKED = b"hopsight/disk-checked"  # put whenever DISK_FULL is set or cleared
 NOTHING = b"hopsight/nothing"  # never put: deleting it adds an entry to the log and changes no data
 
 

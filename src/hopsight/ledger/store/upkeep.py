@@ -1,7 +1,7 @@
 """Looking after the disks of a cluster that is serving."""
 
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Member, Message, rpc
+from hopsight.ledger.etcd import Member, Message, delete, put, rpc, unchanged_since
 from hopsight.ledger.store.rules import Reports
 
 CALL_S = 1.0
@@ -14,11 +14,12 @@ def flag_full_disks(leader: Member, reports: Reports, min_free_mb: int) -> None:
     """Stops probing while a store is short of disk. One that is down does not count, so the flag cannot stick."""
     short = [name for name, report in reports.items() if report and report.free_mb < min_free_mb]
     sentence = f"less than {min_free_mb} MB of disk is free on {', '.join(short)}".encode() if short else None
-    flag = leader.call("KV/Range", rpc.RangeRequest(key=keys.DISK_FULL), CALL_S).kvs
-    if sentence and not (flag and flag[0].value == sentence):
-        leader.call("KV/Put", rpc.PutRequest(key=keys.DISK_FULL, value=sentence), CALL_S)
-    elif flag and not sentence:
-        leader.call("KV/DeleteRange", rpc.DeleteRangeRequest(key=keys.DISK_FULL), CALL_S)
+    reply = leader.call("KV/Range", rpc.RangeRequest(key=keys.DISK_FULL), CALL_S)
+    if sentence != (reply.kvs[0].value if reply.kvs else None):
+        # A flag that was held up, set and cleared meanwhile, would find the key absent again: so changes are counted.
+        change = [put(keys.DISK_FULL, sentence) if sentence else delete(keys.DISK_FULL), put(keys.DISK_CHECKED)]
+        untouched = unchanged_since(keys.DISK_CHECKED, reply.header.revision)
+        leader.call("KV/Txn", rpc.TxnRequest(compare=[untouched], success=change), CALL_S)
 
 
 def shrink(member: Member, status: Message) -> None:
