@@ -9,7 +9,8 @@ import pytest
 from hopsight.lab.fleet.growth import grown_scenario
 from hopsight.lab.fleet.plan import FleetPlan
 from hopsight.lab.ports import Ports
-from hopsight.mailbox import HEARTBEAT_S, LIVE_S, Mailbox
+from hopsight.liveness import HEARTBEAT_S, LIVE_S
+from hopsight.mailbox import Mailbox
 from hopsight.messages import PROBER
 
 

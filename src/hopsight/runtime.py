@@ -17,7 +17,8 @@ import zmq
 
 from hopsight.config import Config
 from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.mailbox import LedgerContact, Mailbox
+from hopsight.liveness import LedgerContact
+from hopsight.mailbox import Mailbox
 from hopsight.messages import PROBER
 from hopsight.site import Site
 from hopsight.topology.reload import TopologyWatch, start_over

@@ -12,6 +12,7 @@ from hopsight.deadlines import REPORT_AFTER_S, SEND_WITHIN_S
 from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
+from hopsight.lab.sim.quorum import Quorum
 from hopsight.messages import ANALYZER
 from hopsight.records import Intent, Outcome, Seal, batch_id
 
@@ -20,27 +21,17 @@ LATEST_SEAL_S = 8 - OUTCOME_REST_S  # for a client to have it with 2 s to spare
 STARTS = [-1 - phase / 20 for phase in range(20)]
 
 
-class SlowClerk(SimulatedClerk):
-    """A call that is made during the failover waits for its end."""
-
-    failover_at = np.inf
-
-    def ask(self, method, *args, then):
-        if self.failover_at <= self._agenda.now < self.failover_at + FAILOVER_S:
-            self._free_at = max(self._free_at, self.failover_at + FAILOVER_S)
-        super().ask(method, *args, then=then)
-
-
 class Timeline:
     def __init__(self, start, failover_at=np.inf):
         self.agenda, self.sealed, self.sealers, roster = Agenda(100), [], [], {}
         self.ledger = MemoryLedger(self.agenda, lambda at, seal: self.sealed.append((at - 110, seal.usual)))
         self.intent = Intent(batch_id(self.ledger.new_epoch("prober"), 0), 10, b"")
         self.at(0, lambda: self.ledger.commit_intent(self.intent))
+        quorum = Quorum(self.agenda, ["store-0"], Random(0))
+        self.at(failover_at, lambda: quorum.stall(FAILOVER_S))
         for name in "abc":
             node = SimulatedNode(self.agenda, roster, ANALYZER, name)
-            clerk = SlowClerk(self.agenda, self.ledger, node, Random(0))
-            clerk.failover_at = 110 + failover_at
+            clerk = SimulatedClerk(self.agenda, self.ledger, node, Random(0), quorum)
             self.sealers.append(sealer := Sealer(node, clerk, Counter()))
             self.at(start, lambda node=node, sealer=sealer: node.serve(lambda _: self._tick(sealer)))
 

@@ -12,6 +12,7 @@ import pytest
 from hopsight import mailbox
 from hopsight.config import LOOPBACK, Config
 from hopsight.lab.ports import Ports
+from hopsight.liveness import LIVE_S
 from hopsight.messages import ANALYZER, PROBER, Expect
 
 LETTER = Expect(7, b"a plan that nobody else should read" * 8)
@@ -97,7 +98,7 @@ def assert_the_prober_stays_live(pair: Pair, attack: Callable[[], None]) -> None
         attack()
         assert pair.analyzer.live(PROBER) == ["p"]
 
-    pair.run(2 * mailbox.LIVE_S, attack_and_look)
+    pair.run(2 * LIVE_S, attack_and_look)
 
 
 def test_heartbeats_replayed_from_the_wire_do_not_make_a_live_prober_look_dead(pair: Pair):

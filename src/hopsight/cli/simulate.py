@@ -17,7 +17,7 @@ Campaign = StrEnum("Campaign", "quiet whisper rates huddle murmur stalled loud m
 
 @app.command(rich_help_panel=PANEL)
 def simulate(
-    scenario_file: Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario without process failures.")],
+    scenario_file: Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario file, as for `drill`.")],
     seed: Annotated[int | None, typer.Option(min=0, help="In place of the scenario's.")] = None,
 ) -> None:
     """Run a scenario in virtual time, in one process. The same seed always gives the same run."""

@@ -218,11 +218,18 @@ class Garbage(Timed):
 
 
 class ProcessFailure(Timed):
-    """The drill runner carries these out, not the lab."""
+    """The drill runner carries these out, not the lab. Only the simulator has `flaky`, `only` and `peers`."""
 
-    kind: Literal["kill", "pause", "cut"]
+    kind: Literal["kill", "pause", "cut", "flaky"]
     process: str
     disk: Literal["kept", "empty", "old"] = "kept"
+    only: Literal["sent", "received"] | None = Field(None, description="for a link that fails one way")
+    peers: str = Field("*", description="a glob of the processes, and `lab`, with which its links fail")
+    rate: Chance = Field(0.1, description="for `flaky`: the share of messages that are lost, late or repeated")
+
+    @property
+    def needs_simulator(self) -> bool:
+        return self.kind == "flaky" or self.only is not None or self.peers != "*"
 
 
 LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | Garbage

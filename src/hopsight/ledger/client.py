@@ -89,6 +89,10 @@ class Ledger:
         reply = self.etcd.txn([holds_less_than(fence, batch)], [put(fence, batch), put(key, value)], [get(key)])
         return reply.succeeded or any(stored.value == value for stored in found(reply)[0])
 
+    def is_fenced(self, epoch: int) -> bool:
+        """Whether the epoch can commit no more intents."""
+        return not self.etcd.read(get(keys.numbered(keys.FENCE, epoch), keys_only=True))[0]
+
     def open_batches(self) -> list[OpenBatch]:
         intents, fences = self.etcd.read(get_under(keys.OPEN, keys_only=True), get_under(keys.FENCE, keys_only=True))
         epochs = {keys.number_in(fence.key) for fence in fences}

@@ -4,6 +4,7 @@ A watch batch is one round, committed with its plan. A focus batch is a range of
 rounds then fill as leads come up. So no pursuit waits for the ledger, and the ledger sees few writes.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -13,11 +14,12 @@ from hopsight.deadlines import OPEN_S, REPORT_AFTER_S, SEND_WITHIN_S
 from hopsight.messages import ANALYZER, Clerk, Post, Report, RoundReport
 from hopsight.plan import Plan
 from hopsight.prober.rows import Round
-from hopsight.records import MAX_BATCH, NUMBER_BITS, Intent, batch_id
+from hopsight.records import MAX_BATCH, NUMBER_BITS, Intent, batch_id, epoch_of
 from hopsight.shards import owners
 from hopsight.wire.tokens import ROUNDS_PER_BATCH
 
 RENEW_S = 0.9  # after this the next focus batch is asked for
+REST_S, LONGEST_REST_S = 0.5, 60.0  # after a refusal
 
 
 @dataclass
@@ -52,6 +54,7 @@ class Batches:
         self._for_focus: list[Batch] = []
         self._next_id: int | None = None
         self._asking, self._resting_until, self._report_at = False, 0.0, 0.0
+        self._fenced_at, self._fenced_rest_s = -math.inf, REST_S
 
     @property
     def all_reported(self) -> bool:
@@ -88,7 +91,19 @@ class Batches:
             then(batch)
         else:
             self._counters["batches_refused"] += 1
-            self._resting_until = batch.asked_at + 0.5
+            self._resting_until = batch.asked_at + REST_S
+            if accepted is False:  # or the ledger is full, and a new epoch at each try would use them all up
+                self._asking = True
+                self._clerk.ask("is_fenced", epoch_of(batch.id), then=partial(self._leave_epoch, batch.asked_at))
+
+    def _leave_epoch(self, refused_at: float, fenced: bool | Exception) -> None:
+        """Two processes with one name would fence each other for ever, so each time it waits twice as long."""
+        self._asking = False
+        if fenced is True:
+            self._counters["epochs_fenced"] += 1
+            again = refused_at - self._fenced_at < 2 * LONGEST_REST_S
+            self._fenced_rest_s = min(2 * self._fenced_rest_s, LONGEST_REST_S) if again else REST_S
+            self._next_id, self._fenced_at, self._resting_until = None, refused_at, refused_at + self._fenced_rest_s
 
     def keep_focus_room(self, now: float) -> None:
         """Only when `ready`. A batch whose owner has died is no use for focus: its bursts would never be traced."""

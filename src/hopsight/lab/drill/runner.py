@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 import yaml
 
+from hopsight.inputs import BadInput
 from hopsight.lab.cluster import Cluster
 from hopsight.lab.drill import files
 from hopsight.lab.drill.checks.limits import OUTCOME_S, RECOVERY_S
@@ -39,6 +40,9 @@ def length_s(scenario: Scenario) -> float:
 
 def run_drill(scenario_file: Path, scenario: Scenario, out: Path, progress: Progress, secure: bool = False) -> None:
     """`scenario` is that of the file, but maybe with another seed."""
+    for index, event in enumerate(scenario.events):
+        if isinstance(event, ProcessFailure) and event.needs_simulator:
+            raise BadInput(f"events.{index}: only `hopsight simulate` has flaky, one-way and partial cuts")
     given = scenario_file.read_text()
     if (fields := yaml.safe_load(given)).get("seed", 0) != scenario.seed:
         given = yaml.safe_dump(fields | {"seed": scenario.seed}, sort_keys=False, default_flow_style=None, width=200)

@@ -12,21 +12,28 @@ class MemoryLedger:
     def __init__(self, agenda: Agenda, sealed: Callable[[float, Seal], None]) -> None:
         self._agenda, self._sealed = agenda, sealed
         self._epochs: dict[str, int] = {}
+        self._fences: dict[int, int] = {}  # for each epoch that stands, its last batch
         self._open: dict[int, Intent] = {}
         self._latest: dict[str, AlertEvent] = {}
         self.alerts: list[tuple[float, AlertEvent]] = []  # each with the moment at which it became durable
         self._newest = Publication(0, None)  # only views count as revisions
 
     def new_epoch(self, prober: str) -> int:
+        self._fences.pop(self._epochs.get(prober, 0), None)
         self._epochs[prober] = max(self._epochs.values(), default=0) + 1
+        self._fences[self._epochs[prober]] = 0
         return self._epochs[prober]
 
     def commit_intent(self, intent: Intent) -> bool:
-        self._open[intent.batch] = intent
-        return True
+        if not self.is_fenced(epoch := epoch_of(intent.batch)) and self._fences[epoch] < intent.batch:
+            self._fences[epoch], self._open[intent.batch] = intent.batch, intent
+        return self._open.get(intent.batch) == intent
+
+    def is_fenced(self, epoch: int) -> bool:
+        return epoch not in self._fences
 
     def open_batches(self) -> list[OpenBatch]:
-        return [OpenBatch(batch, abandoned=epoch_of(batch) not in self._epochs.values()) for batch in self._open]
+        return [OpenBatch(batch, abandoned=self.is_fenced(epoch_of(batch))) for batch in self._open]
 
     def read_intent(self, batch: int) -> Intent | None:
         return self._open.get(batch)
@@ -41,13 +48,16 @@ class MemoryLedger:
         if follows := event.seq == (last.seq if last else 0) + 1:
             self._latest[event.switch] = event
             self.alerts.append((self._agenda.now, event))
-        return follows
+        return follows or event == last
 
     def latest_alerts(self) -> dict[str, AlertEvent]:
         return dict(self._latest)
 
     def maintenance(self) -> list[Maintenance]:
         return []
+
+    def members(self) -> dict[str, str]:
+        return {}
 
     def publish_coverage(self, view: Coverage) -> Publication:
         if view.after_revision < self._newest.revision:

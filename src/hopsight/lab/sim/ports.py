@@ -1,31 +1,44 @@
 """The nodes' sockets: what the network has delivered waits here until it is read."""
 
 from collections import defaultdict, deque
+from collections.abc import Callable
 
 import numpy as np
 
 from hopsight.jit import kernel
 from hopsight.lab.network.model import Network
 from hopsight.lab.sim.agenda import Agenda
+from hopsight.lab.sim.links import LAB
 from hopsight.wire.octets import copy_bytes
 from hopsight.wire.trains import Packets
 
 
 class Ports:
-    def __init__(self, agenda: Agenda, network: Network) -> None:
+    def __init__(self, agenda: Agenda, network: Network, is_open: Callable[[str, str], bool] = lambda *_: True) -> None:
+        """`is_open` says whether packets now pass from one machine to another."""
+        self._is_open = is_open
         self.agenda, self._network, self._emptied_at = agenda, network, 0.0
         self._waiting: defaultdict[str, deque[Packets]] = defaultdict(deque)
 
     def send(self, prober: str, packets: Packets) -> None:
-        self._network.carry(prober, packets, self.agenda.now)
+        if self._is_open(prober, LAB):
+            self._network.carry(prober, packets, self.agenda.now)
         self._emptied_at = 0.0
 
     def receive(self, node: str) -> Packets | None:
+        self.take_in()
+        return self._waiting[node].popleft() if self._waiting[node] else None
+
+    def take_in(self) -> None:
         if (now := self.agenda.now) > self._emptied_at:
             self._emptied_at = now
             for receiver, packets in self._network.due(now):
-                self._waiting[receiver].append(Packets(*_keep(*packets, now)))
-        return self._waiting[node].popleft() if self._waiting[node] else None
+                if self._is_open(LAB, receiver):
+                    self._waiting[receiver].append(Packets(*_keep(*packets, now)))
+
+    def open(self, node: str) -> None:
+        """A new process has new sockets."""
+        self._waiting[node].clear()
 
 
 class SimulatedWire:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -10,14 +11,15 @@ import numpy as np
 from hopsight.analyzer.analyzer import Analyzer
 from hopsight.config import Promise
 from hopsight.console import coverage as console
-from hopsight.inputs import BadInput
 from hopsight.lab.drill.checks.coverage import READ_AFTER_END_S
 from hopsight.lab.drill.layout import Layout
 from hopsight.lab.drill.record import NULL, Alert, Episode, Reading, Record, Run, SeenOutcomes, Wire
+from hopsight.lab.drill.runner import length_s
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.model import Network
 from hopsight.lab.scenario import ProcessFailure, Scenario
 from hopsight.lab.sim.agenda import Agenda
+from hopsight.lab.sim.failures import Failures
 from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.lab.sim.nodes import Letters, SimulatedClerk, SimulatedNode
 from hopsight.lab.sim.ports import Ports, SimulatedWire
@@ -46,33 +48,46 @@ class Simulation:
         self._network = Network(scenario, fabric, origin=BOOT)
         self.ledger = MemoryLedger(self._agenda, lambda at, seal: sealed(at - ZERO, seal))
         self.noticed: set[tuple[str, str]] = set()  # the kind and switch of each notice so far
-        self._start_nodes()
+        self._failures = Failures(self._agenda, scenario.cluster, scenario.seed, self._start)
+        self._ports = Ports(self._agenda, self._network, self._failures.links.is_open)
+        for machine in (*self._network.probers, *self._network.analyzers):
+            self._start(machine)
+        if any(isinstance(event, ProcessFailure) for event in scenario.events):
+            self._failures.steer_copies(self._network, self._ports.take_in)
         self._plan_events()
 
-    def _start_nodes(self) -> None:
-        agenda, site, ports = self._agenda, self.site, Ports(self._agenda, self._network)
-        roster: dict[str, dict[str, SimulatedNode]] = {}
+    def _start(self, name: str) -> None:
+        """The processes of one machine, with nothing in memory."""
+        agenda, site, ports, failures = self._agenda, self.site, self._ports, self._failures
+
+        def process(role: str) -> SimulatedNode:
+            node = SimulatedNode(agenda, failures.roster, role, name, failures.links)
+            SimulatedClerk(agenda, self.ledger, node, failures.links.random, failures.quorum).keep_in_touch()
+            return node
 
         def clerk(node: SimulatedNode) -> SimulatedClerk:
-            return SimulatedClerk(agenda, self.ledger, node, self._random)
+            return SimulatedClerk(agenda, self.ledger, node, self._random, failures.quorum)
 
         def with_clock(tick: Callable[[Letters, float], float]) -> Callable[[Letters], float]:
             return lambda letters: tick(letters, agenda.now)
 
-        for number, name in enumerate(self._network.probers):
-            node = SimulatedNode(agenda, roster, PROBER, name)
+        ports.open(name)
+        if name in self._network.probers:
+            node, number = process(PROBER), self._network.probers.index(name)
             node.serve(Prober(site, number, SimulatedWire(ports, name), node, clerk(node)).tick)
-        for name in self._network.analyzers:
-            node = SimulatedNode(agenda, roster, ANALYZER, name)
+        else:
+            node = process(ANALYZER)
             node.serve(with_clock(Analyzer(site, partial(ports.receive, name), node, clerk(node)).tick))
-            node = SimulatedNode(agenda, roster, LOCALIZER, name)
+            node = process(LOCALIZER)
             node.serve(with_clock(Localizer(site, node, clerk(node), clerk(node)).tick))
 
     def _plan_events(self) -> None:
         network, duration = self._network, self.scenario.duration
         for index, event in enumerate(self.scenario.events):
             if isinstance(event, ProcessFailure):
-                raise BadInput(f"events.{index}.kind: only a drill can {event.kind} a process")
+                self._agenda.at(ZERO + event.at, partial(self._failures.begin, index, event))
+                self._agenda.at(ZERO + event.ends_at(duration), partial(self._failures.end, index, event))
+                continue
             self._agenda.at(ZERO + event.at, partial(network.events.begin, index, event, ZERO + event.at))
             self._agenda.at(ZERO + event.ends_at(duration), partial(network.events.end, index))
         network.recorder.start(ZERO)
@@ -80,7 +95,7 @@ class Simulation:
 
     def run(self) -> Record:
         truth, readings, view = [], [], console.Reading()
-        for second in range(-1, math.ceil(self.scenario.duration) + READ_AFTER_END_S + 1):
+        for second in range(-1, math.ceil(self._length_s()) + 1):
             for now in np.linspace(ZERO + second - 1, ZERO + second, DRAINS_PER_S + 1)[1:].tolist():
                 self._agenda.run_until(now)
                 truth.append(self._network.recorder.drain())
@@ -90,6 +105,10 @@ class Simulation:
             self.noticed |= {(notice.kind, notice.switch) for notice in report.notices}
             readings.append(Reading(second, *map(frozenset, (report.faulty, report.unobserved, report.partial))))
         return self._record(np.concatenate(truth), readings)
+
+    def _length_s(self) -> float:
+        failures = any(isinstance(event, ProcessFailure) for event in self.scenario.events)
+        return length_s(self.scenario) if failures else self.scenario.duration + READ_AFTER_END_S
 
     def _record(self, truth: np.ndarray, readings: list[Reading]) -> Record:
         scenario, network, layout = self.scenario, self._network, Layout(self.scenario.fabric)
@@ -101,6 +120,7 @@ class Simulation:
             Episode(index, e, e.at, e.ends_at(scenario.duration), layout.place_of(e), network.events.matched(index))
             for index, e in enumerate(scenario.events)
         ]
+        episodes = [replace(episode, nodes=self._failures.struck.get(episode.index, ())) for episode in episodes]
         alerts = [
             Alert(e.switch, e.seq, e.state, e.kind, e.peer, e.chip, e.evidence, at - ZERO)
             for at, e in self.ledger.alerts
