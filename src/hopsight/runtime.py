@@ -46,16 +46,22 @@ class ThreadClerk:
     def __init__(self, ledger: Ledger, wake: int, contact: LedgerContact) -> None:
         self._ledger, self._wake, self._contact = ledger, wake, contact
         self._calls: queue.SimpleQueue = queue.SimpleQueue()
-        self._answers: deque[tuple[Callable[[Any], None], object]] = deque()
+        self._answers: deque[object] = deque()
+        self._waiting: deque[Callable[[Any], None]] = deque()  # for each call not yet delivered, who wants its answer
         threading.Thread(target=self._work, daemon=True).start()
 
     def ask(self, method: str, *args: object, then: Callable[[Any], None], by: float = math.inf) -> None:
         """`then` is called on the node's own thread, with the result or with the LedgerUnavailable."""
-        self._calls.put((method, args, then, by))
+        self._waiting.append(then)
+        self._calls.put((method, args, by))
+
+    def disown(self) -> None:
+        """The calls asked for so far are still made, but nobody is told their answers."""
+        self._waiting = deque([lambda answer: None] * len(self._waiting))
 
     def _work(self) -> None:
         while True:
-            method, args, then, by = self._calls.get()
+            method, args, by = self._calls.get()
             try:
                 if time.monotonic() > by:
                     raise LedgerUnavailable(f"{method} was held up for too long to be sent")
@@ -63,12 +69,12 @@ class ThreadClerk:
                 self._contact.answered_at = time.monotonic()
             except Exception as error:
                 answer, self._contact.failed_at = error, time.monotonic()
-            self._answers.append((then, answer))
+            self._answers.append(answer)
             os.eventfd_write(self._wake, 1)
 
     def deliver(self) -> None:
         while self._answers:
-            then, answer = self._answers.popleft()
+            then, answer = self._waiting.popleft(), self._answers.popleft()
             if isinstance(answer, LedgerUnavailable):
                 log.warning("ledger unavailable", reason=str(answer))
             elif isinstance(answer, Exception):
@@ -84,6 +90,7 @@ class Node:
         self._ledger, self._wake = Ledger(config), os.eventfd(0, os.EFD_NONBLOCK)
         self._clerks: list[ThreadClerk] = []
         self._registrar, self._members_at = self.clerk(), 0.0
+        self._served = False
         self._poller = zmq.Poller()
         self._poller.register(self.mailbox.inbox, zmq.POLLIN)
         self._poller.register(self._wake, zmq.POLLIN)
@@ -108,7 +115,9 @@ class Node:
         """
         counters["started_at"] = int(time.time() * 1000)
         self.mailbox.counters = counters
-        gc.freeze()  # or each full collection would walk the topology's millions of objects
+        if not self._served:
+            gc.freeze()  # or each full collection would walk the topology's millions of objects
+        self._served = True
         log.info("started", node=self.mailbox.label)
         due = 0.0
         while self.running:

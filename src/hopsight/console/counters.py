@@ -4,7 +4,7 @@ _EVERY_NODE = {
     "wakeups": "Turns of its main loop.",
     "callers_refused": "Connections to the mailbox without the cluster's key.",
     "letters_dropped": "Messages to another node that were dropped because its queue was full.",
-    "letters_stale": "Messages that came too late to be believed.",
+    "letters_stale": "Messages that came too late, twice or out of order, and were not believed.",
     "letters_from_another_topology": "Messages from a node with a different topology file.",
     "letters_malformed": "Messages from a node of the cluster that could not be read.",
 }
@@ -14,6 +14,7 @@ COUNTERS = {
         "probes_sent": "Probes sent.",
         "sends_failed": "Sends that the kernel refused.",
         "batches_refused": "Batches not sent because the ledger did not take their intent.",
+        "epochs_fenced": "Times that it lost its epoch, as to another process with its name, and took a new one.",
         "rounds_cut_short": "Rounds of probes whose deadline passed while they were being sent.",
         "replies": "Replies matched to a probe.",
         "replies_discarded": "Packets at the reply port that matched no probe in flight.",
@@ -43,7 +44,18 @@ COUNTERS = {
         "batches_orphaned": "Batches sealed as insufficient evidence because nobody reported on them.",
         **_EVERY_NODE,
     },
-    "localizer": {"trails": "Marked bursts weighed as evidence.", **_EVERY_NODE},
+    "localizer": {
+        "trails": "Marked bursts weighed as evidence.",
+        "inference_errors": "Errors after which it dropped its evidence and started afresh.",
+        "alerts_written": "Alert events that it made durable.",
+        "alerts_forestalled": "Alert events that the ledger refused: another came first, or maintenance had begun.",
+        "alerts_unconfirmed": "Alert events that the ledger did not confirm in time.",
+        "alerts_held_ledger_not_read": "Tries at an alert event while it had no fresh reading of the ledger.",
+        "alerts_held_already_writing": "Tries at an alert event while the switch's last was being written.",
+        "alerts_held_in_maintenance": "Tries at an alert for a switch in maintenance.",
+        "alerts_held_not_open": "Tries to update or resolve an alert that was no longer open.",
+        **_EVERY_NODE,
+    },
 }
 
 # These go down as well as up.

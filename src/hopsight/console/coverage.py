@@ -82,10 +82,17 @@ class Picture:
             ready=not self.blind and not waiting_for,
             blind=self.blind,
             waiting_for=[Reason.blind.sentence] if self.blind else waiting_for,
-            troubles=troubles,
+            troubles=troubles + self._inference_errors(),
             coverage=self._counts(),
             nodes=self._view.nodes,
         )
+
+    def _inference_errors(self) -> list[str]:
+        return [
+            f"{node} has dropped its evidence after an error ({errors:.0f} so far); its log has the cause"
+            for node, counters in self._view.nodes.items()
+            if (errors := counters.get("inference_errors"))
+        ]
 
     def reason_counts(self) -> dict[Reason, int]:
         return dict(zip(Reason, np.bincount(self.reasons, minlength=len(Reason)).tolist(), strict=True))

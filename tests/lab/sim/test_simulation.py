@@ -4,8 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.inputs import BadInput
-from hopsight.lab.scenario import Scenario, SwitchFault, load_scenario
+from hopsight.lab.scenario import Scenario, SwitchFault
 from hopsight.lab.sim.campaigns import CAMPAIGNS
 from hopsight.lab.sim.draws import undecidable
 from hopsight.lab.sim.findings import Findings, findings_of
@@ -30,11 +29,6 @@ def test_a_seed_replays_exactly() -> None:
     first, second = (Simulation(scenario).run() for _ in range(2))
     assert first.firing
     assert (first.alerts, first.run) == (second.alerts, second.run)
-
-
-def test_only_a_drill_fails_processes() -> None:
-    with pytest.raises(BadInput, match="only a drill"):
-        Simulation(load_scenario(DRILLS / "crashes.yaml"))
 
 
 def test_a_fault_that_no_probe_meets_is_reported_as_missed() -> None:

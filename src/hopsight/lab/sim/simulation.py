@@ -48,11 +48,12 @@ class Simulation:
         self._network = Network(scenario, fabric, origin=BOOT)
         self.ledger = MemoryLedger(self._agenda, lambda at, seal: sealed(at - ZERO, seal))
         self.noticed: set[tuple[str, str]] = set()  # the kind and switch of each notice so far
+        self._has_failures = any(isinstance(event, ProcessFailure) for event in scenario.events)
         self._failures = Failures(self._agenda, scenario.cluster, scenario.seed, self._start)
         self._ports = Ports(self._agenda, self._network, self._failures.links.is_open)
         for machine in (*self._network.probers, *self._network.analyzers):
             self._start(machine)
-        if any(isinstance(event, ProcessFailure) for event in scenario.events):
+        if self._has_failures:
             self._failures.steer_copies(self._network, self._ports.take_in)
         self._plan_events()
 
@@ -62,7 +63,8 @@ class Simulation:
 
         def process(role: str) -> SimulatedNode:
             node = SimulatedNode(agenda, failures.roster, role, name, failures.links)
-            SimulatedClerk(agenda, self.ledger, node, failures.links.random, failures.quorum).keep_in_touch()
+            if self._has_failures:
+                SimulatedClerk(agenda, self.ledger, node, failures.links.random, failures.quorum).keep_in_touch()
             return node
 
         def clerk(node: SimulatedNode) -> SimulatedClerk:
@@ -107,8 +109,7 @@ class Simulation:
         return self._record(np.concatenate(truth), readings)
 
     def _length_s(self) -> float:
-        failures = any(isinstance(event, ProcessFailure) for event in self.scenario.events)
-        return length_s(self.scenario) if failures else self.scenario.duration + READ_AFTER_END_S
+        return length_s(self.scenario) if self._has_failures else self.scenario.duration + READ_AFTER_END_S
 
     def _record(self, truth: np.ndarray, readings: list[Reading]) -> Record:
         scenario, network, layout = self.scenario, self._network, Layout(self.scenario.fabric)
