@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 import yaml
 
-from hopsight.cli.queries import LOCAL_CONFIG
+from hopsight.cli.queries import LOCAL_CONFIG, connect
 from hopsight.inputs import BadInput, blaming
 
 if TYPE_CHECKING:
@@ -58,12 +58,22 @@ def inject(
     switch_down switch=leaf-0-1
     host_stall rack=tor-1-2 'delay_ms=[200, 6000]'
     mirror_off switch=tor-0-3
+    link_down switch=leaf-0-0 peer=spine-0-1
+    host_off 'rack=tor-*' share=0.02
+    congestion switch=tor-1-0 direction=down rate=0.01
     """
+    from hopsight.lab.conditions import PlannedWork
     from hopsight.lab.scenario import ProcessFailure, parse_event
+    from hopsight.records import MAINTENANCE_S
 
     event = parse_event({"at": 0, "for": seconds, "kind": kind} | dict(map(_field, fields)), "event")
     if isinstance(event, ProcessFailure):
         raise BadInput(f"event: kind: only a drill carries out `{kind}`")
+    if isinstance(event, PlannedWork):
+        with connect(None, folder / LOCAL_CONFIG.name) as client:
+            client.start_maintenance(event.switch, by="lab", for_s=seconds or MAINTENANCE_S)
+        print(f"{event.switch} is in maintenance; `hopsight maintenance end` ends it")
+        return
     with _lab(folder) as lab:
         print(f"event {lab.inject(event)} has begun")
 
@@ -81,7 +91,9 @@ def events(folder: Folder = LOCAL_LAB) -> None:
     """List the events that are under way."""
     with _lab(folder) as lab:
         for index, fields in lab.active().items():
-            shown = (f"{name}={value}" for name, value in fields.items() if name not in ("at", "kind") and value)
+            shown = (
+                f"{name}={value}" for name, value in fields.items() if name not in ("at", "kind") and value is not None
+            )
             print(index, fields["kind"], *shown)
 
 

@@ -13,7 +13,7 @@ import yaml
 from hopsight.config import load_config
 from hopsight.console.client import ApiUnavailable, Client
 from hopsight.lab.lockdown import Lockdown
-from hopsight.lab.network.clos import topology_of
+from hopsight.lab.network.clos import topology_as_told
 from hopsight.lab.network.control import Lab
 from hopsight.lab.ports import Ports
 from hopsight.lab.relay import Relay
@@ -128,7 +128,7 @@ class Cluster:
 
     def _write_files(self, controls: bool) -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
-        (self.folder / TOPOLOGY).write_text(topology_of(self.scenario).model_dump_json())
+        (self.folder / TOPOLOGY).write_text(topology_as_told(self.scenario).model_dump_json())
         (self.folder / SECRET).touch(mode=0o600)
         (self.folder / SECRET).write_text(secrets.token_hex(32))
         config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET}

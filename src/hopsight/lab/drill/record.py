@@ -26,6 +26,7 @@ class Fate(IntEnum):
     switch_dropped = 3
     corrupted_dropped = 4
     corrupted_answered = 5
+    prober_dropped = 6
 
 
 class Leg(IntEnum):
@@ -65,7 +66,7 @@ class Wire:
     @cached_property
     def harmed(self) -> np.ndarray:
         """Dropped or corrupted by a switch."""
-        return self.fate >= Fate.switch_dropped
+        return (self.fate >= Fate.switch_dropped) & (self.fate != Fate.prober_dropped)
 
 
 @dataclass

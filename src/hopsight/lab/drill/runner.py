@@ -16,9 +16,11 @@ import yaml
 
 from hopsight.inputs import BadInput
 from hopsight.lab.cluster import Cluster
+from hopsight.lab.conditions import PlannedWork
 from hopsight.lab.drill import files
 from hopsight.lab.drill.checks.limits import OUTCOME_S, RECOVERY_S
 from hopsight.lab.drill.failures import Failures
+from hopsight.lab.drill.planned_work import work_on
 from hopsight.lab.drill.reading import read_rows
 from hopsight.lab.drill.record import Run
 from hopsight.lab.drill.watchers import Watchers, read_again
@@ -109,6 +111,10 @@ class _Drill:
         event, lab = self._scenario.events[index], self._cluster.lab
         ends_at = event.ends_at(self._scenario.duration)
         self._sleep_until(event.at)
+        if isinstance(event, PlannedWork):
+            with self._cluster.new_client() as client:
+                started_at, ended_at = work_on(client, event.switch, lambda: self._sleep_until(ends_at))
+            return {"index": index, "started_at": started_at, "ended_at": ended_at}
         if not isinstance(event, ProcessFailure):
             lab.begin(index)
             self._sleep_until(ends_at)

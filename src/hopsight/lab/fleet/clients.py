@@ -1,5 +1,6 @@
 """The drill's clients, on a machine whose clock stays true."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -7,12 +8,21 @@ from tempfile import TemporaryDirectory
 
 from hopsight.console.client import ApiUnavailable, Client
 from hopsight.lab.cluster import NotReady
+from hopsight.lab.conditions import PlannedWork
+from hopsight.lab.drill.planned_work import work_on
 from hopsight.lab.drill.watchers import Watchers, read_again
 from hopsight.lab.fleet.plan import READ_AGAIN_S, DrillClock, FleetPlan
 
 
 def watch(plan: FleetPlan, out: Path) -> None:
     """Writes both readings. Raises NotReady if the cluster is not ready by second 0."""
+
+    def operate(work: PlannedWork) -> None:
+        clock.sleep_until(work.at)
+        with new_client() as operator:
+            work_on(operator, work.switch, lambda: clock.sleep_until(work.ends_at(plan.scenario.duration)))
+
+    works = [event for event in plan.scenario.events if isinstance(event, PlannedWork)]
     clock, sample = DrillClock(plan.zero), plan.scenario.record.sample
     with TemporaryDirectory() as folder:
         new_client = partial(Client.of, plan.write_config(Path(folder), plan.api), plan.token)
@@ -25,6 +35,8 @@ def watch(plan: FleetPlan, out: Path) -> None:
                 missing = client.status().waiting_for
             if missing:
                 raise NotReady(f"not ready at second 0, waiting for: {'; '.join(missing)}")
+            with ThreadPoolExecutor(len(works) + 1) as pool:
+                list(pool.map(operate, works))
             clock.sleep_until(plan.first_reading_ends_at)
         clock.sleep_until(plan.first_reading_ends_at + READ_AGAIN_S)
         read_again(client, out, sample)

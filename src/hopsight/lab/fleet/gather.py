@@ -77,7 +77,7 @@ def _write_events(plan: FleetPlan, parts: list[Part], outages: list[Outage], out
 
 
 def _joined(reports: list[dict[str, Any]]) -> dict[str, Any]:
-    rules: dict[str, Callable[..., float]] = {"started_at": min, "ended_at": max, "matched": sum}
+    rules: dict[str, Callable[..., float]] = {"started_at": min, "ended_at": max, "matched": sum, "overtaken": sum}
     return reports[0] | {name: rule(r[name] for r in reports) for name, rule in rules.items() if name in reports[0]}
 
 

@@ -18,7 +18,7 @@ from hopsight.lab.cluster import CONFIG, TOPOLOGY, NotReady
 from hopsight.lab.drill import files
 from hopsight.lab.drill.runner import TICK_S
 from hopsight.lab.fleet.plan import KILL_ALL_S, START_ALL_S, DrillClock, FleetPlan
-from hopsight.lab.network.clos import topology_of
+from hopsight.lab.network.clos import topology_as_told
 from hopsight.lab.network.control import Lab, Recording
 from hopsight.lab.scenario import ProcessFailure
 from hopsight.supervisor import Supervisor, cpu_seconds, peak_rss_mb
@@ -54,7 +54,7 @@ class Machine:
         self._plan, self._out, self._own = plan, out, plan.nodes_on(address)
         self._clock, self._part = DrillClock(plan.zero), Part(address=address)
         config = plan.write_config(state, address)
-        (state / TOPOLOGY).write_text(topology_of(plan.scenario).model_dump_json())
+        (state / TOPOLOGY).write_text(topology_as_told(plan.scenario).model_dump_json())
         self._nodes = Supervisor(state / CONFIG, out / files.LOGS)
         config.probers = {name: prober for name, prober in config.probers.items() if name in self._own}
         config.analyzers = {name: analyzer for name, analyzer in config.analyzers.items() if name in self._own}

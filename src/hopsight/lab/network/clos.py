@@ -1,9 +1,10 @@
-"""The topology file of a scenario's fabric: all that the system is told about the lab."""
+"""The topology file of a scenario's fabric, and that file as the system is given it."""
 
 import fnmatch
 import random
 import socket
 
+from hopsight.inputs import BadInput
 from hopsight.lab.scenario import Scenario, Shape
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 
@@ -37,6 +38,18 @@ def topology_of(scenario: Scenario) -> TopologyFile:
         )
     hosts = {host: nics for rack in racks.values() for host, nics in rack.items()}
     return TopologyFile(switches=switches, hosts=hosts, probers=probers)
+
+
+def topology_as_told(scenario: Scenario) -> TopologyFile:
+    """The true topology, but for the scenario's `topology_mistakes`. A host keeps its addresses."""
+    told = topology_of(scenario)
+    for index, mistake in enumerate(scenario.topology_mistakes):
+        swapped = {mistake.name: mistake.other, mistake.other: mistake.name}
+        if missing := swapped.keys() - told.hosts.keys():
+            raise BadInput(f"topology_mistakes.{index}: its rack is too small to have {min(missing)}")
+        for switch in told.switches:
+            switch.ports = [swapped.get(peer, peer) for peer in switch.ports]
+    return told
 
 
 def mac_of(address: int) -> int:

@@ -21,7 +21,8 @@ class EventReport:
     index: int
     started_at: float
     ended_at: float
-    matched: int  # packets that a switch fault could have hit
+    matched: int  # packets that a fault, a full queue or a prober's NIC could have hit
+    overtaken: int  # probes that it corrupted, and that then met another fate
 
 
 @dataclass(frozen=True)
@@ -41,7 +42,7 @@ class Counters:
 
     probes_sent: int
     copies_sent: int
-    malformed: int  # packets from a prober that were no probe
+    malformed: int  # packets from a prober that were no probe, or too long for a link
     undeliverable: int  # no route, TTL run out or a bad header checksum
     overflows: int  # trains that a full gateway socket dropped; they never entered the fabric
     out_of_memory: int  # copies and replies that there was no room to hold
@@ -96,7 +97,7 @@ class LabClient:
 
 
 class Lab(LabClient):
-    """The lab's processes, which end when this one does. `config.topology` must hold `topology_of(scenario)`.
+    """The lab's processes, which end when this one does. Its fabric is the scenario's, whatever the system is told.
 
     It serves only the probers and analyzers that `config` has, so other machines can run the rest of it.
     """

@@ -17,13 +17,14 @@ import numpy as np
 from hopsight.config import Config
 from hopsight.inputs import BadInput
 from hopsight.lab.network.anycast import CHECK_EVERY_S, HealthCheck
+from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.control import EventReport, Recording
 from hopsight.lab.network.dataplane.tables import TRUTH
 from hopsight.lab.network.model import Network
 from hopsight.lab.network.worker import fork_worker
 from hopsight.lab.scenario import Event, ProcessFailure, Scenario, parse_event
 from hopsight.lab_socket import LabError
-from hopsight.topology.load import load_fabric
+from hopsight.topology.load import build_fabric
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 
 NICS_PER_WORKER = 12_500  # at the rates that the promise needs, these keep one core about half busy
@@ -36,13 +37,13 @@ class Director:
     """The methods from `begin` to `write_wire` are `LabClient`'s verbs, and any thread may call them."""
 
     def __init__(self, scenario: Scenario, config: Config, folder: Path, workers_per_prober: int | None) -> None:
-        fabric = load_fabric(config.topology)
+        fabric = build_fabric(topology_of(scenario))
         probers = [name for name in fabric.prober_names if name in config.probers]
         nics_each = len(fabric.nic_host) / len(fabric.prober_names)
         spare = min(SPARE_WORKERS, len(os.sched_getaffinity(0)) // (2 * len(probers)))
         each = workers_per_prober or max(spare, math.ceil(nics_each / NICS_PER_WORKER))
         self._scenario, self._nics = scenario, len(fabric.nic_host)
-        self._network = Network(scenario, fabric, config.probing.dscp, time.monotonic(), each * len(probers))
+        self._network = Network(scenario, fabric, config.probing.marks, time.monotonic(), each * len(probers))
         for elsewhere in set(scenario.cluster.names()) - {*config.probers, *config.analyzers}:
             self._network.set_cut(elsewhere, True)
         self._network.steer(config.analyzers)
@@ -95,9 +96,11 @@ class Director:
 
     def end(self, index: int) -> dict[str, Any]:
         with self._lock:
-            self._network.events.end(index)
+            events = self._network.events
+            events.end(index)
             self._ends_at.pop(index, None)
-            report = EventReport(index, self._started_at.pop(index), self._unix(), self._network.events.matched(index))
+            times = self._started_at.pop(index), self._unix()
+            report = EventReport(index, *times, events.matched(index), events.overtaken(index))
         return dataclasses.asdict(report)
 
     def active(self) -> dict[int, dict[str, Any]]:

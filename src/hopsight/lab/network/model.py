@@ -8,7 +8,6 @@ from typing import Any
 import numba
 import numpy as np
 
-from hopsight.config import Probing
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.control import Counters
 from hopsight.lab.network.dataplane import loops
@@ -22,8 +21,6 @@ from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import build_fabric
 from hopsight.wire.trains import TRAIN, Packets, pack
 
-DEFAULT_DSCP = Probing.model_fields["dscp"].default
-
 
 class Network:
     """`fabric` is built from `topology_of(scenario)`. Time is in seconds, starts at `origin` and never goes back.
@@ -33,13 +30,13 @@ class Network:
     """
 
     def __init__(
-        self, scenario: Scenario, fabric: Fabric, dscp: int = DEFAULT_DSCP, origin: float = 0.0, workers: int = 1
+        self, scenario: Scenario, fabric: Fabric, marks: list[int] | None = None, origin: float = 0.0, workers: int = 1
     ) -> None:
         self.probers = fabric.prober_names
         self.analyzers = [f"analyzer-{number}" for number in range(scenario.cluster.analyzers)]
         self.next_due_at = math.inf  # `due` has nothing before this, unless packets are carried or garbage begins
         self.copy_gap_s, self._copies_at = 0.0, -math.inf  # copies leave no more often than this
-        self._workers = build_tables(scenario, fabric, dscp, origin, workers)
+        self._workers = build_tables(scenario, fabric, marks or scenario.system_probing.marks, origin, workers)
         self.events = Events(scenario, fabric, self._workers)
         self.recorder = Recorder(fabric, self._workers)
         self._number = {name: number for number, name in enumerate([*self.probers, *self.analyzers])}
@@ -74,12 +71,13 @@ class Network:
             self.next_due_at = min(self.next_due_at, now + PERIOD_S)
 
     def _released(self, now: float) -> Iterator[tuple[str, Packets]]:
-        self._release_replies(self._tables, now)
+        queued_until = self._release_replies(self._tables, now)
         yield from _empty(self._tables.to_probers, self.probers)
         self.next_due_at = self._copies_at
         while self.next_due_at <= now:
             self.next_due_at, self._copies_at = self._release_copies(self._tables, now), now + self.copy_gap_s
             yield from _empty(self._tables.to_analyzers, self.analyzers)
+        self.next_due_at = min(self.next_due_at, queued_until)
 
     def steer(self, analyzers: Collection[str]) -> None:
         """Leads the anycast address to these analyzers alone. A switch moves only if its own has gone or come back."""

@@ -11,7 +11,15 @@ import pyarrow.parquet as pq
 from hopsight.lab.network.dataplane.tables import NONE, TRUTH, Tables
 from hopsight.topology.fabric import Fabric
 
-FATES = ["answered", "late", "host_dropped", "switch_dropped", "corrupted_dropped", "corrupted_answered"]
+FATES = [
+    "answered",
+    "late",
+    "host_dropped",
+    "switch_dropped",
+    "corrupted_dropped",
+    "corrupted_answered",
+    "prober_dropped",
+]
 LEGS = ["probe", "reply"]
 
 

@@ -21,7 +21,7 @@ LIVE_EVENTS = 4096
 CHRONIC_SHARE, CHRONIC_FACTOR = 0.05, 10  # these few hosts are stalled this many times more than the average
 FRESH_ROWS = 8192  # more than DISPATCH_EVERY and the copies of the longest journey together
 # Limits, not sizes: only the part that is used takes memory.
-HEAP_BYTES, WAITING_COPIES, WAITING_REPLIES = 1 << 30, 1 << 23, 1 << 24
+HEAP_BYTES, WAITING_COPIES, WAITING_REPLIES, QUEUED_PACKETS = 1 << 30, 1 << 23, 1 << 24, 1 << 18
 REPLY_BYTES, REPLY_TRAINS, TRUTH_ROWS = 1 << 28, 1 << 21, 1 << 19
 COPY_BYTES = 1 << 19  # a size: what leaves in one go should still be in the cache when the kernel reads it
 
@@ -35,7 +35,7 @@ def zeros(count: int, dtype: npt.DTypeLike, shared: bool = False) -> np.ndarray:
     return np.frombuffer(memory, dtype)
 
 
-def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, workers: int) -> list[t.Tables]:
+def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: float, workers: int) -> list[t.Tables]:
     """One set for each worker. They are meant for forked processes, each of which then owns the unshared arrays."""
     chance = np.random.default_rng(scenario.seed)
     nodes = _nodes(scenario, fabric, chance)
@@ -46,7 +46,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
     events = len(scenario.events) + LIVE_EVENTS
     most_leaving = COPY_BYTES // 64
     common = {
-        "settings": _settings(scenario, fabric, dscp),
+        "settings": _settings(scenario, fabric, marks),
         "nodes": nodes,
         "node_at": node_at,
         "links": _links(fabric, nodes),
@@ -55,6 +55,10 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
         "delays": _delays(*scenario.noise.mirror_delay_ms),
         "events": zeros(events, t.EVENT, shared=True),
         "node_events": zeros(len(nodes) * t.EVENTS_PER_NODE, np.int32, shared=True),
+        "buckets": zeros(len(nodes) * t.EVENTS_PER_NODE, t.TOKEN_BUCKET, shared=True),
+        "loss_shares": _loss_shares(scenario, len(fabric)),
+        "search": np.zeros(2 * t.TIERS, t.SEARCH_STEP),
+        "wire_free_at": np.zeros(len(fabric.prober_names)),
         "lane": zeros(1, t.LANE),
         "frame": zeros(t.MAX_PACKET_BYTES + 64, np.uint8),
         "probe": zeros(1, t.TRUTH),
@@ -64,6 +68,9 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
         "heap_free": zeros(t.MAX_PACKET_BYTES // BLOCK_BYTES + 2, np.int64),
         "held_probes": zeros(WAITING_REPLIES, t.TRUTH),
         "held_resets": zeros(WAITING_REPLIES * RESET_BYTES, np.uint8),
+        "held_wire_times": zeros(WAITING_REPLIES, np.float64),
+        "queued": zeros(QUEUED_PACKETS, t.QUEUED),
+        "queued_bytes": zeros(QUEUED_PACKETS * t.MAX_PACKET_BYTES, np.uint8),
         "copies": zeros(WAITING_COPIES, t.COPY),
         "fresh_copies": zeros(FRESH_ROWS, t.COPY),
         "fresh": zeros(FRESH_ROWS, t.FRESH),
@@ -80,6 +87,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, dscp: int, origin: float, w
             **common,
             tally=zeros(1, t.TALLY, shared=True),
             matched=zeros(events, np.int64, shared=True),
+            overtaken=zeros(events, np.int64, shared=True),
             truth=zeros(TRUTH_ROWS, t.TRUTH, shared=True),
             current=_one(t.CURRENT, dice=chance.integers(1 << 62)),
             reply_wheel=reply_wheel,
@@ -99,7 +107,7 @@ def _one(dtype: np.dtype, shared: bool = False, **fields: object) -> np.ndarray:
     return row
 
 
-def _settings(scenario: Scenario, fabric: Fabric, dscp: int) -> np.ndarray:
+def _settings(scenario: Scenario, fabric: Fabric, marks: list[int]) -> np.ndarray:
     shape, noise = scenario.fabric, scenario.noise
     return _one(
         t.SETTINGS,
@@ -112,13 +120,20 @@ def _settings(scenario: Scenario, fabric: Fabric, dscp: int) -> np.ndarray:
         first_tor=fabric.first_tor,
         first_nic=len(fabric),
         first_prober=len(fabric) + len(fabric.nic_address),
-        dscp=dscp,
-        loss=noise.mean_loss,
+        marks=np.uint64(sum(1 << mark for mark in set(marks))).view(np.int64),
+        loss=noise.loss_range[1],
         mirror_loss=noise.mirror_loss,
         mirror_duplicate=noise.mirror_duplicate,
         sample=scenario.record.sample,
         record_from=math.inf,
         record_until=math.inf,
+    )
+
+
+def _loss_shares(scenario: Scenario, switches: int) -> np.ndarray:
+    low, high = scenario.noise.loss_range
+    return ((low / high if high else 1) ** np.random.default_rng([scenario.seed, 0, 2]).random(switches)).astype(
+        np.float32
     )
 
 
@@ -151,15 +166,26 @@ def _nodes(scenario: Scenario, fabric: Fabric, chance: np.random.Generator) -> n
     return nodes
 
 
-def _links(fabric: Fabric, nodes: np.ndarray) -> np.ndarray:
-    """Each switch's ports, reordered so that `link_to` finds one from the neighbour alone."""
-    owner = np.repeat(np.arange(len(fabric)), np.diff(fabric.port_start))
+def port_ends(fabric: Fabric) -> tuple[np.ndarray, np.ndarray]:
+    """For each of the fabric's ports, its switch and the node at its far end."""
     first_of_kind = np.zeros(3, np.int64)
     first_of_kind[[TO_NIC, TO_PROBER]] = len(fabric), len(fabric) + len(fabric.nic_address)
-    here, there = nodes[owner], nodes[first_of_kind[fabric.port_kind] + fabric.port_peer]
+    owner = np.repeat(np.arange(len(fabric)), np.diff(fabric.port_start))
+    return owner, first_of_kind[fabric.port_kind] + fabric.port_peer
+
+
+def link_rows(nodes: np.ndarray, switches: np.ndarray, neighbours: np.ndarray) -> np.ndarray:
+    """As `link_to`, for many at once."""
+    here, there = nodes[switches], nodes[neighbours]
     place = np.where(there["tier"] < here["tier"], there["place_above"], here["uplinks"] + there["place_below"])
-    links, rows = np.zeros(len(owner), t.LINK), here["first_link"] + place
-    links["port"][rows], links["chip"][rows] = np.arange(len(owner)) - here["first_link"], fabric.port_chip
+    return here["first_link"].astype(np.int64) + place
+
+
+def _links(fabric: Fabric, nodes: np.ndarray) -> np.ndarray:
+    """Each switch's ports, reordered so that `link_to` finds one from the neighbour alone."""
+    owner, peer = port_ends(fabric)
+    links, rows = zeros(len(owner), t.LINK, shared=True), link_rows(nodes, owner, peer)
+    links["port"][rows], links["chip"][rows] = np.arange(len(owner)) - fabric.port_start[owner], fabric.port_chip
     return links
 
 

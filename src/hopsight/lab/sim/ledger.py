@@ -11,6 +11,7 @@ class MemoryLedger:
 
     def __init__(self, agenda: Agenda, sealed: Callable[[float, Seal], None]) -> None:
         self._agenda, self._sealed = agenda, sealed
+        self.works: list[Maintenance] = []  # under way
         self._epochs: dict[str, int] = {}
         self._fences: dict[int, int] = {}  # for each epoch that stands, its last batch
         self._open: dict[int, Intent] = {}
@@ -45,6 +46,8 @@ class MemoryLedger:
 
     def append_alert(self, event: AlertEvent) -> bool:
         last = self._latest.get(event.switch)
+        if event.state == "firing" and event != last and any(work.switch == event.switch for work in self.works):
+            return False
         if follows := event.seq == (last.seq if last else 0) + 1:
             self._latest[event.switch] = event
             self.alerts.append((self._agenda.now, event))
@@ -54,7 +57,7 @@ class MemoryLedger:
         return dict(self._latest)
 
     def maintenance(self) -> list[Maintenance]:
-        return []
+        return list(self.works)
 
     def members(self) -> dict[str, str]:
         return {}

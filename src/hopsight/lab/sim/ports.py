@@ -34,7 +34,7 @@ class Ports:
             self._emptied_at = now
             for receiver, packets in self._network.due(now):
                 if self._is_open(LAB, receiver):
-                    self._waiting[receiver].append(Packets(*_keep(*packets, now)))
+                    self._waiting[receiver].append(Packets(*_keep(*packets)))
 
     def open(self, node: str) -> None:
         """A new process has new sockets."""
@@ -62,8 +62,9 @@ class SimulatedWire:
 
 
 @kernel
-def _keep(data, trains, now):
-    """A copy of the trains' bytes alone, since the network uses its buffer again."""
+def _keep(data, trains):
+    """A copy of the trains' bytes alone, since the network uses its buffer again. Like a kernel's stamp,
+    `arrived_at` stays the time at which a train came, and is not that at which it is read."""
     total = 0
     for train in trains:
         total += train["size"] * train["count"]
@@ -71,5 +72,5 @@ def _keep(data, trains, now):
     for train in moved:
         length = train["size"] * train["count"]
         copy_bytes(kept, at, data, train["offset"], length)
-        train["offset"], train["arrived_at"], at = at, now, at + length
+        train["offset"], at = at, at + length
     return kept, moved

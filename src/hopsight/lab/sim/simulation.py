@@ -11,11 +11,12 @@ import numpy as np
 from hopsight.analyzer.analyzer import Analyzer
 from hopsight.config import Promise
 from hopsight.console import coverage as console
+from hopsight.lab.conditions import PlannedWork
 from hopsight.lab.drill.checks.coverage import READ_AFTER_END_S
 from hopsight.lab.drill.layout import Layout
 from hopsight.lab.drill.record import NULL, Alert, Episode, Reading, Record, Run, SeenOutcomes, Wire
 from hopsight.lab.drill.runner import length_s
-from hopsight.lab.network.clos import topology_of
+from hopsight.lab.network.clos import topology_as_told, topology_of
 from hopsight.lab.network.model import Network
 from hopsight.lab.scenario import ProcessFailure, Scenario
 from hopsight.lab.sim.agenda import Agenda
@@ -26,7 +27,7 @@ from hopsight.lab.sim.ports import Ports, SimulatedWire
 from hopsight.localizer.localizer import Localizer
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER
 from hopsight.prober.prober import Prober
-from hopsight.records import Seal
+from hopsight.records import Maintenance, Seal
 from hopsight.site import Site
 from hopsight.topology.load import build_fabric
 
@@ -43,7 +44,8 @@ class Simulation:
         self.scenario = scenario = scenario.model_copy(deep=True)
         scenario.record.sample = SAMPLE
         fabric, secret = build_fabric(topology_of(scenario)), f"seed {scenario.seed}".encode()
-        self.site = Site.of(fabric, Promise(), scenario.system_probing, secret)
+        told = build_fabric(topology_as_told(scenario)) if scenario.topology_mistakes else fabric
+        self.site = Site.of(told, Promise(), scenario.system_probing, secret)
         self._agenda, self._random = Agenda(BOOT), Random(scenario.seed)
         self._network = Network(scenario, fabric, origin=BOOT)
         self.ledger = MemoryLedger(self._agenda, lambda at, seal: sealed(at - ZERO, seal))
@@ -90,6 +92,10 @@ class Simulation:
                 self._agenda.at(ZERO + event.at, partial(self._failures.begin, index, event))
                 self._agenda.at(ZERO + event.ends_at(duration), partial(self._failures.end, index, event))
                 continue
+            if isinstance(event, PlannedWork):
+                work = Maintenance(switch=event.switch, by="drill", at=ZERO + event.at)
+                self._agenda.at(ZERO + event.at, partial(self.ledger.works.append, work))
+                self._agenda.at(ZERO + event.ends_at(duration), partial(self.ledger.works.remove, work))
             self._agenda.at(ZERO + event.at, partial(network.events.begin, index, event, ZERO + event.at))
             self._agenda.at(ZERO + event.ends_at(duration), partial(network.events.end, index))
         network.recorder.start(ZERO)

@@ -48,6 +48,13 @@ def between(net, low, high):
 
 
 @inner
+def is_in_burst(event, seed, at):
+    """Time is cut into spells, from a start that the seed sets. A share `rate` of them, at random, are bursts."""
+    spell = int(at * event.spells_per_s + fraction(seed))
+    return fraction(mix(later(seed & (NEVER - 1), spell))) < event.rate
+
+
+@inner
 def tries_until(net, chance):
     """One draw in place of one for each try, for things that hardly ever happen."""
     if chance <= 0:

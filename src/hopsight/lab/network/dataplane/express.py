@@ -1,13 +1,15 @@
 """The quick way for a train of unmarked probes: all of them through one stage, and then all through the next.
 
-It serves only those that meet nothing but healthy switches and a host that answers at once, and it leaves the rest
-untouched. `forwarding` is its reference: that takes any packet, and gives the same results for these.
+It serves only those that meet nothing but healthy switches, open links, queues with room and a host that answers at
+once, and it leaves the rest untouched. `forwarding` is its reference: that takes any packet, and gives the same
+results for these.
 The stages without a branch or a table become vector instructions.
 """
 
 import numpy as np
 
 from hopsight.jit import inner, signed
+from hopsight.lab.network.dataplane.conditions import is_full, is_mark, queue_of, wire_seconds
 from hopsight.lab.network.dataplane.headers import (
     DONT_FRAGMENT,
     FIRST_TTL,
@@ -26,13 +28,22 @@ from hopsight.lab.network.dataplane.headers import (
 )
 from hopsight.lab.network.dataplane.hosts import ACK, RESET_BYTES, RST, SYN, calm_ticks
 from hopsight.lab.network.dataplane.outbox import has_room, post
-from hopsight.lab.network.dataplane.routing import addressee, choose, is_only_way
-from hopsight.lab.network.dataplane.tables import ANSWERED, FIRST_ADDRESS, NONE
-from hopsight.lab.network.dataplane.truth import blame, is_recorded, is_sampled, keep
+from hopsight.lab.network.dataplane.routing import addressee, choose, is_only_way, link_to
+from hopsight.lab.network.dataplane.tables import (
+    EVENTS_PER_NODE,
+    FAULTY,
+    FIRST_ADDRESS,
+    LIMITS_DECAP,
+    NONE,
+    OFF,
+    PORT_EVENTS,
+    SPRAYS,
+    TIERS,
+)
+from hopsight.lab.network.dataplane.truth import is_recorded, is_sampled, keep, start_probe
 from hopsight.memory import expect
 from hopsight.wire.octets import copy_bytes, fold, get64, put64, word_sum
 
-TIERS = 4  # of switches between a prober and a host
 LOW = 0xFFFFFFFF
 READ_AHEAD_BYTES = 1024
 
@@ -57,7 +68,7 @@ def _read_words(lane, data, start, size, count):
 
 
 @inner
-def _check_headers(lane, size, count, source, mark, addresses):
+def _check_headers(lane, size, count, source, marks, addresses):
     """Notes the address of each sound, unmarked SYN from this prober. All others get one that no host has."""
     for packet in range(count):
         first, second, third = lane.words[0, packet], lane.words[1, packet], lane.words[2, packet]
@@ -65,7 +76,7 @@ def _check_headers(lane, size, count, source, mark, addresses):
         segment = _halves(third) + _halves(lane.words[3, packet]) + _halves(flags) + _halves(lane.words[5, packet])
         plain = (
             (first >> 32 & 0xFF00FFFF == 0x45000000 | size)
-            & (first >> 50 & 0x3F != mark)
+            & (marks >> (first >> 50 & 0x3F) & 1 == 0)
             & (second >> 56 & 0xFF > TIERS)
             & (second & 0x00FF0000FFFFFFFF == TCP << 48 | source)
             & (fold(_halves(first) + _halves(second) + target) == 0xFFFF)
@@ -102,7 +113,14 @@ def _find_hosts(lane, calm_hosts, count, now):
     tick = calm_ticks(now)
     for packet in range(count):
         host = calm_hosts[np.uint32(lane.places[packet])]
-        lane.places[packet], lane.clear[packet] = host.tor, tick < host.until
+        lane.places[packet], lane.last_links[packet], lane.clear[packet] = host.tor, host.link, tick < host.until
+
+
+@inner
+def _watch(lane, packet, watched, switch, link):
+    """Notes the port if its switch has events on any. Without a branch, it is written either way."""
+    lane.watched[packet, np.uint32(watched)] = signed(switch.switch) << 32 | link
+    return watched + (switch.traits & PORT_EVENTS != 0)
 
 
 @inner
@@ -119,8 +137,16 @@ def _follow_paths(lane, nodes, shape, count, prober):
         leaf_back = nodes[np.uint32(pod_leaves + plane_back)]
         spine_back = nodes[np.uint32(borders + plane_back * spines + choose(leaf_back, back, spines))]
         border_back = nodes[np.uint32(choose(spine_back, back, borders))]
-        going = border.events | spine.events | leaf.events | tor.events | tor.troubled_nics
-        lane.clear[packet] &= going | leaf_back.events | spine_back.events | border_back.events == 0
+        above = border.traits | spine.traits | leaf.traits | leaf_back.traits | spine_back.traits | border_back.traits
+        lane.clear[packet] &= (above | tor.traits) & (FAULTY | SPRAYS | OFF) == 0
+        watched = _watch(lane, packet, 0, tor, lane.last_links[packet])
+        watched = _watch(lane, packet, watched, tor, tor.first_link + plane_back)
+        if above & PORT_EVENTS:
+            for switch, below in ((border, spine), (spine, leaf), (leaf, tor)):
+                watched = _watch(lane, packet, watched, switch, switch.first_link + switch.uplinks + below.place_below)
+            for switch, upper in ((leaf_back, spine_back), (spine_back, border_back), (border_back, prober)):
+                watched = _watch(lane, packet, watched, switch, switch.first_link + upper.place_above)
+        lane.watched_counts[packet] = watched
 
 
 @inner
@@ -134,39 +160,73 @@ def _expect_others(net, data, start, size, count):
 
 
 @inner
-def _follow_layers(net, sender, data, start, size, count, layers):
-    """Each switch takes off a layer, and finds a neighbour's address on the next. The last one is the prober's."""
-    lane, mark, switches = net.lane[0], net.settings[0].dscp, net.settings[0].first_nic
-    for packet in range(count):
-        lane.places[packet], lane.clear[packet] = sender, True
+def _pass_port(net, switch, link, queue, wire_at, met):
+    """Adds the port's congestions to the first `met` of `lane.met`, and says how many that makes.
+    NONE if anything would happen to the packet there."""
+    port, slot = net.links[np.uint32(link)], 0
+    if port.shut_by or port.host_trouble:
+        return NONE
+    while port.congested >> slot:
+        index = net.node_events[np.uint32(switch * EVENTS_PER_NODE + slot)]
+        congestion = net.events[np.uint32(index)]
+        if port.congested >> slot & 1 and congestion.queues & queue:
+            if is_full(congestion, link, wire_at):
+                return NONE
+            net.lane[0].met[np.uint32(met)], met = index, met + 1
+        slot += 1
+    return met
+
+
+@inner
+def _pass_watched(net, packet, wire_at):
+    """As `_pass_port`, for the whole way to a host and back."""
+    lane, met = net.lane[0], 0
+    if not lane.clear[packet]:
+        return NONE
+    queue = queue_of(lane.words[0, packet] >> 50 & 0x3F)
+    for number in range(lane.watched_counts[packet]):
+        port = lane.watched[packet, number]
+        met = _pass_port(net, port >> 32, port & LOW, queue, wire_at, met)
+        if met == NONE:
+            break
+    return met
+
+
+@inner
+def _pass_layers(net, sender, data, start, size, layers, wire_at):
+    """As `_pass_port`, for a loopback probe. Each switch must take off a layer, and find a neighbour's address
+    on the next. The last one is the prober's."""
+    here, met, end, shape = sender, 0, start + size, net.settings[0]
     for layer in range(layers + 1):
-        for packet in range(count):
-            at, end = start + packet * size + layer * IP_BYTES, start + (packet + 1) * size
-            goal = addressee(net, data, at)
-            if layer < layers:
-                fits = protocol(data, at) == IP_IN_IP and 0 <= goal < switches and not net.nodes[goal].events
-            else:
-                fits = protocol(data, at) == TCP and goal == sender and payload_start(data, at) == at + RESET_BYTES
-            fits = fits and is_sound(data, at, end) and dscp(data, at) != mark and ttl(data, at) > 1
-            if fits and is_only_way(net, lane.places[packet], goal):
-                lane.places[packet] = goal
-            else:
-                lane.clear[packet] = False
+        at = start + layer * IP_BYTES
+        goal = addressee(net, data, at)
+        if layer < layers:
+            fits = protocol(data, at) == IP_IN_IP and 0 <= goal < shape.first_nic
+            fits = fits and not net.nodes[np.uint32(goal)].traits & (FAULTY | LIMITS_DECAP | OFF)
+        else:
+            fits = protocol(data, at) == TCP and goal == sender and payload_start(data, at) == at + RESET_BYTES
+        fits = fits and is_sound(data, at, end) and not is_mark(shape.marks, dscp(data, at)) and ttl(data, at) > 1
+        if not (fits and is_only_way(net, here, goal)):
+            return NONE
+        if net.nodes[np.uint32(here)].traits & PORT_EVENTS:
+            met = _pass_port(net, here, link_to(net, here, goal), queue_of(dscp(data, at)), wire_at, met)
+            if met == NONE:
+                break
+        here = goal
+    return met
 
 
 @inner
 def look_over(net, sender, data, start, size, count, now):
-    """Notes in `lane.clear` which packets have a clear way, if they have as many layers as the first. Says how many."""
+    """Says how many layers the first packet has. If none, notes in the lane each packet's way, and its reset."""
     lane, shape, prober, layers = net.lane[0], net.settings[0], net.nodes[sender], 0
     while (layers + 1) * IP_BYTES + SMALLEST_PROBE_BYTES <= size:
         if protocol(data, start + layers * IP_BYTES) != IP_IN_IP:
             break
         layers += 1
-    if layers:
-        _follow_layers(net, sender, data, start, size, count, layers)
-    else:
+    if not layers:
         _read_words(lane, data, start, size, count)
-        _check_headers(lane, size, count, signed(prober.address), shape.dscp, len(net.calm_hosts))
+        _check_headers(lane, size, count, signed(prober.address), shape.marks, len(net.calm_hosts))
         _make_resets(lane, size, count, signed(prober.address))
         _find_hosts(lane, net.calm_hosts, count, now)
         _follow_paths(lane, net.nodes, shape, count, prober)
@@ -175,16 +235,15 @@ def look_over(net, sender, data, start, size, count, now):
 
 
 @inner
-def _record(net, data, at, size, count, is_tour, sent_at):
+def _record(net, data, at, size, count, is_loopback, sent_at):
     """Adds answered probes to the ground truth. `at` is the first one's innermost header."""
     probe = net.probe[0]
-    probe.sent_at, probe.marked = sent_at, False
-    blame(net, ANSWERED, NONE, NONE)
+    start_probe(net, sent_at, False)
     for header in range(at, at + count * size, size):
         probe_id = get64(data, header + IP_BYTES + TCP_BYTES)
         if is_sampled(net, probe_id):
             probe.probe_id = probe_id
-            probe.nic = NONE if is_tour else addressee(net, data, header) - net.settings[0].first_nic
+            probe.nic = NONE if is_loopback else addressee(net, data, header) - net.settings[0].first_nic
             keep(net, probe)
     net.tally[0].recorded_fates += count
 
@@ -194,20 +253,30 @@ def bring_home(net, prober, data, start, size, layers, first, count, sent_at, no
     """Delivers packets from `first` on. Returns the first that is not clear, or that background loss will hit."""
     lane, current, outbox = net.lane[0], net.current[0], net.to_probers
     hops, home_size = (layers, size - layers * IP_BYTES) if layers else (2 * TIERS, RESET_BYTES)
-    most, innermost = min(count - first, (current.hops_until_loss - 1) // hops), start + layers * IP_BYTES
-    done, to = 0, outbox.used[0]
-    while done < most and lane.clear[np.uint32(first + done)]:
-        done += 1
-    if not done or not has_room(outbox, done * home_size):
+    sender, innermost, gap_s = net.settings[0].first_prober + prober, start + layers * IP_BYTES, wire_seconds(size)
+    most = min(count - first, (current.hops_until_loss - 1) // hops)
+    done, to, wire_at = 0, outbox.used[0], net.wire_free_at[prober]
+    if not has_room(outbox, most * home_size):
         return first
-    for packet in range(first, first + done):
+    for packet in range(first, first + most):
+        if layers:
+            met = _pass_layers(net, sender, data, start + packet * size, size, layers, wire_at)
+        else:
+            met = _pass_watched(net, np.uint32(packet), wire_at)
+        if met == NONE:
+            break
+        for number in range(met):
+            net.matched[np.uint32(lane.met[number])] += 1
         if layers:
             copy_bytes(outbox.data, to, data, innermost + packet * size, home_size)
             lower_ttl(outbox.data, to, 1)
         else:
             for word in range(RESET_BYTES // 8):
                 put64(outbox.data, to + 8 * word, lane.resets[word, np.uint32(packet)])
-        to += home_size
+        done, to, wire_at = done + 1, to + home_size, wire_at + gap_s
+    if not done:
+        return first
+    net.wire_free_at[prober] = wire_at
     post(outbox, prober, home_size, done, now)
     current.hops_until_loss -= hops * done
     if is_recorded(net, sent_at):

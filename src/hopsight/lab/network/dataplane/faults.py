@@ -1,23 +1,18 @@
 """What a faulty switch does to a packet. A fault knows ports, chips and headers, never what kind of probe it has."""
 
 from hopsight.jit import inner
-from hopsight.lab.network.dataplane.dice import fraction, happens, roll
-from hopsight.lab.network.dataplane.headers import flow_hash, payload_start
+from hopsight.lab.network.dataplane.conditions import event_in, frame_bytes, queue_of
+from hopsight.lab.network.dataplane.dice import fraction, happens, is_in_burst, roll
+from hopsight.lab.network.dataplane.headers import dscp, flow_hash, payload_start
 from hopsight.lab.network.dataplane.routing import link_to
-from hopsight.lab.network.dataplane.tables import ACROSS, ANY, BLACKHOLE, CORRUPTION, DOWN, EVENTS_PER_NODE, NONE
+from hopsight.lab.network.dataplane.tables import ACROSS, ANY, BLACKHOLE, CORRUPTION, DOWN, NONE
 from hopsight.wire.octets import fold, get16, mix, put16
-
-
-@inner
-def event_in(net, node, slot):
-    """The index of the event in one of a node's slots, or NONE."""
-    return net.node_events[node * EVENTS_PER_NODE + slot] if net.nodes[node].events >> slot & 1 else NONE
 
 
 @inner
 def _goes_that_way(net, fault, here, behind, ahead):
     tier = net.nodes[here].tier
-    from_above, to_below = net.nodes[behind].tier < tier, net.nodes[ahead].tier > tier
+    from_above, to_below = net.nodes[behind].tier < tier, ahead != NONE and net.nodes[ahead].tier > tier
     if fault.direction == ANY:
         return True
     if fault.direction == ACROSS:
@@ -26,38 +21,49 @@ def _goes_that_way(net, fault, here, behind, ahead):
 
 
 @inner
-def _matches(net, fault, here, behind, ahead, leaving_at, now):
-    current = net.current[0]
-    neighbour, start = (ahead, leaving_at) if fault.at_egress else (behind, current.start)
+def _matches(net, fault, here, behind, ahead, start, now):
+    """`ahead` is NONE for a packet that the switch will not send on, which only an ingress fault can hit."""
+    current, neighbour = net.current[0], ahead if fault.at_egress else behind
     return (
-        (fault.every == 0 or (now - fault.started_at) % fault.every < fault.active)
+        neighbour != NONE
+        and (fault.every == 0 or (now - fault.started_at) % fault.every < fault.active)
         and _goes_that_way(net, fault, here, behind, ahead)
         and (fault.peer == NONE or fault.peer == neighbour)
         and (fault.chip == NONE or fault.chip == net.links[link_to(net, here, neighbour)].chip)
         and current.end - start >= fault.min_bytes
+        and fault.queues & queue_of(dscp(net.frame, start)) != 0
         and (fault.kind != CORRUPTION or payload_start(net.frame, current.innermost) < current.end)
     )
 
 
 @inner
+def _hits(net, fault, size):
+    current = net.current[0]
+    if fault.kind == BLACKHOLE:
+        return fraction(mix(flow_hash(net.frame, current.innermost) ^ fault.seed)) < fault.rate
+    if fault.spells_per_s:
+        return is_in_burst(fault, mix(fault.seed), current.wire_at)
+    return happens(net, fault.rate * (frame_bytes(size) / frame_bytes(fault.per_bytes) if fault.per_bytes else 1.0))
+
+
+@inner
 def strike(net, here, behind, ahead, leaving_at, now):
     """The index of the fault that hits the packet on its way through, or NONE. A drop wins over a corruption."""
-    struck = NONE
-    for slot in range(EVENTS_PER_NODE):
-        index = event_in(net, here, slot)
-        if index == NONE:
+    current, struck, slot = net.current[0], NONE, 0
+    while net.nodes[here].events >> slot:
+        index, slot = event_in(net, here, slot), slot + 1
+        if index == NONE or index == net.probe[0].event:
             continue
         fault = net.events[index]
-        if fault.kind > CORRUPTION or not _matches(net, fault, here, behind, ahead, leaving_at, now):
+        start = leaving_at if fault.at_egress else current.start
+        if fault.kind > CORRUPTION or not _matches(net, fault, here, behind, ahead, start, now):
             continue
         net.matched[index] += 1
-        if fault.kind == BLACKHOLE:
-            hit = fraction(mix(flow_hash(net.frame, net.current[0].innermost) ^ fault.seed)) < fault.rate
-        else:
-            hit = happens(net, fault.rate)
-        if hit and fault.kind != CORRUPTION:
-            return index
-        if hit:
+        if _hits(net, fault, current.end - start):
+            if struck != NONE:
+                net.overtaken[struck] += 1
+            if fault.kind != CORRUPTION:
+                return index
             struck = index
     return struck
 

@@ -3,7 +3,9 @@
 import math
 
 from hopsight.jit import inner
-from hopsight.lab.network.dataplane.dice import tries_until
+from hopsight.lab.network.dataplane.arrival import hand_over
+from hopsight.lab.network.dataplane.conditions import is_mark, lost_at_prober, pass_queue, queue_of, refuses_to_unwrap
+from hopsight.lab.network.dataplane.dice import happens, tries_until
 from hopsight.lab.network.dataplane.faults import corrupt, strike
 from hopsight.lab.network.dataplane.headers import (
     IP_BYTES,
@@ -22,28 +24,33 @@ from hopsight.lab.network.dataplane.headers import (
 )
 from hopsight.lab.network.dataplane.hosts import RESET_BYTES, answer
 from hopsight.lab.network.dataplane.mirror import dispatch_copies, mirror
-from hopsight.lab.network.dataplane.outbox import has_room, post
-from hopsight.lab.network.dataplane.routing import addressee, next_hop
+from hopsight.lab.network.dataplane.rerouting import default_border, off_by, shut_by, steer
+from hopsight.lab.network.dataplane.routing import addressee, link_to
 from hopsight.lab.network.dataplane.tables import (
-    ANSWERED,
     CORRUPTED_ANSWERED,
     CORRUPTED_DROPPED,
     CORRUPTION,
+    DOWN,
+    FAULTY,
     HOST_DROPPED,
-    LATE,
+    LIMITS_DECAP,
+    MIRROR_EVENTS,
     NIC,
     NONE,
+    OFF,
+    PORT_EVENTS,
     PROBE_LEG,
     PROBER,
+    PROBER_DROPPED,
     SWITCH_DROPPED,
+    UP,
 )
-from hopsight.lab.network.dataplane.truth import blame, settle
+from hopsight.lab.network.dataplane.truth import blame, settle, start_probe
 from hopsight.lab.network.dataplane.waiting import refer, schedule
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE
 from hopsight.wire.octets import copy_bytes, get64
 
 DISPATCH_EVERY = 2048
-LATE_AFTER_S = 1.0
 
 
 @inner
@@ -55,8 +62,13 @@ def _forget_stored(net):
 
 
 @inner
+def _is_marked(net):
+    return is_mark(net.settings[0].marks, dscp(net.frame, net.current[0].start))
+
+
+@inner
 def _is_mirrored(net, here):
-    return dscp(net.frame, net.current[0].start) == net.settings[0].dscp and net.nodes[here].erspan != 0
+    return _is_marked(net) and net.nodes[here].erspan != 0
 
 
 @inner
@@ -66,14 +78,24 @@ def _copies_leaving(net, here, ahead):
 
 
 @inner
+def _is_background_loss(net, here):
+    """It is drawn at the rate of the worst switch that there can be, and each takes its own share of that."""
+    current = net.current[0]
+    current.hops_until_loss -= 1
+    if current.hops_until_loss:
+        return False
+    current.hops_until_loss = tries_until(net, net.settings[0].loss)
+    return net.loss_shares[here] == 1 or happens(net, net.loss_shares[here])
+
+
+@inner
 def _cross(net, here, behind, ahead, leaving_at, now):
     """Takes the packet through a switch. False, with its fate noted, if it does not come out."""
-    current = net.current[0]
-    fault = (
-        strike(net, here, behind, behind if ahead == NONE else ahead, leaving_at, now)
-        if net.nodes[here].events
-        else NONE
-    )
+    current, traits = net.current[0], net.nodes[here].traits
+    if traits & OFF:
+        blame(net, SWITCH_DROPPED, here, off_by(net, here))
+        return False
+    fault = strike(net, here, behind, ahead, leaving_at, now) if traits & FAULTY else NONE
     dropped = fault != NONE and net.events[fault].kind != CORRUPTION
     if _is_mirrored(net, here) and not (dropped and net.events[fault].eats_mirror):
         mirror(net, here, behind, False, now)
@@ -85,10 +107,11 @@ def _cross(net, here, behind, ahead, leaving_at, now):
         corrupt(net, net.events[fault].keeps_checksum)
         holds = tcp_checksum_holds(net.frame, current.innermost, current.end)
         blame(net, CORRUPTED_ANSWERED if holds else CORRUPTED_DROPPED, here, fault)
-    current.hops_until_loss -= 1
-    if current.hops_until_loss == 0:
-        current.hops_until_loss = tries_until(net, net.settings[0].loss)
-        blame(net, SWITCH_DROPPED, here, NONE)
+    cause = current.refused_by if ahead == NONE else NONE
+    if traits & PORT_EVENTS and ahead != NONE:
+        cause = pass_queue(net, here, link_to(net, here, ahead), queue_of(dscp(net.frame, leaving_at)))
+    if cause != NONE or _is_background_loss(net, here):
+        blame(net, SWITCH_DROPPED, here, cause)
         return False
     current.start = leaving_at
     if ahead == NONE or ttl(net.frame, leaving_at) <= 1:
@@ -105,11 +128,14 @@ def _cross(net, here, behind, ahead, leaving_at, now):
 def _coast(net, here, behind, goal, flow):
     """Most hops: an unmarked packet passes switches that do nothing but route it. Says where that ends."""
     current, hops = net.current[0], 0
-    if goal == NONE or dscp(net.frame, current.start) == net.settings[0].dscp:
+    if goal == NONE or _is_marked(net):
         return here, behind
     most = min(ttl(net.frame, current.start), current.hops_until_loss) - 1
-    while hops < most and here < net.settings[0].first_nic and here != goal and not net.nodes[here].events:
-        here, behind, hops = next_hop(net, here, goal, flow), here, hops + 1
+    while hops < most and here < net.settings[0].first_nic and here != goal:
+        ahead = NONE if net.nodes[here].traits & ~(MIRROR_EVENTS | LIMITS_DECAP) else steer(net, here, goal, flow)
+        if ahead == NONE:
+            break
+        here, behind, hops = ahead, here, hops + 1
     if hops:
         lower_ttl(net.frame, current.start, hops)
         current.hops_until_loss -= hops
@@ -117,25 +143,11 @@ def _coast(net, here, behind, goal, flow):
 
 
 @inner
-def _hand_over(net, prober, now):
-    """The packet has reached a prober's port."""
-    current, probe, outbox = net.current[0], net.probe[0], net.to_probers
-    size = current.end - current.start
-    if probe.fate == ANSWERED and now - probe.sent_at >= LATE_AFTER_S:
-        probe.fate = LATE
-    if not has_room(outbox, size):
-        net.tally[0].out_of_memory += 1
-        return
-    copy_bytes(outbox.data, outbox.used[0], net.frame, current.start, size)
-    post(outbox, prober, size, 1, now)
-
-
-@inner
 def _hold(net, until):
     """A stalled host keeps its reset. False if there is no room for it."""
     entry = schedule(net.reply_wheel, until)
     if entry:
-        net.held_probes[entry] = net.probe[0]
+        net.held_probes[entry], net.held_wire_times[entry] = net.probe[0], net.current[0].wire_at
         copy_bytes(net.held_resets, entry * RESET_BYTES, net.frame, 0, RESET_BYTES)
         return True
     net.tally[0].out_of_memory += 1
@@ -152,36 +164,59 @@ def _route_of(net, at):
 
 
 @inner
-def travel(net, sender, now):
+def _next_hop(net, here, goal, flow):
+    """NONE if there is none, with the event that is the reason, if any, in `current.refused_by`."""
+    current = net.current[0]
+    if goal == NONE or goal == here or current.refused_by != NONE:  # noqa: SIM109
+        return NONE
+    ahead = steer(net, here, goal, flow)
+    if ahead == goal and net.nodes[goal].tier == NIC:
+        current.refused_by = shut_by(net, here, ahead)
+        return ahead if current.refused_by == NONE else NONE
+    return ahead
+
+
+@inner
+def travel(net, sender, wire_at, now):
     """Takes the packet in the frame from a prober or a NIC as far as it gets, and its reset too."""
     current, here, behind = net.current[0], sender, NONE
     if current.fresh >= DISPATCH_EVERY:
         dispatch_copies(net)
+    current.wire_at, current.queued_s, current.open_to = wire_at, 0.0, NONE
     goal, flow = _route_of(net, 0)
     while True:
-        tier = net.nodes[here].tier
-        if tier == NIC:
+        node, leaving_at, current.refused_by = net.nodes[here], current.start, NONE
+        if node.tier == NIC:
             if behind != NONE:
                 _forget_stored(net)
                 leaves_at = answer(net, here, now)
                 if leaves_at > now:
-                    if leaves_at < math.inf and _hold(net, leaves_at):
+                    if leaves_at < math.inf and _hold(net, leaves_at + current.queued_s):
                         return
                     break
                 goal, flow = addressee(net, net.frame, 0), flow_hash(net.frame, 0)
-            ahead = net.nodes[here].switch
-        elif tier == PROBER:
-            if behind != NONE:
-                _hand_over(net, here - net.settings[0].first_prober, now)
+            elif shut_by(net, node.switch, here) != NONE:  # it went off while it held the reset
+                blame(net, HOST_DROPPED, NONE, shut_by(net, node.switch, here))
                 break
-            ahead = next_hop(net, here, here if goal == NONE else goal, flow)
+            ahead = node.switch
         else:
-            leaving_at = current.start
-            if goal == here and leaving_at != current.innermost:
+            if node.tier == PROBER:
+                direction = DOWN if behind == NONE else UP
+                cause = lost_at_prober(net, here, direction)
+                if cause != NONE:
+                    blame(net, PROBER_DROPPED, NONE, cause)
+                    break
+                if behind != NONE:
+                    hand_over(net, here - net.settings[0].first_prober, now)
+                    break
+            elif goal == here and leaving_at != current.innermost:
+                current.refused_by = refuses_to_unwrap(net, here) if node.traits & LIMITS_DECAP else NONE
                 leaving_at += IP_BYTES
                 goal, flow = _route_of(net, leaving_at)
-            ahead = NONE if goal == NONE or goal == here else next_hop(net, here, goal, flow)  # noqa: SIM109
-            if not _cross(net, here, behind, ahead, leaving_at, now):
+            ahead = _next_hop(net, here, goal, flow)
+            if node.tier == PROBER:
+                ahead = default_border(net, here, goal, flow) if ahead == NONE else ahead
+            elif not _cross(net, here, behind, ahead, leaving_at, now):
                 break
         here, behind = _coast(net, ahead, here, goal, flow)
     _forget_stored(net)
@@ -201,8 +236,7 @@ def admit(net, size, sent_at):
         return False
     current.start, current.innermost, current.end, current.leg = 0, at, size, PROBE_LEG
     target = addressee(net, net.frame, at)
-    probe.probe_id, probe.sent_at = get64(frame, payload), sent_at
-    probe.marked = dscp(frame, 0) == net.settings[0].dscp
+    start_probe(net, sent_at, _is_marked(net))
+    probe.probe_id = get64(frame, payload)
     probe.nic = target - net.settings[0].first_nic if target != NONE and net.nodes[target].tier == NIC else NONE
-    blame(net, ANSWERED, NONE, NONE)
     return True

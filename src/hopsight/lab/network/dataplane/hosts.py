@@ -3,8 +3,8 @@
 import math
 
 from hopsight.jit import inner
+from hopsight.lab.network.dataplane.conditions import event_in, is_over_limit
 from hopsight.lab.network.dataplane.dice import between, fraction, happens, later
-from hopsight.lab.network.dataplane.faults import event_in
 from hopsight.lab.network.dataplane.headers import (
     IP_BYTES,
     TCP,
@@ -13,12 +13,14 @@ from hopsight.lab.network.dataplane.headers import (
     tcp_checksum_holds,
     write_ip,
 )
+from hopsight.lab.network.dataplane.routing import link_to
 from hopsight.lab.network.dataplane.tables import (
     ANSWERED,
     CORRUPTED_DROPPED,
     EVENTS_PER_NODE,
     FIRST_ADDRESS,
     HOST_DROPPED,
+    HOST_POLICER,
     NONE,
     REPLY_LEG,
 )
@@ -83,13 +85,13 @@ def answer(net, nic, now):
         return math.inf
     node, host = net.nodes[nic], net.hosts[nic - net.settings[0].first_nic]
     leaves_at, calm = _free_at(host, now), net.calm_hosts[node.address - FIRST_ADDRESS]
-    calm.tor, calm.until = node.switch, calm_ticks(host.busy_from)
+    calm.tor, calm.link, calm.until = node.switch, link_to(net, node.switch, nic), calm_ticks(host.busy_from)
     for slot in range(EVENTS_PER_NODE if node.events else 0):
         index = event_in(net, nic, slot)
         if index == NONE:
             continue
         trouble = net.events[index]
-        if happens(net, trouble.rate):
+        if is_over_limit(net, nic, slot, trouble) if trouble.kind == HOST_POLICER else happens(net, trouble.rate):
             blame(net, HOST_DROPPED, NONE, index)
             return math.inf
         delayed_to = now + between(net, trouble.least_delay, trouble.most_delay)

@@ -1,10 +1,12 @@
 """The loops that the rest of the lab calls."""
 
 from hopsight.jit import hot, inner, signed
+from hopsight.lab.network.dataplane.arrival import LATE_AFTER_S, release_queued
+from hopsight.lab.network.dataplane.conditions import is_mark, wire_seconds
 from hopsight.lab.network.dataplane.delivery import send_copies
 from hopsight.lab.network.dataplane.dice import tries_until
 from hopsight.lab.network.dataplane.express import bring_home, look_over
-from hopsight.lab.network.dataplane.forwarding import LATE_AFTER_S, admit, travel
+from hopsight.lab.network.dataplane.forwarding import admit, travel
 from hopsight.lab.network.dataplane.headers import IP_BYTES, SMALLEST_PROBE_BYTES, dscp
 from hopsight.lab.network.dataplane.hosts import RESET_BYTES, become_reply
 from hopsight.lab.network.dataplane.mirror import dispatch_copies
@@ -21,7 +23,7 @@ def _carry_some(net, prober, data, start, size, count, sent_at, now):
     """Takes up to LANE_PACKETS through the fabric, in their order. Says how many were probes."""
     sender, packet, admitted = net.settings[0].first_prober + prober, 0, count
     express = count > 1 and size >= SMALLEST_PROBE_BYTES and now - sent_at < LATE_AFTER_S
-    express = express and dscp(data, start) != net.settings[0].dscp
+    express = express and not is_mark(net.settings[0].marks, dscp(data, start)) and not net.nodes[sender].events
     layers = look_over(net, sender, data, start, size, count, now) if express else 0
     while packet < count:
         if express:
@@ -29,9 +31,10 @@ def _carry_some(net, prober, data, start, size, count, sent_at, now):
         if packet < count:
             copy_bytes(net.frame, 0, data, start + packet * size, size)
             if admit(net, size, sent_at):
-                travel(net, sender, now)
+                travel(net, sender, net.wire_free_at[prober], now)
             else:
                 admitted -= 1
+            net.wire_free_at[prober] += wire_seconds(size)
             packet += 1
     return admitted
 
@@ -44,6 +47,7 @@ def carry(net, prober, data, trains, now):
         net.current[0].hops_until_loss = tries_until(net, net.settings[0].loss)
     for train in trains:
         size, sent_at, admitted = signed(train["size"]), train.arrived_at if train.arrived_at else now, 0
+        net.wire_free_at[prober] = max(net.wire_free_at[prober], sent_at)
         for first in range(0, train["count"] if IP_BYTES <= size <= MAX_PACKET_BYTES else 0, LANE_PACKETS):
             count = min(LANE_PACKETS, train["count"] - first)
             admitted += _carry_some(net, prober, data, train.offset + first * size, size, count, sent_at, now)
@@ -57,7 +61,8 @@ def carry(net, prober, data, trains, now):
 
 @hot
 def release_replies(net, now):
-    """Stalled hosts send the resets whose time has come. Each crosses the fabric as it is at that time."""
+    """Stalled hosts send the resets whose time has come. Each crosses the fabric as it is at that time.
+    Full queues let their packets go too. Says when the next of those is due."""
     while True:
         first, stop = take_due(net.reply_wheel, now)
         if not first:
@@ -68,8 +73,10 @@ def release_replies(net, now):
                 net.probe[0].fate = LATE  # even if it was due sooner, and only the lab is behind
             copy_bytes(net.frame, 0, net.held_resets, entry * RESET_BYTES, RESET_BYTES)
             become_reply(net.current[0])
-            travel(net, net.settings[0].first_nic + net.probe[0].nic, net.reply_wheel.state[0].tick * TICK_S)
+            nic, leaves_at = net.settings[0].first_nic + net.probe[0].nic, net.reply_wheel.state[0].tick * TICK_S
+            travel(net, nic, net.held_wire_times[entry], leaves_at)
     dispatch_copies(net)
+    return release_queued(net, now)
 
 
 @hot

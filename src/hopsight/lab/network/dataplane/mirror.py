@@ -9,10 +9,18 @@ import math
 import numpy as np
 
 from hopsight.jit import inner
+from hopsight.lab.network.dataplane.conditions import event_in, is_over_limit
 from hopsight.lab.network.dataplane.dice import between, happens, roll, roll_many
-from hopsight.lab.network.dataplane.faults import event_in
 from hopsight.lab.network.dataplane.routing import link_to
-from hopsight.lab.network.dataplane.tables import EVENTS_PER_NODE, MIRROR_DELAY, MIRROR_LOSS, MIRROR_OFF, NONE
+from hopsight.lab.network.dataplane.tables import (
+    EVENTS_PER_NODE,
+    MIRROR_DELAY,
+    MIRROR_EVENTS,
+    MIRROR_LIMIT,
+    MIRROR_LOSS,
+    MIRROR_OFF,
+    NONE,
+)
 from hopsight.lab.network.dataplane.truth import is_recorded
 from hopsight.lab.network.dataplane.waiting import let_go, refer, schedule, store
 from hopsight.memory import claim, expect, take_numbers
@@ -31,11 +39,13 @@ def _held_for(net, here):
     """The seconds that the events at a switch add to a copy's way: LOST, or STOPPED if none is made."""
     held_s = 0.0
     for slot in range(EVENTS_PER_NODE):
+        if not net.nodes[here].events >> slot:
+            break
         index = event_in(net, here, slot)
         if index == NONE:
             continue
         trouble = net.events[index]
-        if trouble.kind == MIRROR_OFF:
+        if trouble.kind == MIRROR_OFF or (trouble.kind == MIRROR_LIMIT and is_over_limit(net, here, slot, trouble)):
             return STOPPED
         if trouble.kind == MIRROR_LOSS and happens(net, trouble.rate):
             held_s = LOST
@@ -48,7 +58,7 @@ def _held_for(net, here):
 def mirror(net, here, neighbour, at_egress, now):
     """The switch copies the packet at its port for that neighbour."""
     current, switch = net.current[0], net.nodes[np.uint32(here)]
-    held_s = _held_for(net, here) if switch.events else 0.0
+    held_s = _held_for(net, here) if switch.traits & MIRROR_EVENTS else 0.0
     if held_s == STOPPED:
         return
     if not current.stored:
@@ -56,7 +66,7 @@ def mirror(net, here, neighbour, at_egress, now):
     made, copy = net.fresh[np.uint32(current.fresh)], net.fresh_copies[np.uint32(current.fresh)]
     current.fresh += 1
     current.references += 1
-    made.made_at, made.held_s, made.link = now, held_s, link_to(net, here, neighbour)
+    made.made_at, made.held_s, made.link = now + current.queued_s, held_s, link_to(net, here, neighbour)
     expect(net.links, made.link)
     copy.bytes_at, copy.stored, copy.length = (
         current.stored + current.start,

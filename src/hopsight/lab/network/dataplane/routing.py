@@ -15,7 +15,7 @@ def addressee(net, data, at):
 
 
 @inner
-def _equal_choices(net, here, goal):
+def equal_choices(net, here, goal):
     """The neighbours that lead to `goal`, as the first of them and how many; they are numbered in a row."""
     shape, node, target = net.settings[0], net.nodes[np.uint32(here)], net.nodes[np.uint32(goal)]
     in_a_plane = target.tier == SPINE or target.tier == LEAF
@@ -46,9 +46,34 @@ def _equal_choices(net, here, goal):
 
 
 @inner
+def _downward_choices(net, here, goal):
+    """Between planes, or between two spines, paths that turn below are as short as those that turn above.
+    Their next hops, as the first, how many, and the step from one to the next."""
+    shape, node, target = net.settings[0], net.nodes[np.uint32(here)], net.nodes[np.uint32(goal)]
+    if node.tier == SPINE and target.tier == SPINE and target.plane == node.plane:
+        return shape.first_leaf + node.plane, (shape.first_tor - shape.first_leaf) // shape.planes, shape.planes
+    if SPINE <= target.tier <= LEAF and target.plane != node.plane:
+        if node.tier == SPINE and target.tier == LEAF:
+            return shape.first_leaf + target.pod * shape.planes + node.plane, 1, 1
+        if node.tier == LEAF and target.pod != node.pod:
+            return shape.first_tor + node.pod * shape.tors_per_pod, shape.tors_per_pod, 1
+    return 0, 0, 1
+
+
+@inner
+def way_to(net, here, goal, number):
+    """Every next hop on a shortest path, one by one: the `equal_choices`, then any others, then NONE."""
+    first, count = equal_choices(net, here, goal)
+    if number < count:
+        return first + number
+    first, others, step = _downward_choices(net, here, goal)
+    return first + (number - count) * step if number - count < others else NONE
+
+
+@inner
 def is_only_way(net, here, goal):
     """Whether the goal is a neighbour, so that no hash has a say."""
-    first, count = _equal_choices(net, here, goal)
+    first, count = equal_choices(net, here, goal)
     return count == 1 and first == goal and goal != here
 
 
@@ -56,14 +81,6 @@ def is_only_way(net, here, goal):
 def choose(node, flow, count):
     """Which of that many equal ways the node's own hash picks."""
     return (wrapping_product(flow, node.seed) >> 32 & 0xFFFFFFFF) * count >> 32
-
-
-@inner
-def next_hop(net, here, goal, flow):
-    first, count = _equal_choices(net, here, goal)
-    if count == 1:
-        return first
-    return first + choose(net.nodes[here], flow, count)
 
 
 @inner

@@ -6,14 +6,19 @@ import numpy as np
 
 PROBER, BORDER, SPINE, LEAF, TOR, NIC = range(6)
 LOSS, BLACKHOLE, CORRUPTION, HOST_TROUBLE, MIRROR_OFF, MIRROR_LOSS, MIRROR_DELAY = range(7)
+MIRROR_LIMIT, DECAP_LIMIT, HOST_POLICER, CONGESTION, REBALANCE, PROBER_LOSS = range(7, 13)
+# A switch's traits: the events that it is in. PORT_EVENTS is a port that is shut, congested or has a troubled host.
+FAULTY, SPRAYS, LIMITS_DECAP, MIRROR_EVENTS, PORT_EVENTS, OFF = (1 << bit for bit in range(6))
+DEFAULT_QUEUE, PRIORITY_QUEUE, STORAGE_QUEUE = 1, 2, 4
 ANY, DOWN, UP, ACROSS = range(4)
-ANSWERED, LATE, HOST_DROPPED, SWITCH_DROPPED, CORRUPTED_DROPPED, CORRUPTED_ANSWERED = range(6)
+ANSWERED, LATE, HOST_DROPPED, SWITCH_DROPPED, CORRUPTED_DROPPED, CORRUPTED_ANSWERED, PROBER_DROPPED = range(7)
 PROBE_LEG, REPLY_LEG = range(2)
 NONE = -1
 
 FIRST_ADDRESS = 0x0A000000
-MAX_PACKET_BYTES, MAX_COPY_BYTES = 2048, 2048 + 64
+MAX_PACKET_BYTES, MAX_COPY_BYTES = 1500, 1500 + 96
 EVENTS_PER_NODE, LANE_PACKETS = 16, 128
+TIERS = 4  # of switches between a prober and a host
 
 
 def _record(**fields: str) -> np.dtype:
@@ -34,9 +39,18 @@ NODE = _record(
     tier="i1",
     erspan="i1",
     egress="i1",
-    troubled_nics="u1",  # whether a NIC below this ToR is in an event
+    traits="u1",
 )
-LINK = _record(port="i2", chip="i2")
+LINK = _record(  # a switch's port
+    port="i2",
+    chip="i1",
+    host_trouble="?",  # whether the NIC at its far end is in an event
+    congested="u2",  # a bit for each of its switch's slots that holds a congestion of this port
+    shut_by="u2",  # 1 more than the index of the event, or 0
+)
+TOKEN_BUCKET = _record(at="f8", spent="f8")  # as it was when its last packet came
+QUEUED = _record(due_at="f8", prober="i4", size="i4")
+SEARCH_STEP = _record(node="i8", tried="i8")
 SETTINGS = _record(
     borders="i8",
     planes="i8",
@@ -46,8 +60,9 @@ SETTINGS = _record(
     first_tor="i8",
     first_nic="i8",
     first_prober="i8",
-    dscp="i8",
-    loss="f8",
+    marks="i8",  # a bit for each DSCP that is mirrored
+    shut_events="i8",  # under way, on links between switches
+    loss="f8",  # the background loss of the worst switch that there can be
     mirror_loss="f8",
     mirror_duplicate="f8",
     sample="u8",
@@ -58,13 +73,20 @@ EVENT = _record(
     started_at="f8",
     every="f8",
     active="f8",
-    rate="f8",
+    rate="f8",  # of congestion, the share of the time for which the queue is full
+    spells_per_s="f8",  # 1 over the length of an outage or a full queue, or 0
+    drop="f8",
+    queue_s="f8",
+    per_second="f8",
+    burst="f8",
     least_delay="f8",
     most_delay="f8",
     seed="i8",
     peer="i4",
     chip="i4",
     min_bytes="i4",
+    per_bytes="i4",
+    queues="i1",
     kind="i1",
     direction="i1",
     at_egress="?",
@@ -72,7 +94,7 @@ EVENT = _record(
     keeps_checksum="?",
 )
 HOST = _record(busy_from="f8", busy_until="f8", mean_gap="f8", dice="i8")  # its next or present stall
-CALM_HOST = _record(tor="u4", until="u4")  # all that the express way needs of a host, small enough to stay in the cache
+CALM_HOST = _record(tor="u4", link="u4", until="u4")  # all that the express way needs of a host
 LANE = _record(
     words=f"(6,{LANE_PACKETS})i8",  # the first 48 bytes of each packet
     payload_sums=f"{LANE_PACKETS}i8",  # of the rest
@@ -81,6 +103,10 @@ LANE = _record(
     flows_back=f"{LANE_PACKETS}i8",
     places=f"{LANE_PACKETS}i8",  # how far it has been followed: an address less FIRST_ADDRESS, and then a node
     clear=f"{LANE_PACKETS}i8",
+    last_links=f"{LANE_PACKETS}i8",  # the ToR's port for its host
+    watched=f"({LANE_PACKETS},{2 * TIERS})i8",  # its ports on switches with PORT_EVENTS: switch << 32 | link
+    watched_counts=f"{LANE_PACKETS}i8",
+    met=f"{MAX_PACKET_BYTES // 20 * EVENTS_PER_NODE}i4",  # the congestions that one packet could have been hit by
 )
 TRUTH = _record(probe_id="u8", sent_at="f8", nic="i4", switch="i4", event="i4", fate="i1", leg="i1", marked="?")
 COPY = _record(
@@ -110,6 +136,12 @@ CURRENT = _record(
     dice="i8",
     hops_until_loss="i8",
     fresh="i8",
+    wire_at="f8",  # when it left its prober: its time for outages, queues and policers
+    queued_s="f8",  # how long full queues have held it so far
+    refused_by="i8",  # the event for which its switch has no next hop for it
+    open_to="i8",  # a node to which it is known to have a way from where it is
+    queued="i8",  # rows of `queued` in use
+    queued_until="f8",  # the earliest of their times
 )
 TALLY = _record(
     probes_sent="i8",
@@ -166,15 +198,20 @@ class Tables(NamedTuple):
     delays: np.ndarray  # float32; quantiles of the management path's delay, then those of the last quantile
     events: np.ndarray  # EVENT, by index
     node_events: np.ndarray  # int32; EVENTS_PER_NODE indexes for each node
+    buckets: np.ndarray  # TOKEN_BUCKET, likewise
+    loss_shares: np.ndarray  # float32, by switch; its background loss as a share of `settings.loss`
     # One for each worker, which the lab's main process can read.
     tally: np.ndarray  # one TALLY
     matched: np.ndarray  # int64, by event
+    overtaken: np.ndarray  # likewise
     truth: np.ndarray  # TRUTH, a ring
     # The worker's own.
     lane: np.ndarray  # one LANE: the train on the express way
     current: np.ndarray  # one CURRENT: the packet being forwarded
     frame: np.ndarray  # uint8; its bytes
     probe: np.ndarray  # one TRUTH; what has become of it so far
+    search: np.ndarray  # SEARCH_STEP; the path that is being tried, in looking for one that is open
+    wire_free_at: np.ndarray  # float64, by prober; when its last packet had left it
     hosts: np.ndarray  # HOST, by NIC. Every worker works out the same stalls.
     calm_hosts: np.ndarray  # CALM_HOST, like `node_at`; filled in whenever a host answers on the general way
     heap: np.ndarray  # uint8; the packets of the copies that wait
@@ -182,6 +219,9 @@ class Tables(NamedTuple):
     reply_wheel: Wheel
     held_probes: np.ndarray  # TRUTH, by entry of that wheel
     held_resets: np.ndarray  # uint8, likewise
+    held_wire_times: np.ndarray  # float64, likewise
+    queued: np.ndarray  # QUEUED; packets for a prober that full queues have delayed
+    queued_bytes: np.ndarray  # uint8; MAX_PACKET_BYTES for each
     copy_wheel: Wheel
     copies: np.ndarray  # COPY, by entry of that wheel
     fresh_copies: np.ndarray  # COPY; those not yet on that wheel, in the order in which they were made

@@ -3,7 +3,7 @@
 import numpy as np
 
 from hopsight.jit import inner
-from hopsight.lab.network.dataplane.tables import ANSWERED, NONE, SWITCH_DROPPED
+from hopsight.lab.network.dataplane.tables import ANSWERED, CORRUPTED_ANSWERED, CORRUPTED_DROPPED, NONE, SWITCH_DROPPED
 
 
 @inner
@@ -12,8 +12,17 @@ def is_recorded(net, at):
 
 
 @inner
+def start_probe(net, sent_at, marked):
+    probe = net.probe[0]
+    probe.sent_at, probe.marked = sent_at, marked
+    probe.fate, probe.switch, probe.event, probe.leg = ANSWERED, NONE, NONE, NONE
+
+
+@inner
 def blame(net, fate, switch, event):
     probe = net.probe[0]
+    if CORRUPTED_DROPPED <= probe.fate <= CORRUPTED_ANSWERED:
+        net.overtaken[probe.event] += 1
     probe.fate, probe.switch, probe.event = fate, switch, event
     probe.leg = NONE if switch == NONE else net.current[0].leg
 
@@ -35,7 +44,7 @@ def keep(net, probe):
 
 @inner
 def settle(net):
-    """The probe's fate is final. It is kept if it is in the sample, or if a switch harmed it."""
+    """The probe's fate is final. It is kept if it is in the sample, or if a switch or its prober's NIC harmed it."""
     probe, tally = net.probe[0], net.tally[0]
     if not is_recorded(net, probe.sent_at):
         return

@@ -1,0 +1,82 @@
+"""From the names in an event to the data plane's nodes and links."""
+
+import math
+
+import numpy as np
+
+from hopsight.inputs import BadInput
+from hopsight.lab.conditions import Congestion, LinkDown, OnHosts, ProberLoss, SwitchOff
+from hopsight.lab.network.wiring import link_rows, port_ends
+from hopsight.lab.scenario import Garbage, LabEvent, Shape
+from hopsight.topology.fabric import Fabric
+
+NO_LINKS = np.zeros(0, np.int64)
+
+
+class Targets:
+    def __init__(self, shape: Shape, fabric: Fabric, nodes: np.ndarray) -> None:
+        self._shape, self._fabric, self._nodes = shape, fabric, nodes
+        # These take a second for a million hosts, which would hold up the events after the first surge.
+        self._host_number = {host: nic for nic, host in enumerate(fabric.nic_host)}
+        self._host_of = np.array([self._host_number[host] for host in fabric.nic_host])
+        self._owner, self._peer = port_ends(fabric)
+
+    def of(self, event: LabEvent, chance: np.random.Generator) -> tuple[np.ndarray, np.ndarray]:
+        """The nodes that the event is on, in order, and its rows of `links`: for hosts, their ToRs' ports."""
+        assert not isinstance(event, Garbage)
+        if isinstance(event, ProberLoss):
+            return np.array([self.node_named(event.prober)]), NO_LINKS
+        if isinstance(event, OnHosts):
+            nics = len(self._fabric) + self._nics(event, chance)
+            return nics, link_rows(self._nodes, self._nodes["switch"][nics], nics)
+        switches = self._switches(event.switch)
+        if isinstance(event, Congestion):
+            return switches, self._congested(event, switches, chance)
+        if isinstance(event, LinkDown | SwitchOff):
+            return switches, self._shut(event, int(switches[0]))
+        return switches, NO_LINKS
+
+    def owners(self, links: np.ndarray) -> np.ndarray:
+        """The switch that each of these rows of `links` belongs to."""
+        return self._owner[links]
+
+    def node_named(self, name: str) -> int:
+        """A host stands for the link to its first NIC."""
+        fabric = self._fabric
+        if name in fabric.prober_names:
+            return len(fabric) + len(fabric.nic_host) + fabric.prober_names.index(name)
+        return fabric.number[name] if name in fabric.number else len(fabric) + int(self._nics_of(name)[0])
+
+    def _switches(self, glob: str) -> np.ndarray:
+        return np.array([self._fabric.number[name] for name in self._shape.matching(glob)])
+
+    def _nics(self, event: OnHosts, chance: np.random.Generator) -> np.ndarray:
+        if event.host:
+            return self._nics_of(event.host)
+        nics = np.flatnonzero(np.isin(self._fabric.nic_switch, self._switches(str(event.rack))))
+        return nics[np.isin(self._host_of[nics], _share_of(np.unique(self._host_of[nics]), event.share, chance))]
+
+    def _nics_of(self, host: str) -> np.ndarray:
+        if host not in self._host_number:
+            raise BadInput(f"host: its rack is too small to have {host}")
+        return np.flatnonzero(self._host_of == self._host_number[host])
+
+    def _congested(self, event: Congestion, switches: np.ndarray, chance: np.random.Generator) -> np.ndarray:
+        ports = np.flatnonzero(np.isin(self._owner, switches))
+        here, there, tier = self._owner[ports], self._peer[ports], self._nodes["tier"]
+        that_way = ((tier[there] > tier[here]) == (event.direction == "down")) | (event.direction == "any")
+        return _share_of(link_rows(self._nodes, here[that_way], there[that_way]), event.share, chance)
+
+    def _shut(self, event: LinkDown | SwitchOff, switch: int) -> np.ndarray:
+        """Both ends of each link, though only a switch has rows."""
+        if isinstance(event, LinkDown):
+            peers = np.array([self._fabric.number[event.peer]])
+        else:
+            peers = self._peer[self._owner == switch]
+        far = peers[peers < len(self._fabric)]
+        near_ends = link_rows(self._nodes, np.full_like(peers, switch), peers)
+        return np.concatenate([near_ends, link_rows(self._nodes, far, np.full_like(far, switch))])
+
+
+def _share_of(candidates: np.ndarray, share: float, chance: np.random.Generator) -> np.ndarray:
+    return chance.choice(candidates, math.ceil(share * len(candidates) - 1e-9), replace=False)
