@@ -56,8 +56,14 @@ def test_only_a_true_reply_answers_and_one_after_a_second_is_late(site):
     flights, batch, probes = fly(site, Plan.of_bursts(0, [Burst(Flow(20000, 8, 1), 6)]))
     forged = [reset(probes[2], ack=12345), reset(probes[3], dport=20001), reset(probes[4], src="192.0.2.1"), probes[5]]
     assert flights.hear(pack([reset(probes[0]), reset(probes[0]), *forged], 100.9)) == (1, 5)
-    flights.hear(pack([reset(probes[1]), reset(probes[0])], 101.1))
+    flights.hear(pack([reset(probes[1]), reset(probes[0])], 101.2))
     assert [found.tolist() for found in unanswered(batch.rows)] == [[2, 3, 4, 5], [1]]
+
+
+def test_a_host_is_not_blamed_for_a_reply_that_our_own_side_made_just_late(site):
+    flights, batch, probes = fly(site, Plan.of_bursts(0, [Burst(Flow(20000, 8, 1), 6)]))
+    flights.hear(pack([reset(probe) for probe in probes], 101.03))
+    assert not any(len(found) for found in unanswered(batch.rows))
 
 
 @pytest.mark.parametrize(("silent", "suspects"), [([4], [4]), ([4, 5], []), ([8, 9], []), ([2, 6], [2, 6])])

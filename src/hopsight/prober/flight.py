@@ -16,6 +16,7 @@ from hopsight.wire.tokens import SLOTS, Tokens, decipher, slot_of
 from hopsight.wire.trains import Packets
 
 HOST_TIMEOUT_S = 1.0
+OWN_DELAY_S = 0.1  # our own queues add to a round trip, and a whole burst may come back within this of the limit
 MAX_SLICES, RESET_BYTES = 64, IP_BYTES + TCP_BYTES
 TOURS, TOTAL_S, LONGEST_S = range(3)  # of the round trips of the tours that came home lately
 REPLIES_AT_ONCE = 8192  # they stay in a core's cache
@@ -127,7 +128,7 @@ def _match_replies(tickets, replies, slots, rows, firsts, sent_at, nics, horizon
         nic, state, sent = row["target"], row["state"], sent_at[np.uint64(slot), row["slice"]]
         if not OUT <= state <= OVERDUE or row["port"] != reply["port"]:
             continue
-        answer = LATE if reply["arrived_at"] - sent > HOST_TIMEOUT_S else ANSWERED
+        answer = LATE if reply["arrived_at"] - sent > HOST_TIMEOUT_S + OWN_DELAY_S else ANSWERED
         if nic >= 0:
             if reply["payload"] or nics[np.uint32(nic)] != reply["check"]:
                 continue
