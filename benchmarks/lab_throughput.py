@@ -3,7 +3,7 @@
     python benchmarks/lab_throughput.py core                  nanoseconds a probe, without sockets
     python benchmarks/lab_throughput.py sockets --probers 2   real processes, each prober at its full Larkfield rate
 
-The probes, and the faults and stalls under way, are those of a moment in the Larkfield drill.
+The events under way are those of a moment in drills/larkfield-production.yaml, and the probes are like its own.
 Probes are made once and sent again and again: the lab keeps nothing from one probe to the next.
 """
 
@@ -23,35 +23,22 @@ from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.control import Lab
 from hopsight.lab.network.dataplane.headers import IP_IN_IP, TCP, write_ip
 from hopsight.lab.network.model import Network
+from hopsight.lab.network.worker import COPY_GAP_S
 from hopsight.lab.ports import Ports
-from hopsight.lab.scenario import ProcessFailure, Scenario
+from hopsight.lab.scenario import ProcessFailure, load_scenario
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import build_fabric
 from hopsight.wire.octets import fold, put16, put32, put64, word_sum
 from hopsight.wire.trains import TRAIN, Packets, TrainReceiver, TrainSender
 
-SHAPE = {"pods": 200, "tors_per_pod": 50, "leaves_per_pod": 8, "spines_per_plane": 48, "borders": 16}
-NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "mirror_duplicate": 0.001, "busy_hosts": 0.01}
-TROUBLE = [
-    *({"kind": "loss", "switch": f"tor-{pod}-7", "rate": 0.001, "direction": "down"} for pod in range(0, 200, 6)),
-    *({"kind": "loss", "switch": f"leaf-{pod}-3", "rate": 0.001, "direction": "up"} for pod in range(1, 200, 25)),
-    *({"kind": "loss", "switch": f"spine-{plane}-9", "rate": 0.001, "direction": "down"} for plane in (1, 5)),
-    *(
-        {"kind": "host_stall", "rack": f"tor-{pod}-9", "delay_ms": [200, 6000], "drop": 0.2}
-        for pod in range(2, 200, 25)
-    ),
-]
-LARKFIELD = Scenario.model_validate(
-    {
-        "duration": 60,
-        "fabric": SHAPE | {"hosts_per_tor": 20, "spine_chips": 4},
-        "cluster": {"probers": 8, "analyzers": 6},
-        "noise": NOISE,
-        "record": {"sample": 251},
-        "events": [{"at": 0} | event for event in TROUBLE],
-    }
-)
-SLICE_S, SLICES = 0.02, 10
+LARKFIELD = load_scenario(Path(__file__).parents[1] / "drills" / "larkfield-production.yaml")
+SHAPE, MOMENT_S = LARKFIELD.fabric, 70
+UNDER_WAY = {
+    index: event
+    for index, event in enumerate(LARKFIELD.events)
+    if event.at <= MOMENT_S < event.ends_at(LARKFIELD.duration) and not isinstance(event, ProcessFailure)
+}
+SLICE_S, SLICES = 0.02, 4
 BUFFER_BYTES = 512 << 10  # what a prober writes before it sends
 
 
@@ -59,30 +46,29 @@ BUFFER_BYTES = 512 << 10  # what a prober writes before it sends
 class Kind:
     name: str
     per_second: float  # from all 8 probers
-    payload_bytes: int
+    packet_bytes: int = 1500
     marked: bool = False
-    bounces: int = -1  # of a tour, between a leaf and its ToRs
-    flows: int = 0  # of bursts, from each prober; 0 for a sweep
+    bounces: int = -1  # of a loopback probe, between a leaf and its ToRs
+    suspects: int = 0  # racks that each prober follows up; 0 for all of its racks
 
 
 MIX = [
-    Kind("marked", 0.6e6, 512, marked=True),
-    Kind("marked small", 0.35e6, 8, marked=True, flows=4),
-    Kind("scout", 25e6, 8),
-    Kind("tour of 7 layers", 0.2e6, 8, bounces=0),
-    Kind("tour of 15 layers", 0.8e6, 8, bounces=4),
-    Kind("large scout", 0.4e6, 1460),
-    Kind("burst", 2e6, 8, flows=8),
+    Kind("routed", 28e6),
+    Kind("loopback 7", 0.5e6, bounces=0),
+    Kind("loopback 31", 1.5e6, bounces=12),
+    Kind("marked", 0.6e6, 552, marked=True),
+    Kind("follow-up", 0.5e6, marked=True, suspects=3),
 ]
 
 
 @kernel
-def _write_probes(data, offset, size, source, routes, ports, tos, first_id):
+def _write_probes(data, offset, size, source, routes, ports, dscps, first_id):
     """Each row of `routes` has the address of each layer, outermost first."""
     for probe in range(len(routes)):
         at, end = offset + probe * size, offset + (probe + 1) * size
         for layer, address in enumerate(routes[probe]):
-            write_ip(data, at, end - at, tos, TCP if layer == routes.shape[1] - 1 else IP_IN_IP, source, address)
+            carried = TCP if layer == routes.shape[1] - 1 else IP_IN_IP
+            write_ip(data, at, end - at, dscps[probe] << 2, carried, source, address)
             at += 20
         put32(data, at, ports[probe] << 16 | 47011)
         put32(data, at + 12, 0x5002_0000)
@@ -91,18 +77,18 @@ def _write_probes(data, offset, size, source, routes, ports, tos, first_id):
 
 
 def _routes(fabric: Fabric, prober: int, kind: Kind, turns: np.ndarray, chance: np.random.Generator) -> np.ndarray:
-    """Through the prober's own eighth of the fleet: scouts rack by rack, and the census NIC by NIC."""
-    share, hosts, count = len(fabric.nic_address) // len(fabric.prober_names), 20, len(turns)
-    laps, racks = np.divmod(turns, share // hosts)
-    nics = prober * share + (turns % share if kind.marked else racks * hosts + (laps + racks) % hosts)
+    """Through the prober's own eighth of the fleet, rack by rack."""
+    share, count, leaves_per_pod = (len(fabric) - fabric.first_tor) // 8, len(turns), SHAPE.leaves_per_pod
+    laps, racks = np.divmod(turns, share)
+    racks += prober * share
     if kind.bounces < 0:
+        nics = fabric.rack_start[racks] + (laps + racks) % np.diff(fabric.rack_start)[racks]
         return fabric.nic_address[nics, None].astype(np.int64)
-    pods = (fabric.nic_switch[nics] - fabric.first_tor) // SHAPE["tors_per_pod"]
-    planes = chance.integers(8, size=(kind.bounces + 2, count))
-    leaves = fabric.number["leaf-0-0"] + pods * 8 + planes
-    tors = fabric.first_tor + pods * SHAPE["tors_per_pod"] + chance.integers(SHAPE["tors_per_pod"], size=leaves.shape)
-    spines = SHAPE["borders"] + planes[[0, -1]] * 48 + chance.integers(48, size=(2, count))
-    borders = chance.integers(SHAPE["borders"], size=(2, count))
+    pods, planes = racks // SHAPE.tors_per_pod, chance.integers(leaves_per_pod, size=(kind.bounces + 2, count))
+    leaves = fabric.number["leaf-0-0"] + pods * leaves_per_pod + planes
+    tors = fabric.first_tor + pods * SHAPE.tors_per_pod + chance.integers(SHAPE.tors_per_pod, size=leaves.shape)
+    spines = planes[[0, -1]] * SHAPE.spines_per_plane + chance.integers(SHAPE.spines_per_plane, size=(2, count))
+    spines, borders = SHAPE.borders + spines, chance.integers(SHAPE.borders, size=(2, count))
     middle = [switch for pair in zip(leaves, tors, strict=True) for switch in pair][:-1]
     switches = fabric.address[np.stack([borders[0], spines[0], *middle, spines[1], borders[1]], axis=1)]
     return np.column_stack([switches, np.full(count, fabric.prober_address[prober])]).astype(np.int64)
@@ -114,34 +100,36 @@ def make_slice(fabric: Fabric, prober: int, kinds: list[Kind], number: int) -> l
     for kind in kinds:
         count = int(kind.per_second * SLICE_S / 8)
         turns, ports = number * count + np.arange(count), chance.integers(16384, 65536, count)
-        if kind.flows:
-            flow = np.arange(count) * kind.flows // count
-            turns, ports = chance.integers(1 << 20, size=kind.flows)[flow], ports[flow]
+        if kind.suspects:
+            turns = chance.integers(1 << 20, size=kind.suspects)[np.arange(count) * kind.suspects // count]
         routes = _routes(fabric, prober, kind, turns, chance)
-        size, source = 20 * routes.shape[1] + 20 + kind.payload_bytes, int(fabric.prober_address[prober])
-        data, tos = np.zeros(size * count, np.uint8), 46 << 2 if kind.marked else 0
-        _write_probes(data, 0, size, source, routes, ports, tos, int(chance.integers(1 << 40)))
+        size, source = kind.packet_bytes, int(fabric.prober_address[prober])
+        data, dscps = np.zeros(size * count, np.uint8), chance.choice([0, 26], count) + kind.marked
+        _write_probes(data, 0, size, source, routes, ports, dscps, int(chance.integers(1 << 40)))
         for first in range(0, count, most := BUFFER_BYTES // size):
-            lots.append(Packets(data, np.array([(first * size, size, min(most, count - first), 0)], TRAIN)))
+            lot = data[first * size : (first + most) * size]
+            lots.append(Packets(lot, np.array([(0, size, len(lot) // size, 0)], TRAIN)))
     return lots
 
 
 def time_core(fabric: Fabric, kinds: list[Kind], seconds: float) -> None:
-    network, now = Network(LARKFIELD, fabric), 0.0
+    network, now, received = Network(LARKFIELD, fabric), 0.0, np.zeros(BUFFER_BYTES, np.uint8)
     network.recorder.start(0)
-    for index, event in enumerate(LARKFIELD.events):
-        assert not isinstance(event, ProcessFailure)
+    network.copy_gap_s = COPY_GAP_S
+    for index, event in UNDER_WAY.items():
         network.events.begin(index, event, now)
     for name, some in [*((kind.name, [kind]) for kind in kinds), ("all together", kinds)]:
         slices = [make_slice(fabric, 0, some, number) for number in range(SLICES)]
         spent, before = [], network.counters()
         for number in range(int(seconds / SLICE_S)):
-            began, now = time.perf_counter(), now + SLICE_S
-            for packets in slices[number % SLICES]:
-                network.carry("prober-0", packets, now)
+            spent.append(0.0)
+            for data, trains in slices[number % SLICES]:
+                received[: len(data)] = data  # as the kernel would, which leaves them in the cache
+                began, now = time.perf_counter(), now + SLICE_S / len(slices[0])
+                network.carry("prober-0", Packets(received, trains), now)
                 for _ in network.due(now):
                     pass
-            spent.append(time.perf_counter() - began)
+                spent[-1] += time.perf_counter() - began
         network.recorder.drain()
         after, all_ns = network.counters(), 1e9 * np.median(spent) * len(spent)
         probes, copies = after.probes_sent - before.probes_sent, after.copies_sent - before.copies_sent
@@ -174,7 +162,7 @@ def time_sockets(fabric: Fabric, folder: Path, kinds: list[Kind], options: argpa
     ports, probers, seconds = Ports(), options.probers, options.seconds
     config = Config.model_validate(
         {
-            "topology": folder / "topology.json",
+            "topology": "unused",
             "secret_file": "unused",
             "probers": {
                 name: {"mailbox": 1, "replies": ports.take(), "gateway": ports.take()} for name in fabric.prober_names
@@ -189,9 +177,9 @@ def time_sockets(fabric: Fabric, folder: Path, kinds: list[Kind], options: argpa
     )
     addresses = [*(p.replies for p in config.probers.values()), *(a.capture for a in config.analyzers.values())]
     receivers = [TrainReceiver(str(address)) for address in addresses]
-    make_slice(fabric, 0, MIX, 0)
+    make_slice(fabric, 0, MIX[-1:], 0)
     with Lab(LARKFIELD, config, folder, options.workers) as lab:
-        for index in range(len(LARKFIELD.events)):
+        for index in UNDER_WAY:
             lab.begin(index)
         processes = [psutil.Process(pid) for pid in lab.pids]
         senders = [
@@ -231,7 +219,6 @@ def main() -> None:
         time_core(build_fabric(topology), kinds, options.seconds)
         return
     with tempfile.TemporaryDirectory() as folder:
-        Path(folder, "topology.json").write_text(topology.model_dump_json())
         time_sockets(build_fabric(topology), Path(folder), kinds, options)
 
 

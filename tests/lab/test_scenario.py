@@ -1,12 +1,13 @@
 """Scenario files, and the topology that each stands for."""
 
 from collections import Counter
+from pathlib import Path
 
 import pytest
 import yaml
 
 from hopsight.inputs import BadInput
-from hopsight.lab.network.clos import topology_of
+from hopsight.lab.network.clos import topology_as_told, topology_of
 from hopsight.lab.scenario import load_scenario
 from hopsight.topology.load import build_fabric
 
@@ -32,6 +33,11 @@ def load(tmp_path):
         ({"kind": "switch_down", "switch": "tor-0-0", "every": 2}, "give both `every` and `active`"),
         ({"kind": "host_down", "rack": "leaf-*"}, "events.0.rack: no ToR leaf-*"),
         ({"kind": "mirror_delay", "switch": "*", "delay_ms": [9, 1]}, "delay_ms: expected [low, high]"),
+        ({"kind": "link_down", "switch": "tor-0-0", "peer": "leaf-1-0"}, "peer: tor-0-0 has no link to a switch"),
+        ({"kind": "switch_off", "switch": "tor-0-*"}, "events.0.switch: no switch tor-0-*"),
+        ({"kind": "congestion", "switch": "tor-*", "rate": 0.5}, "rate: a queue that is always full"),
+        ({"kind": "host_policer", "rack": "tor-*"}, "per_second: Field required"),
+        ({"kind": "prober_loss", "prober": "api-0", "rate": 0.1}, "events.0.prober: no prober api-0"),
         ({"kind": "kill", "process": "prober-2"}, "events.0.process: no process prober-2"),
         ({"kind": "garbage", "per_second": 1, "four": 3}, "four: Extra inputs are not permitted"),
     ],
@@ -53,6 +59,28 @@ def test_the_topology_has_the_shape_that_was_asked_for(load):
     spine = topology.switches[fabric.number["spine-1-0"]]
     for side, dealt in [("leaf", [0, 1, 2, 3] * 2), ("border", [0, 1, 2])]:
         assert [chip for chip, peer in zip(spine.chips, spine.ports, strict=True) if peer.startswith(side)] == dealt
+
+
+def test_only_the_system_s_file_has_a_topology_mistake(load):
+    scenario = load(topology_mistakes=[{"kind": "hosts_swapped", "name": "host-0-1-2", "other": "host-1-0-3"}])
+
+    def places(topology):
+        fabric = build_fabric(topology)
+        return {*zip(fabric.nic_host, fabric.nic_address, (fabric.names[n] for n in fabric.nic_switch), strict=True)}
+
+    true, told = places(topology_of(scenario)), places(topology_as_told(scenario))
+    assert true == places(topology_of(load())) and {nic[:2] for nic in true} == {nic[:2] for nic in told}
+    assert {(host, tor) for host, _, tor in told - true} == {("host-0-1-2", "tor-1-0"), ("host-1-0-3", "tor-0-1")}
+
+
+def test_the_operator_s_limits_and_classes_reach_the_system(load):
+    probing = load(classes=["default", "storage"], nic_cap=500, probe_budget=3).system_probing
+    assert (probing.nic_cap, probing.budget) == (500, 3)
+    assert [(each.dscp, each.mark) for each in probing.classes.values()] == [(0, 1), (26, 27)]
+
+
+def test_every_drill_that_is_shipped_can_be_read():
+    assert [load_scenario(path) for path in (Path(__file__).parents[2] / "drills").glob("*.yaml")]
 
 
 def test_the_seed_decides_the_order_of_the_ports(load):

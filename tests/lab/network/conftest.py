@@ -1,7 +1,8 @@
 """A small network in virtual time, fed with probes that Scapy builds."""
 
+import itertools
 import socket
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import numpy as np
 import pytest
@@ -12,16 +13,18 @@ from hopsight.lab.network.model import Network
 from hopsight.lab.network.recorder import FATES
 from hopsight.lab.scenario import Scenario, parse_event
 from hopsight.topology.load import build_fabric
-from hopsight.wire.trains import pack, unpack
+from hopsight.wire.trains import TRAIN, Packets, pack, unpack
 
 SHAPE = {"pods": 3, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2}
-MARK = 46 << 2
+MARK = 1 << 2
 
 
 class Rig:
-    def __init__(self, noise=None, seed=1, sample=1, **shape):
+    def __init__(self, noise=None, seed=1, sample=1, classes=("default",), **shape):
         fabric = SHAPE | {"hosts_per_tor": 4, "spine_chips": 2} | shape
-        self.scenario = Scenario(seed=seed, duration=60, fabric=fabric, noise=noise, record={"sample": sample})
+        self.scenario = Scenario(
+            seed=seed, duration=60, fabric=fabric, noise=noise, record={"sample": sample}, classes=list(classes)
+        )
         self.topology = topology_of(self.scenario)
         self.fabric = build_fabric(self.topology)
         self.network = Network(self.scenario, self.fabric)
@@ -49,9 +52,30 @@ class Rig:
 
     def send(self, probes, seconds=0.01):
         """What has arrived `seconds` later: the replies, and the copies."""
-        self.network.carry("prober-0", pack(probes), self.now)
+        self.network.carry("prober-0", self.in_trains(probes), self.now)
         arrived = self.wait(seconds)
         return arrived.pop("prober-0", []), [copy for copies in arrived.values() for copy in copies]
+
+    @staticmethod
+    def in_trains(probes, sent_at=0.0):
+        """Each run of one size is a train, as from a prober."""
+        trains, offset = [], 0
+        for size, run in itertools.groupby(map(len, probes)):
+            trains.append((offset, size, len(list(run)), sent_at))
+            offset += size * trains[-1][2]
+        return Packets(pack([b"".join(probes)]).data, np.array(trains, TRAIN))
+
+    def lost_over_time(self, probes, gap_s, times):
+        """Sends the probes again and again. For each time and each of them, whether it was dropped."""
+        packets = self.in_trains(probes)
+        for _ in range(times):
+            self.network.carry("prober-0", packets, self.now)
+            self.now += gap_s
+            list(self.network.due(self.now))
+        self.wait(2)
+        rows = self.network.recorder.drain()
+        rows = rows[np.lexsort((rows["probe_id"], rows["sent_at"]))]
+        return (rows["fate"] > FATES.index("late")).reshape(times, len(probes))
 
     def wait(self, seconds):
         self.now += seconds
@@ -62,6 +86,9 @@ class Rig:
 
     def source(self, packet):
         return self.names[socket.inet_ntoa(packet[12:16])]
+
+    def sources(self, copies):
+        return Counter(map(self.source, copies))
 
     def fates(self):
         """Each settled probe's fate, switch, leg and event."""

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import numpy as np
 import pytest
 from scapy.layers.inet import IP
 
@@ -170,3 +171,51 @@ def test_the_sample_leaves_in_every_harmed_probe(rig_of):
     rig.begin(kind="loss", switch="tor-0-0", rate=1)
     rig.send([rig.probe(host) for host in ["host-1-0-0"] * 20 + ["host-0-0-0"] * 3])
     assert sorted(rig.network.recorder.drain()["probe_id"]) == [7, 14, 21, 22, 23]
+
+
+def test_bit_errors_go_with_the_length_of_the_frame(rig_of):
+    for direction, payload_bytes, frame_bytes in (("down", 1460, 1518), ("down", 460, 518), ("up", 1460, 64)):
+        rig = rig_of()
+        rig.begin(kind="loss", switch="tor-0-0", rate=0.5, per_bytes=1000, direction=direction)
+        replies, _ = rig.send([rig.probe(marked=False, payload_bytes=payload_bytes)] * 40_000)
+        assert 1 - len(replies) / 40_000 == pytest.approx(0.5 * frame_bytes / 1018, rel=0.08)
+
+
+def test_an_outage_takes_every_packet_for_its_length_and_delays_none(rig):
+    rig.begin(kind="loss", switch="tor-0-0", rate=0.1, burst_ms=3, direction="down")
+    lost = rig.lost_over_time([rig.probe(f"host-0-0-{n}", marked=n < 2) for n in range(4)], 0.001, 9000)
+    assert (lost.any(axis=1) == lost.all(axis=1)).all() and abs(lost.mean() - 0.1) < 0.02
+    assert len(set(np.flatnonzero(np.diff(lost[:, 0])) % 3)) == 1
+    assert len(rig.send([rig.probe()], 0)[0]) == (rig.fates() == [ANSWERED])
+
+
+def test_a_held_reply_is_in_an_outage_if_its_probe_was_sent_in_one(rig):
+    rig.begin(kind="loss", switch="tor-0-0", rate=0.5, burst_ms=2, direction="up")
+    rig.begin(kind="host_stall", host="host-0-0-1", delay_ms=[10, 500])
+    lost = rig.lost_over_time([rig.probe("host-0-0-0"), rig.probe("host-0-0-1")], 0.003, 200)
+    assert 50 < lost[:, 0].sum() < 150 and (lost[:, 0] == lost[:, 1]).all()
+
+
+def test_corrupted_probes_that_meet_another_fate_are_counted(rig):
+    index = rig.begin(kind="corruption", switch="border-0", rate=1, keeps_checksum=True)
+    rig.begin(kind="loss", switch="tor-0-0", rate=1)
+    rig.begin(kind="host_down", host="host-0-1-0")
+    rig.send([rig.probe(target, ["border-0"]) for target in ("host-0-0-0", "host-0-1-0", "host-1-0-0")])
+    rig.send([rig.probe("prober-0", ["border-0", "spine-0-0", "border-0"])])
+    assert [fate for fate, *_ in rig.fates()] == ["switch_dropped", "host_dropped", *2 * ["corrupted_answered"]]
+    assert (rig.network.events.matched(index), rig.network.events.overtaken(index)) == (4, 2)
+
+
+def test_every_class_s_mark_is_mirrored_and_no_other_dscp(rig_of):
+    for classes, expected in ((["default"], {1}), (["default", "storage"], {1, 27})):
+        rig = rig_of(classes=classes)
+        copies = {dscp: len(rig.send([rig.probe(tos=dscp << 2)] * 2)[1]) for dscp in (0, 1, 2, 26, 27, 63)}
+        assert copies == {dscp: 24 * (dscp in expected) for dscp in copies}
+
+
+def test_no_link_carries_more_than_1500_bytes_with_all_layers_counted(rig):
+    way = ["border-0", *["spine-0-0", "leaf-0-0"] * 15, "spine-0-0"]
+    for marked in (False, True):
+        fitting, too_long = (rig.probe("prober-0", way, marked, payload_bytes) for payload_bytes in (820, 821))
+        assert (len(way), len(fitting)) == (32, 1500)
+        assert (len(rig.send([fitting] * 2)[0]), rig.send([too_long] * 2)) == (2, ([], []))
