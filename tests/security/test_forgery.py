@@ -14,7 +14,7 @@ from hopsight.lab.sim import simulation
 from hopsight.lab.sim.nodes import SimulatedNode
 from hopsight.lab.sim.ports import Ports
 from hopsight.messages import Copies
-from hopsight.records import Outcome, Seal
+from hopsight.records import Outcome
 from hopsight.wire.probe import ACK, IP_BYTES, RST, SYN, TCP_BYTES
 from hopsight.wire.trains import Packets, pack, unpack
 
@@ -101,13 +101,14 @@ def run(monkeypatch: pytest.MonkeyPatch, attacker: Attacker | None) -> tuple[dic
             true = super().receive(node)
             return attacker.add_to(node, true) if attacker and true else true
 
-    def sealed(_: float, seal: Seal) -> None:
-        outcomes[seal.intent.batch] = seal.intent.count, seal.usual, seal.exceptions.tolist(), seal.outcomes.tolist()
-
-    outcomes: dict[int, tuple] = {}
     monkeypatch.setattr(simulation, "Ports", AttackedPorts)
     monkeypatch.setattr(simulation, "SimulatedNode", SteadyNode)
-    record = simulation.Simulation(Scenario.model_validate(SCENARIO), sealed).run()
+    simulated = simulation.Simulation(Scenario.model_validate(SCENARIO))
+    record = simulated.run()
+    outcomes = {
+        seal.intent.batch: (seal.intent.count, seal.usual, seal.exceptions.tolist(), seal.outcomes.tolist())
+        for _, seal in simulated.seals
+    }
     return outcomes, [(alert.switch, alert.state, alert.kind, alert.seen_at, alert.evidence) for alert in record.alerts]
 
 

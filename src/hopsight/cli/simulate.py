@@ -1,18 +1,21 @@
-"""One scenario, or a campaign of random ones. They exit 0 if every promise held, and 1 if not."""
+"""One scenario, or a campaign of random ones. They exit 0 if every check held, and 1 if not."""
 
-from enum import StrEnum
+from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
 
 from hopsight.cli.drill import PANEL
+from hopsight.inputs import BadInput
+
+if TYPE_CHECKING:
+    from hopsight.lab.sim.findings import Findings
 
 app = typer.Typer()
 
-PROBLEMS_SHOWN = 20
-
-Campaign = StrEnum("Campaign", "quiet whisper rates huddle murmur stalled loud mixed innocent flicker")
+SHOWN_PER_CHECK = 10
 
 
 @app.command(rich_help_panel=PANEL)
@@ -29,10 +32,8 @@ def simulate(
     scenario.seed = scenario.seed if seed is None else seed
     record = Simulation(scenario).run()
     findings = findings_of(record)
-    for timing in findings.timings:
-        print(timing)
-    for problem in findings.problems[:PROBLEMS_SHOWN]:
-        print(f"problem: {problem}")
+    for line in (*findings.timings, *_problems(findings, SHOWN_PER_CHECK)):
+        print(line)
     print(
         f"{'FAIL' if findings.problems else 'PASS'} {scenario.name} seed {scenario.seed}: "
         f"{len(record.firing)} alerts, {findings.false_alerts} false, {len(findings.problems)} problems; "
@@ -44,29 +45,60 @@ def simulate(
 
 @app.command(rich_help_panel=PANEL)
 def campaign(
-    name: Annotated[Campaign, typer.Argument(help="What is drawn: see docs/simulator.md.")],
+    name: Annotated[str, typer.Argument(help="production, links, whisper, innocent, or one in docs/simulator.md.")],
     runs: Annotated[int, typer.Option(min=1, help="How many scenarios, with consecutive seeds.")] = 1,
     seed: Annotated[int, typer.Option(min=0, help="The first seed.")] = 0,
-    out: Annotated[Path | None, typer.Option(help="Write each scenario that fails to this folder.")] = None,
+    out: Annotated[Path | None, typer.Option(help="Write each scenario that fails, and its problems, here.")] = None,
+    save: Annotated[Path | None, typer.Option(help="Write the results to this file, for `campaign-report`.")] = None,
 ) -> None:
-    """Simulate random scenarios on every core. A failure replays from its seed."""
-    import yaml
-
-    from hopsight.lab.sim import pool
+    """Simulate random scenarios on every core. A failure replays from its seed, or from its file."""
+    from hopsight.lab.sim import pool, report
     from hopsight.lab.sim.campaigns import CAMPAIGNS
-    from hopsight.lab.sim.findings import summary
 
-    timings, false_alerts, failed = [], 0, 0
-    for scenario, findings in pool.in_parallel(pool.simulate, map(CAMPAIGNS[name], range(seed, seed + runs))):
-        timings += findings.timings
-        false_alerts, failed = false_alerts + findings.false_alerts, failed + bool(findings.problems)
-        for line in findings.timings if runs == 1 else [timing for timing in findings.timings if timing.late]:
-            print(f"{name} --seed {scenario.seed}: {line}")
-        for problem in findings.problems[: PROBLEMS_SHOWN if runs == 1 else 3]:
-            print(f"{name} --seed {scenario.seed}: problem: {problem}", flush=True)
+    if name not in CAMPAIGNS:
+        raise BadInput(f"no campaign {name}: there are {', '.join(CAMPAIGNS)}")
+    results = []
+    for scenario, findings in pool.in_parallel(pool.simulate, [(name, each) for each in range(seed, seed + runs)]):
+        results.append(findings)
+        lines = (*findings.timings, *_problems(findings, SHOWN_PER_CHECK)) if runs == 1 else _problems(findings, 1)
+        for line in lines:
+            print(f"{scenario.name}: {line}", flush=True)
         if out and findings.problems:
             out.mkdir(parents=True, exist_ok=True)
-            fields = scenario.model_dump(mode="json", exclude_unset=True)
-            (out / f"{name}-{scenario.seed}.yaml").write_text(yaml.safe_dump(fields, default_flow_style=None))
-    print(f"{name}: {runs - failed} of {runs} scenarios passed; {false_alerts} false alerts; {summary(timings)}")
-    raise typer.Exit(bool(failed))
+            (out / f"{scenario.name}.yaml").write_text(scenario.as_yaml())
+            (out / f"{scenario.name}.txt").write_text("".join(f"{problem}\n" for problem in findings.problems))
+    if save:
+        report.save(results, save)
+    _conclude(results)
+
+
+@app.command(rich_help_panel=PANEL)
+def campaign_report(
+    saved: Annotated[list[Path], typer.Argument(metavar="FILE...", help="As `campaign --save` wrote them.")],
+    check: Annotated[list[str] | None, typer.Option(help="Also list every problem of this check.")] = None,
+) -> None:
+    """Add up campaigns that were run apart, such as on several machines."""
+    from hopsight.lab.sim import report
+
+    results = report.load(saved)
+    for findings in results:
+        for problem in findings.problems:
+            if problem.check in (check or ()):
+                print(f"{findings.scenario}: {problem}")
+    _conclude(results)
+
+
+def _problems(findings: "Findings", most_per_check: int) -> Iterator[str]:
+    totals, seen = Counter(problem.check for problem in findings.problems), Counter[str]()
+    for problem in findings.problems:
+        seen[problem.check] += 1
+        if seen[problem.check] <= most_per_check:
+            more = (totals[problem.check] - most_per_check) * (seen[problem.check] == most_per_check)
+            yield f"{problem}" + f" (and {more} more)" * (more > 0)
+
+
+def _conclude(results: list["Findings"]) -> NoReturn:
+    from hopsight.lab.sim.report import summary
+
+    print(*summary(results), sep="\n")
+    raise typer.Exit(any(findings.problems for findings in results))

@@ -7,6 +7,7 @@ import re
 from pathlib import Path
 from typing import Annotated, Literal, Self
 
+import yaml
 from pydantic import AfterValidator, Field, RootModel, field_validator, model_validator
 
 from hopsight.config import Probing, TrafficClass
@@ -278,6 +279,16 @@ class Scenario(Strict):
             if event.at >= self.duration:
                 raise ValueError(f"events.{index}.at: the drill is over by then")
         return self
+
+    def as_yaml(self) -> str:
+        """With only the fields that were given, and each event on one line."""
+        fields = self.model_dump(mode="json", exclude_unset=True)
+        events = fields.pop("events", [])
+        lines = (
+            f"  - {yaml.safe_dump(event, default_flow_style=True, sort_keys=False, width=999)}" for event in events
+        )
+        head = yaml.safe_dump(fields, default_flow_style=None, sort_keys=False, width=999)
+        return head + "events:\n" + "".join(lines)
 
     def problem_with(self, event: Event) -> str | None:
         """What an event names that this fabric or cluster does not have, as `field: problem`."""

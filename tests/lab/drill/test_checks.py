@@ -7,7 +7,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from hopsight.lab.drill.checks import coverage, detection, evidence, hosts, injection, load, ordering, outcomes
+from hopsight.lab.drill.checks.catalogue import EVERY_CHECK
 from hopsight.lab.drill.layout import Layout
 from hopsight.lab.drill.record import (
     NULL,
@@ -23,12 +23,14 @@ from hopsight.lab.drill.record import (
     Wire,
 )
 from hopsight.lab.drill.verdict import verdict_on
-from hopsight.lab.scenario import ProcessFailure, Scenario
-from hopsight.lab.sim import details
+from hopsight.lab.scenario import HostsSwapped, ProcessFailure, Scenario, parse_event
+from hopsight.lab.sim import findings
 from hopsight.records import Evidence, Outcome
 
 DURATION_S, PROBES_PER_S, NICS = 80, 3000, 16
-FAULTY, SURGING, DARK = "tor-0-1", "tor-1-0", "tor-1-1"
+SOUND, FAULTY, SURGING, DARK = "tor-0-0", "tor-0-1", "tor-1-0", "tor-1-1"
+SWAP = HostsSwapped(kind="hosts_swapped", name="host-0-0-1", other="host-1-0-2")
+CHECKS = {check.__name__: check for check in (*EVERY_CHECK, *findings.CHECKS)}
 SCENARIO = {
     "duration": DURATION_S,
     "fabric": {
@@ -60,7 +62,7 @@ def sound_record() -> Record:
     said[LOST], said[STALLED] = Outcome.network_timeout, Outcome.host_timeout
     wire = Wire(ids, ids / PROBES_PER_S, np.ones(count, bool), np.arange(count) % NICS, fate, switch, leg, event)
     alerts = [
-        Alert(FAULTY, 1, "firing", "loss", None, None, listing(LOST[:4]), 9.5),
+        Alert(FAULTY, 1, "firing", "loss", None, None, listing(LOST[:4]), 9.5, loss=0.001),
         Alert(FAULTY, 2, "acknowledged", "loss", None, None, [], 9.6),
         Alert(FAULTY, 3, "resolved", "loss", None, None, [], 35),
     ]
@@ -121,81 +123,177 @@ def fail(record: Record, node: str, start: float, end: float) -> None:
     record.episodes.append(Episode(len(record.episodes), spec, start, end, frozenset(), nodes=(node,)))
 
 
-BREAKAGES: list[tuple[object, str, Callable[[Record], object]]] = [
-    (outcomes, "1 probes have no outcome", lambda r: keep_outcomes(r.outcomes, slice(1, None))),
-    (outcomes, "no probe has an outcome", lambda r: keep_outcomes(r.outcomes, slice(0))),
-    (outcomes, "repeats in the first", lambda r: keep_outcomes(r.outcomes, np.r_[0, : len(r.wire.fate)])),
-    (outcomes, "repeats in the second", lambda r: keep_outcomes(r.final_outcomes, np.r_[0, : len(r.wire.fate)])),
-    (outcomes, "never left", lambda r: put(r.wire.probe_id, 60_000, 60_001)),
-    (outcomes, "lost in the restart", lambda r: keep_outcomes(r.final_outcomes, slice(0))),
-    (outcomes, "changed in the restart", lambda r: put(r.final_outcomes.outcome, 7, Outcome.host_timeout)),
-    (outcomes, "1 outcomes came late", lambda r: put(r.outcomes.seen_at, 0, 10.1)),
-    (outcomes, "before the probe", lambda r: put(r.outcomes.seen_at, -1, 70)),
-    (outcomes, "got no reply are called answered", lambda r: say(r, LOST[0], Outcome.answered)),
-    (outcomes, "a switch lost are called host_timeout", lambda r: say(r, LOST, Outcome.host_timeout)),
-    (outcomes, "a host failed are called network_timeout", lambda r: say(r, STALLED[:99], Outcome.network_timeout)),
-    (outcomes, "were answered are called network_timeout", lambda r: say(r, slice(20), Outcome.network_timeout)),
-    (outcomes, "answered probes are undecided", lambda r: say(r, slice(300), Outcome.insufficient_evidence)),
-    (outcomes, "in plain view", lambda r: say(r, STALLED, Outcome.insufficient_evidence)),
-    (evidence, "names a healthy switch", lambda r: add_alert(r, "leaf-0-0", 12, listing(LOST))),
-    (evidence, "names a healthy switch", lambda r: change(r.alerts, 0, seen_at=4)),
-    (evidence, "names a healthy switch", lambda r: change(r.final_alerts, 0, switch="border-0")),
-    (evidence, "only 1 of its 1", lambda r: change(r.alerts, 0, evidence=listing(LOST[[0, 0]]))),
-    (evidence, "only 0 of", lambda r: change(r.alerts, 0, evidence=listing(LOST, leg="reply"))),
-    (evidence, "only 0 of", lambda r: change(r.alerts, 0, evidence=listing(LOST, switch="leaf-0-0"))),
-    (evidence, "1 unmarked", lambda r: put(r.wire.marked, LOST[0], False)),
-    (evidence, "no mirror coverage", lambda r: change(r.episodes, 2, switches=frozenset([FAULTY]), start=4)),
-    (hosts, "while hosts are overloaded", lambda r: add_alert(r, SURGING, 35, [])),
-    (hosts, "hosts delayed or dropped", lambda r: change(r.alerts, 0, evidence=listing(STALLED[:5]))),
-    (detection, "never alerted", lambda r: r.alerts.clear()),
-    (detection, "alerted after 10.1 s", lambda r: change(r.alerts, 0, seen_at=15.1)),
-    (detection, "still open", lambda r: r.alerts.pop()),
-    (coverage, "could not be read", lambda r: r.coverage.__delitem__(slice(20, 25))),
-    (coverage, "is not called unobserved", lambda r: change_coverage(r, unobserved=frozenset())),
-    (coverage, "has an open alert", lambda r: change_coverage(r, faulty=frozenset())),
-    (coverage, "longer than its alert may take", lambda r: change(r.coverage, 16, faulty=frozenset())),
-    (coverage, "nothing is watching", lambda r: [fail(r, f"prober-{n}", 40, 55) for n in range(2)]),
-    (coverage, "undisturbed switches", lambda r: change_coverage(r, partial=frozenset(r.layout.switches))),
-    (coverage, "for each ToR called healthy", lambda r: put(r.wire.sent_at, slice(None, None, 2), -5)),
-    (ordering, "first reading", lambda r: r.alerts.reverse()),
-    (ordering, "first reading", lambda r: r.alerts.append(r.alerts[-1])),
-    (ordering, "first reading", lambda r: change(r.alerts, 2, state="firing")),
-    (ordering, "with no other fault", lambda r: change(r.alerts, 2, state="firing", kind="blackhole", seen_at=12)),
-    (ordering, "with no other fault", lambda r: change(r.alerts, 2, state="firing", peer="leaf-0-0", seen_at=12)),
-    (ordering, "second reading", lambda r: change(r.final_alerts, 0, state="resolved")),
-    (ordering, "#3 was lost", lambda r: r.final_alerts.pop()),
-    (ordering, "#1 changed", lambda r: change(r.final_alerts, 0, evidence=[])),
-    (ordering, "acknowledgement tor-0-1 #4 was lost", lambda r: r.acks.append((FAULTY, 4))),
-    (ordering, "could not be acknowledged", lambda r: r.acks.clear()),
-    (injection, "not when planned", lambda r: change(r.episodes, 1, start=32)),
-    (injection, "not every event", lambda r: r.episodes.pop()),
-    (injection, "does not fit its rate", lambda r: change(r.episodes, 0, matched=1_000_000)),
-    (injection, "at another switch", lambda r: put(r.wire.switch, LOST[0], 0)),
-    (injection, "delayed or dropped only 0", lambda r: put(r.wire.fate, STALLED, Fate.answered)),
-    (injection, "background loss", lambda r: setattr(r.scenario.noise, "loss", 0.001)),
-    (load, "marked probes a second", lambda r: put(r.wire.marked, slice(15_000), False)),
-    (load, "such as NIC 3", lambda r: put(r.wire.nic, r.wire.nic == 3, 2)),
-    (load, "entered the fabric twice", lambda r: put(r.wire.probe_id, 1, 0)),
-    (load, "the lab's count implies", lambda r: setattr(r.run, "probes_sent", 250_000)),
-    (load, "over the budget", lambda r: setattr(r.scenario, "probe_budget", 100)),
-    (load, "the switches sent", lambda r: setattr(r.run, "copies_sent", 1000)),
-    (load, "took in only", lambda r: setattr(r.run, "copies_received", 1000)),
+def happen(record: Record, kind: str, at: float = 30, **fields: object) -> int:
+    """One more event, of 30 s. Returns its index."""
+    spec, index = parse_event({"at": at, "for": 30, "kind": kind, **fields}, "test"), len(record.episodes)
+    record.scenario.events.append(spec)
+    record.episodes.append(Episode(index, spec, at, at + 30, record.layout.place_of(spec)))
+    return index
+
+
+def update(record: Record, at: float, **fields: object) -> None:
+    """An update of the faulty switch's alert, which then resolves later."""
+    fields = {"seq": 3, "state": "updated", "seen_at": at, "severity": "critical"} | fields
+    record.alerts[2:] = [replace(record.alerts[0], **fields), replace(record.alerts[2], seq=4, seen_at=50)]
+
+
+def congest(record: Record, rate: float, severity: str) -> None:
+    happen(record, "congestion", switch=SOUND, rate=rate)
+    record.alerts.append(Alert(SOUND, 1, "firing", "congestion", None, None, [], 35, severity))
+
+
+def doubt_all_after(record: Record, kind: str, **fields: object) -> None:
+    happen(record, kind, 0, **fields)
+    change_coverage(record, partial=frozenset(record.layout.switches))
+
+
+def notify(record: Record, kind: str, switch: str, at: int) -> None:
+    change(record.coverage, at, notices=frozenset([(kind, switch)]))
+
+
+def complaints(record: Record, check: str) -> list[str]:
+    return list(CHECKS[check](record))
+
+
+BREAKAGES: list[tuple[str, str, Callable[[Record], object]]] = [
+    ("outcomes_once", "1 probes have no outcome", lambda r: keep_outcomes(r.outcomes, slice(1, None))),
+    ("outcomes_once", "240000 probes have no outcome", lambda r: keep_outcomes(r.outcomes, slice(0))),
+    ("outcomes_once", "repeats in the first", lambda r: keep_outcomes(r.outcomes, np.r_[0, : len(r.wire.fate)])),
+    ("outcomes_once", "repeats in the second", lambda r: keep_outcomes(r.final_outcomes, np.r_[0, : len(r.wire.fate)])),
+    ("outcomes_once", "never left", lambda r: put(r.wire.probe_id, 60_000, 60_001)),
+    ("outcomes_durable", "lost in the restart", lambda r: keep_outcomes(r.final_outcomes, slice(0))),
+    ("outcomes_durable", "changed in the restart", lambda r: put(r.final_outcomes.outcome, 7, Outcome.host_timeout)),
+    ("outcomes_in_time", "1 outcomes came late", lambda r: put(r.outcomes.seen_at, 0, 10.1)),
+    ("outcomes_in_time", "before the probe", lambda r: put(r.outcomes.seen_at, -1, 70)),
+    ("outcomes_true", "got no reply are called answered", lambda r: say(r, LOST[0], Outcome.answered)),
+    ("outcomes_true", "a switch lost are called host_timeout", lambda r: say(r, LOST, Outcome.host_timeout)),
+    (
+        "outcomes_true",
+        "a host failed are called network_timeout",
+        lambda r: say(r, STALLED[:99], Outcome.network_timeout),
+    ),
+    ("outcomes_true", "were answered are called network_timeout", lambda r: say(r, slice(20), Outcome.network_timeout)),
+    ("outcomes_decided", "answered probes are undecided", lambda r: say(r, slice(300), Outcome.insufficient_evidence)),
+    ("outcomes_decided", "in plain view", lambda r: say(r, STALLED, Outcome.insufficient_evidence)),
+    ("no_false_alerts", "names a sound switch", lambda r: add_alert(r, "leaf-0-0", 12, listing(LOST))),
+    ("no_false_alerts", "names a sound switch", lambda r: change(r.alerts, 0, seen_at=4)),
+    ("no_false_alerts", "names a sound switch", lambda r: change(r.final_alerts, 0, switch="border-0")),
+    ("alert_evidence", "only 1 of its 1", lambda r: change(r.alerts, 0, evidence=listing(LOST[[0, 0]]))),
+    ("alert_evidence", "only 0 of", lambda r: change(r.alerts, 0, evidence=listing(LOST, leg="reply"))),
+    ("alert_evidence", "only 0 of", lambda r: change(r.alerts, 0, evidence=listing(LOST, switch="leaf-0-0"))),
+    ("alert_evidence", "1 unmarked", lambda r: put(r.wire.marked, LOST[0], False)),
+    ("no_blind_alerts", "no mirror coverage", lambda r: change(r.episodes, 2, switches=frozenset([FAULTY]), start=4)),
+    ("no_host_alerts", "while hosts are overloaded", lambda r: add_alert(r, SURGING, 35, [])),
+    ("no_host_alerts", "hosts delayed or dropped", lambda r: change(r.alerts, 0, evidence=listing(STALLED[:5]))),
+    ("alerts_in_time", "never alerted", lambda r: r.alerts.clear()),
+    ("alerts_in_time", "alerted after 10.1 s", lambda r: change(r.alerts, 0, seen_at=15.1)),
+    ("alerts_resolve", "still open", lambda r: r.alerts.pop()),
+    ("coverage_read", "could not be read", lambda r: r.coverage.__delitem__(slice(20, 25))),
+    ("never_falsely_healthy", "is not called unobserved", lambda r: change_coverage(r, unobserved=frozenset())),
+    ("never_falsely_healthy", "has an open alert", lambda r: change_coverage(r, faulty=frozenset())),
+    ("overdue_never_healthy", "longer than its alert may take", lambda r: change(r.coverage, 16, faulty=frozenset())),
+    ("never_falsely_healthy", "nothing is watching", lambda r: [fail(r, f"prober-{n}", 40, 55) for n in range(2)]),
+    ("healthy_when_quiet", "undisturbed switches", lambda r: change_coverage(r, partial=frozenset(r.layout.switches))),
+    ("healthy_is_earned", "for each ToR called healthy", lambda r: put(r.wire.sent_at, slice(None, None, 2), -5)),
+    ("alerts_ordered", "first reading", lambda r: r.alerts.reverse()),
+    ("alerts_ordered", "first reading", lambda r: r.alerts.append(r.alerts[-1])),
+    ("alerts_ordered", "first reading", lambda r: change(r.alerts, 2, state="firing")),
+    (
+        "alerts_fire_once",
+        "with no other fault",
+        lambda r: change(r.alerts, 2, state="firing", kind="blackhole", seen_at=12),
+    ),
+    (
+        "alerts_fire_once",
+        "with no other fault",
+        lambda r: change(r.alerts, 2, state="firing", peer="leaf-0-0", seen_at=12),
+    ),
+    ("alerts_ordered", "second reading", lambda r: change(r.final_alerts, 0, state="resolved")),
+    ("alerts_durable", "was lost in the restart", lambda r: r.final_alerts.pop()),
+    ("alerts_durable", "changed in the restart", lambda r: change(r.final_alerts, 0, evidence=[])),
+    ("alerts_durable", "acknowledgement tor-0-1 #4 was lost", lambda r: r.acks.append((FAULTY, 4))),
+    ("alerts_acknowledged", "could not be acknowledged", lambda r: r.acks.clear()),
+    ("events_ran", "not when planned", lambda r: change(r.episodes, 1, start=32)),
+    ("events_ran", "not every event", lambda r: r.episodes.pop()),
+    ("faults_bit", "does not fit its rate", lambda r: change(r.episodes, 0, matched=1_000_000)),
+    ("faults_bit", "at another switch", lambda r: put(r.wire.switch, LOST[0], 0)),
+    ("noise_bit", "delayed or dropped only 0", lambda r: put(r.wire.fate, STALLED, Fate.answered)),
+    ("noise_bit", "background loss", lambda r: setattr(r.scenario.noise, "loss", 0.001)),
+    ("probe_load", "marked probes a second", lambda r: put(r.wire.marked, slice(15_000), False)),
+    ("every_nic_probed", "such as NIC 3", lambda r: put(r.wire.nic, r.wire.nic == 3, 2)),
+    ("wire_is_whole", "entered the fabric twice", lambda r: put(r.wire.probe_id, 1, 0)),
+    ("wire_is_whole", "the lab's count implies", lambda r: setattr(r.run, "probes_sent", 250_000)),
+    ("budget_kept", "over the budget", lambda r: setattr(r.scenario, "probe_budget", 100)),
+    ("copy_load", "the switches sent", lambda r: setattr(r.run, "copies_sent", 1000)),
+    ("copies_taken_in", "took in only", lambda r: setattr(r.run, "copies_received", 1000)),
+    ("nic_cap_kept", "over the cap of 150", lambda r: setattr(r.scenario, "nic_cap", 150)),
+    ("faults_bit", "does not fit its rate", lambda r: change(r.episodes, 0, overtaken=100)),
+    ("noise_bit", "background loss", lambda r: setattr(r.scenario.noise, "loss", (1e-4, 1e-3))),
+    ("conditions_bit", "dropped only 0", lambda r: happen(r, "host_off", rack=SOUND)),
+    ("conditions_bit", "dropped only 0", lambda r: happen(r, "congestion", switch=SOUND, rate=0.1)),
+    ("conditions_bit", "dropped only 0", lambda r: happen(r, "prober_loss", prober="prober-0", rate=0.5)),
+    ("conditions_bit", "no prober_loss", lambda r: put(r.wire.fate, 0, Fate.prober_dropped)),
+    ("outcomes_true", "no reply are called answered", lambda r: put(r.wire.fate, 0, Fate.prober_dropped)),
+    ("alerts_in_time", "first came alert", lambda r: change(r.alerts, 0, severity="warning")),
+    ("alerts_in_time", "never", lambda r: happen(r, "congestion", 12, switch=FAULTY, rate=0.01, expect="alert")),
+    ("no_false_alerts", "is not true of", lambda r: change(r.alerts, 0, kind="congestion")),
+    ("no_false_alerts", "is not true of", lambda r: update(r, 46, peer="leaf-0-0")),
+    ("no_false_alerts", "is not true of", lambda r: [change(r.alerts, 0, severity="warning"), update(r, 46)]),
+    ("no_false_alerts", "fired during", lambda r: happen(r, "maintenance", 0, switch=FAULTY)),
+    ("no_false_alerts", "is not true of", lambda r: congest(r, 0.0002, "warning")),
+    ("no_needless_pages", "pages for", lambda r: congest(r, 0.01, "critical")),
+    ("no_needless_pages", "pages for", lambda r: setattr(r.episodes[0].spec, "rate", 0.0002)),
+    ("alert_evidence", "only 0 of", lambda r: put(r.wire.event, LOST, happen(r, "host_off", rack=FAULTY))),
+    ("alert_evidence", "only 0 of", lambda r: update(r, 12, evidence=[])),
+    ("alerts_precise", "puts it on one link", lambda r: change(r.alerts, 0, peer="leaf-0-0")),
+    ("alerts_precise", "a sound chip", lambda r: change(r.alerts, 0, chip=1)),
+    ("alerts_precise", "does not name the link", lambda r: setattr(r.episodes[0].spec, "peer", "leaf-0-0")),
+    ("alerts_precise", "wrong rate", lambda r: change(r.alerts, 0, loss=0.0041)),
+    ("alerts_precise", "wrong rate", lambda r: happen(r, "loss", 21, switch=FAULTY, rate=0.3)),
+    ("alerts_precise", "no open alert", lambda r: change(r.alerts, 2, seen_at=12)),
+    ("alert_kinds_true", "wrong kind", lambda r: change(r.alerts, 0, kind="blackhole")),
+    ("alert_kinds_true", "wrong kind", lambda r: change(r.alerts, 0, kind="down")),
+    ("no_false_all_clear", "all-clear", lambda r: change(r.alerts, 2, seen_at=18)),
+    ("no_false_all_clear", "all-clear", lambda r: change(r.alerts, 2, seen_at=12)),
+    ("no_false_all_clear", "all-clear", lambda r: update(r, 18, severity="warning")),
+    ("no_false_all_clear", "all-clear", lambda r: update(r, 18, kind="congestion")),
+    ("alerts_resolve", "still open", lambda r: [r.alerts.pop(), happen(r, "congestion", switch=FAULTY, rate=0.01)]),
+    ("alerts_ordered", "follows #3", lambda r: r.alerts.append(replace(r.alerts[0], seq=4, state="updated"))),
+    ("alerts_durable", "changed in the restart", lambda r: change(r.final_alerts, 0, severity="warning")),
+    ("never_falsely_healthy", "must not read", lambda r: happen(r, "switch_off", switch=SOUND)),
+    ("never_falsely_healthy", "must not read", lambda r: happen(r, "maintenance", switch=SOUND)),
+    ("never_falsely_healthy", "must not read", lambda r: happen(r, "host_off", rack=SOUND)),
+    ("never_falsely_healthy", "must not read", lambda r: happen(r, "loss", switch=SOUND, rate=1, expect="not_healthy")),
+    ("healthy_when_quiet", "undisturbed", lambda r: doubt_all_after(r, "rebalance", switch="*")),
+    ("healthy_when_quiet", "undisturbed", lambda r: doubt_all_after(r, "host_off", rack="tor-*", share=0.1)),
+    ("healthy_when_quiet", "undisturbed", lambda r: doubt_all_after(r, "prober_loss", prober="prober-0", rate=0.01)),
+    ("notices_true", "has no cause", lambda r: notify(r, "hosts_silent", SURGING, 61)),
+    ("notices_true", "has no cause", lambda r: notify(r, "hosts_off", SURGING, 35)),
+    ("notices_true", "has no cause", lambda r: notify(r, "last_hop_loss", SOUND, 10)),
+    ("notices_true", "has no cause", lambda r: notify(r, "host_moved", SOUND, 10)),
+    ("notices_true", "has no cause", lambda r: notify(r, "blind", "", 10)),
+    ("notices_in_time", "`host_moved` at", lambda r: r.scenario.topology_mistakes.append(SWAP)),
 ]
 
 
 def test_a_sound_record_passes():
     verdict = verdict_on(sound_record())
     assert verdict.held, verdict.problems
+    assert not [problem for check in CHECKS for problem in complaints(sound_record(), check)]
     assert verdict.summary(True).endswith("system 2.00 cores; time to alert p50 4.50 s, p99 4.50 s, worst 4.50 s")
 
 
-@pytest.mark.parametrize(("checker", "complaint", "breakage"), BREAKAGES, ids=[case[1] for case in BREAKAGES])
-def test_a_broken_record_is_caught(checker, complaint, breakage):
+def test_every_check_is_shown_to_fail():
+    assert {check for check, _, _ in BREAKAGES} == set(CHECKS)
+
+
+@pytest.mark.parametrize(("check", "complaint", "breakage"), BREAKAGES, ids=[case[0] for case in BREAKAGES])
+def test_a_broken_record_is_caught(check, complaint, breakage):
     record = sound_record()
     breakage(record)
-    problems = list(checker.check(record))
+    problems = complaints(record, check)
     assert any(complaint in problem for problem in problems), problems
-    assert not verdict_on(record).held
+    assert CHECKS[check] not in EVERY_CHECK or check in verdict_on(record).failed_checks
 
 
 @pytest.mark.parametrize(("healthy_at", "rightly"), [(19, False), (20, True), (21, True), (22, False)])
@@ -208,22 +306,59 @@ def test_a_switch_may_be_called_healthy_only_between_its_two_alerts(healthy_at, 
         replace(resolved, seq=5),
     ]
     change(record.coverage, healthy_at, faulty=frozenset())
-    assert bool(list(coverage.check(record))) != rightly
+    assert bool(complaints(record, "never_falsely_healthy")) != rightly
 
 
 def test_an_open_alert_may_fire_again_for_a_second_fault():
     record = sound_record()
     record.episodes.append(replace(record.episodes[0], index=3, start=11))
     change(record.alerts, 2, state="firing", kind="blackhole", seen_at=12)
-    assert not list(ordering.repeated_alerts(record))
+    assert not complaints(record, "alerts_fire_once")
 
 
-@pytest.mark.parametrize("claim", [{"kind": "blackhole"}, {"kind": "down"}, {"chip": 1}, {"peer": "leaf-0-0"}])
-def test_an_alert_may_claim_no_more_than_is_so(claim):
-    assert not list(details.check(sound_record()))
+def test_an_alert_may_begin_as_a_vague_warning_and_be_updated():
     record = sound_record()
-    change(record.alerts, 0, **claim)
-    assert list(details.check(record))
+    update(record, 14)
+    change(record.alerts, 0, severity="warning", peer="leaf-0-0", loss=0.0001)
+    record.final_alerts = record.alerts
+    record.coverage = [replace(r, faulty=frozenset([FAULTY] * (10 <= r.seen_at < 50))) for r in record.coverage]
+    verdict = verdict_on(record)
+    assert (verdict.failed_checks, verdict.times_to_alert_s) == (set(), [9])
+
+
+def test_an_update_that_is_no_news_may_come_long_after_the_fault():
+    record = sound_record()
+    update(record, 46, loss=0.0001)
+    assert not complaints(record, "no_false_alerts")
+
+
+def test_heavy_congestion_may_get_a_warning():
+    record = sound_record()
+    congest(record, 0.01, "warning")
+    assert not complaints(record, "no_false_alerts") + complaints(record, "no_needless_pages")
+
+
+@pytest.mark.parametrize(
+    ("kind", "fields", "notice"),
+    [
+        ("host_off", {"host": "host-0-0-1"}, ("hosts_off", SOUND)),
+        ("link_down", {"switch": SOUND, "peer": "leaf-0-0"}, ("link_shut", SOUND)),
+        ("link_down", {"switch": SOUND, "peer": "leaf-0-0"}, ("link_shut", "leaf-0-0")),
+        ("switch_off", {"switch": "leaf-0-0"}, ("out_of_service", "leaf-0-0")),
+        ("maintenance", {"switch": "leaf-0-0"}, ("maintenance", "leaf-0-0")),
+        ("decap_limit", {"switch": SOUND, "per_second": 0}, ("decap_limited", SOUND)),
+        ("prober_loss", {"prober": "prober-1", "rate": 0.001}, ("prober_loss", "prober-1")),
+    ],
+)
+@pytest.mark.parametrize(
+    ("at", "in_time", "true"), [(29, False, False), (40, True, True), (41, False, True), (81, False, False)]
+)
+def test_a_condition_gets_its_notice_in_time_and_only_then(kind, fields, notice, at, in_time, true):
+    record = sound_record()
+    record.wire.event[0] = happen(record, kind, **fields)
+    record.wire.fate[0], record.wire.switch[0] = Fate.switch_dropped, record.layout.number[SOUND]
+    notify(record, *notice, at)
+    assert (not complaints(record, "notices_in_time"), not complaints(record, "notices_true")) == (in_time, true)
 
 
 @pytest.mark.parametrize(("failed", "excused"), [(["store-0"], False), (["store-0", "store-2"], True)])
@@ -233,5 +368,5 @@ def test_only_the_loss_of_the_quorum_excuses_lateness(failed, excused):
         fail(record, node, 6, 9)
     record.outcomes.seen_at[0] = 15
     change(record.alerts, 0, seen_at=18)
-    assert bool(list(outcomes.check(record))) != excused
-    assert bool(list(detection.check(record))) != excused
+    assert bool(complaints(record, "outcomes_in_time")) != excused
+    assert bool(complaints(record, "alerts_in_time")) != excused

@@ -1,16 +1,15 @@
-"""The production cores in virtual time. These are small versions of benchmarks/accuracy.py and false_alarms.py."""
+"""The production cores in virtual time. These are small versions of the campaigns."""
 
 from pathlib import Path
 
 import pytest
 
-from hopsight.lab.scenario import Scenario, SwitchFault
-from hopsight.lab.sim.campaigns import CAMPAIGNS
-from hopsight.lab.sim.draws import undecidable
+from hopsight.lab.scenario import Scenario, load_scenario
 from hopsight.lab.sim.findings import Findings, findings_of
 from hopsight.lab.sim.simulation import Simulation
 
 DRILLS = Path(__file__).parents[3] / "drills"
+SCENARIOS = Path(__file__).parent / "scenarios"
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
 
@@ -34,7 +33,7 @@ def test_a_seed_replays_exactly() -> None:
 def test_a_fault_that_no_probe_meets_is_reported_as_missed() -> None:
     findings = simulate(scenario_of({"at": 1, "kind": "loss", "switch": "tor-0-1", "rate": 1, "direction": "across"}))
     assert findings.timings[0].late
-    assert "never alerted" in findings.problems[0]
+    assert any("never alerted" in problem.text for problem in findings.problems)
 
 
 def test_a_fault_is_found_next_to_a_known_one() -> None:
@@ -217,27 +216,14 @@ def test_a_tors_numbers_show_what_it_ate_while_its_hosts_are_stalled() -> None:
     assert not simulate(scenario_of(stall, AT_HOST_PORTS | {"at": 1, "rate": 0.001})).problems
 
 
-@pytest.mark.parametrize(
-    ("name", "seed"),
-    [("quiet", 0), ("whisper", 0), ("mixed", 0), ("innocent", 0), ("innocent", 1)],
-)
-def test_a_random_scenario_keeps_the_promises(name: str, seed: int) -> None:
-    assert not simulate(CAMPAIGNS[name](seed)).problems
+@pytest.mark.parametrize("name", ["steady-loss", "whisper", "every-kind", "innocent-1", "innocent-2"])
+def test_a_random_scenario_keeps_the_promises(name: str) -> None:
+    assert not simulate(load_scenario(SCENARIOS / f"{name}.yaml")).problems
 
 
-@pytest.mark.parametrize(
-    "seed", [pytest.param(7020, id="a fault long over"), pytest.param(7011, id="one burst as a border dies")]
-)
-def test_no_alert_rests_on_old_clues_or_on_one_burst(seed: int) -> None:
-    assert not simulate(CAMPAIGNS["mixed"](seed)).problems
-
-
-def test_the_quiet_campaign_draws_every_decidable_case() -> None:
-    scenarios = [CAMPAIGNS["quiet"](seed) for seed in range(100)]
-    faults = [(event, s.fabric) for s in scenarios for event in s.events if isinstance(event, SwitchFault)]
-    assert not any(undecidable(fault, shape) for fault, shape in faults)
-    cases = {(fault.switch.split("-")[0], fault.direction, fault.stage, fault.eats_mirror) for fault, _ in faults}
-    assert len(cases) == 4 * 4 * 2 * 2 - 5  # a ToR has no `across`, and cannot be seen to eat replies
+@pytest.mark.parametrize("name", ["fault-long-over", "border-dies"])
+def test_no_alert_rests_on_old_clues_or_on_one_burst(name: str) -> None:
+    assert not simulate(load_scenario(SCENARIOS / f"{name}.yaml")).problems
 
 
 @pytest.mark.parametrize(
@@ -258,8 +244,8 @@ def test_a_tor_that_drops_all_for_its_hosts_is_named_though_its_clues_overflow_t
     assert not simulate(scenario_of(fault, hosts_per_tor=20, nics_per_host=2, leaves_per_pod=4)).problems
 
 
-@pytest.mark.parametrize("seed", [80, 461, 561])
-def test_bad_neighbours_are_named_and_not_the_sound_switch_between_them(seed: int) -> None:
-    findings = simulate(CAMPAIGNS["huddle"](seed))
+@pytest.mark.parametrize("name", ["neighbours-1", "neighbours-2", "neighbours-3"])
+def test_bad_neighbours_are_named_and_not_the_sound_switch_between_them(name: str) -> None:
+    findings = simulate(load_scenario(SCENARIOS / f"{name}.yaml"))
     assert not findings.false_alerts
     assert not any(timing.late for timing in findings.timings)

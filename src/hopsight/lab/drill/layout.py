@@ -2,11 +2,15 @@
 
 from collections.abc import Iterable
 
-from hopsight.lab.scenario import Event, HostTrouble, MirrorTrouble, Shape, SwitchFault
+from hopsight.lab.scenario import Event, Shape
 
 
 def tier_of(switch: str) -> str:
     return switch.partition("-")[0]
+
+
+def rack_of(host: str) -> str:
+    return host.replace("host", "tor").rpartition("-")[0]
 
 
 class Layout:
@@ -25,13 +29,15 @@ class Layout:
         """These switches and their neighbours."""
         return frozenset(near for switch in switches for near in (switch, *self.neighbours(switch)))
 
+    def sides(self, switch: str) -> list[frozenset[str]]:
+        """Its neighbours, tier by tier."""
+        near = self.neighbours(switch)
+        return [frozenset(n for n in near if tier_of(n) == tier) for tier in dict.fromkeys(map(tier_of, near))]
+
     def place_of(self, event: Event) -> frozenset[str]:
-        """The switches at which an event happens; for host trouble, the ToRs."""
-        match event:
-            case SwitchFault() | MirrorTrouble():
-                return frozenset(self._shape.matching(event.switch))
-            case HostTrouble(rack=str(rack)):
-                return frozenset(name for name in self._shape.matching(rack) if tier_of(name) == "tor")
-            case HostTrouble(host=str(host)):
-                return frozenset([host.replace("host", "tor").rpartition("-")[0]])
-        return frozenset()
+        """The switches at which an event happens; for one that happens to hosts, their ToRs."""
+        if host := getattr(event, "host", None):
+            return frozenset([rack_of(host)])
+        if rack := getattr(event, "rack", None):
+            return frozenset(name for name in self._shape.matching(rack) if tier_of(name) == "tor")
+        return frozenset(self._shape.matching(event.switch) if hasattr(event, "switch") else ())

@@ -28,7 +28,7 @@ from hopsight.lab.drill.record import (
     Wire,
 )
 from hopsight.lab.scenario import load_scenario
-from hopsight.records import Evidence, Outcome
+from hopsight.records import AlertEvent, Outcome
 
 
 def read_record(folder: Path) -> Record:
@@ -46,7 +46,8 @@ def read_record(folder: Path) -> Record:
             start=row["started_at"] - zero,
             end=row["ended_at"] - zero,
             switches=layout.place_of(scenario.events[row["index"]]),
-            matched=row.get("matched", 0),
+            matched=row.get("matched") or 0,
+            overtaken=row.get("overtaken") or 0,
             nodes=tuple(row.get("nodes", ())),
         )
         for row in read_rows(folder / files.EVENTS)
@@ -74,9 +75,7 @@ def read_rows(path: Path) -> list[dict[str, Any]]:
 
 
 def _alert(row: dict[str, Any], zero: float) -> Alert:
-    evidence = [Evidence.model_validate(item) for item in row["evidence"]]
-    fields = {name: row[name] for name in ("switch", "seq", "state", "kind", "peer", "chip")}
-    return Alert(**fields, evidence=evidence, seen_at=row.get("seen_at", math.inf) - zero)
+    return Alert.of(AlertEvent.model_validate(row), row.get("seen_at", math.inf) - zero)
 
 
 def _columns(path: Path, words: dict[str, list[str]], zero: float) -> dict[str, np.ndarray]:

@@ -1,5 +1,6 @@
 """What a drill leaves behind, in memory. Every time in it counts from the drill's second 0."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
 from enum import IntEnum
@@ -7,14 +8,18 @@ from functools import cached_property
 from typing import Any, Generic, TypeVar
 
 import numpy as np
+import yaml
 from pydantic import BaseModel
 
-from hopsight.lab.drill.layout import Layout
+from hopsight.lab.drill.layout import Layout, rack_of
 from hopsight.lab.scenario import Event, HostTrouble, MirrorTrouble, ProcessFailure, Scenario, SwitchFault
-from hopsight.records import Evidence
+from hopsight.records import AlertEvent, Evidence
 
 NULL = -1  # in a column of codes
 SAME_MOMENT_S = 0.1
+SWITCHED_OFF = ("host_off", "link_down", "switch_off")
+POLICERS = ("host_policer", "decap_limit", "mirror_limit")
+CONDITIONS = (*SWITCHED_OFF, *POLICERS, "maintenance", "congestion", "rebalance", "prober_loss")  # of sound gear
 
 Spec = TypeVar("Spec", bound=Event, covariant=True)
 
@@ -92,13 +97,35 @@ class Alert:
     chip: int | None
     evidence: list[Evidence]
     seen_at: float  # infinite in the second reading
+    severity: str = "critical"
+    loss: float | None = None  # the estimate
+
+    @classmethod
+    def of(cls, event: AlertEvent, seen_at: float) -> "Alert":
+        fields = {name: getattr(event, name) for name in cls.__annotations__.keys() - {"seen_at", "loss"}}
+        return cls(**fields, seen_at=seen_at, loss=event.loss.estimate if event.loss else None)
+
+    @property
+    def is_claim(self) -> bool:
+        """Whether it says what is wrong."""
+        return self.state in ("firing", "updated")
+
+    @property
+    def part(self) -> tuple[str, str | None, int | None]:
+        return self.kind, self.peer, self.chip
+
+    @property
+    def says(self) -> str:
+        narrowed = f" chip {self.chip}" * (self.chip is not None) + f" with {self.peer}" * bool(self.peer)
+        return f"{self.severity} {self.kind} on {self.switch}{narrowed}" + (f", {self.loss:.2g}" if self.loss else "")
 
     @property
     def key(self) -> tuple[str, int]:
         return self.switch, self.seq
 
     def __str__(self) -> str:
-        return f"alert {self.switch} #{self.seq}"
+        when = f" at {self.seen_at:.1f} s" * math.isfinite(self.seen_at)
+        return f"alert {self.switch} #{self.seq} ({self.state}{when}: {self.says})"
 
 
 @dataclass(frozen=True)
@@ -109,6 +136,7 @@ class Reading:
     faulty: frozenset[str] = frozenset()
     unobserved: frozenset[str] = frozenset()
     partial: frozenset[str] = frozenset()
+    notices: frozenset[tuple[str, str]] = frozenset()  # the kind and switch of each
 
     @property
     def not_healthy(self) -> frozenset[str]:
@@ -124,18 +152,24 @@ class Episode(Generic[Spec]):
     start: float
     end: float
     switches: frozenset[str]  # where it happened; for host trouble, the ToRs
-    matched: int = 0  # packets that a switch fault could have hit
+    matched: int = 0  # packets that it could have hit
     nodes: tuple[str, ...] = ()  # that a process failure struck
+    overtaken: int = 0  # probes that it corrupted, and that then met another fate
+
+    @property
+    def peer(self) -> str | None:
+        """The far end, if it happened to a link."""
+        return getattr(self.spec, "peer", None)
 
     @property
     def ends(self) -> frozenset[str]:
-        """Its switches, and the far end if it is a bad link."""
-        return (
-            self.switches | {self.spec.peer} if isinstance(self.spec, SwitchFault) and self.spec.peer else self.switches
-        )
+        """Its switches, and the far end of its link."""
+        return self.switches | {self.peer} if self.peer else self.switches
 
     def __str__(self) -> str:
-        return f"event {self.index} ({self.spec.kind} on {min(self.switches or self.nodes, default='the lab')})"
+        """With its fields as a scenario has them, so that a problem can be read without the file."""
+        fields = self.spec.model_dump(mode="json", exclude_unset=True)
+        return f"event {self.index} {yaml.dump(fields, default_flow_style=True, sort_keys=False, width=999).strip()}"
 
 
 Fault = Episode[SwitchFault]
@@ -147,11 +181,6 @@ def find(wanted: np.ndarray, probe_ids: np.ndarray) -> tuple[np.ndarray, np.ndar
         return np.zeros(len(wanted), int), np.zeros(len(wanted), bool)
     rows = np.minimum(np.searchsorted(probe_ids, wanted), len(probe_ids) - 1)
     return rows, probe_ids[rows] == wanted
-
-
-def blames(alert: Alert, fault: Fault) -> bool:
-    """A bad link may be named from its sound end, as long as the faulty end is given as the peer."""
-    return fault.spec.switch == (alert.peer if alert.switch == fault.spec.peer else alert.switch)
 
 
 @dataclass
@@ -179,6 +208,24 @@ class Record:
     def wire_sampled(self) -> np.ndarray:
         return self.sampled(self.wire.probe_id)
 
+    @cached_property
+    def said(self) -> np.ndarray:
+        """The outcome of each row of the wire, or NULL."""
+        return self._from_feed(self.outcomes.outcome, NULL)
+
+    @cached_property
+    def outcome_delay_s(self) -> np.ndarray:
+        """For each row of the wire; NaN if it has no outcome."""
+        return self._from_feed(self.outcomes.seen_at, np.nan) - self.wire.sent_at
+
+    def _from_feed(self, column: np.ndarray, missing: float) -> np.ndarray:
+        rows, found = find(self.wire.probe_id, self.outcomes.probe_id)
+        return np.where(found, column[rows] if len(column) else missing, missing)
+
+    def caused_by(self, *kinds: str) -> np.ndarray:
+        """Whether each row of the wire met its fate by an event of one of these kinds."""
+        return np.isin(self.wire.event, [episode.index for episode in self.of_kind(*kinds)])
+
     def of_kind(self, *kinds: str) -> list[Episode[Any]]:
         return [episode for episode in self.episodes if episode.spec.kind in kinds]
 
@@ -203,31 +250,45 @@ class Record:
         return self._of_type(ProcessFailure)
 
     @cached_property
+    def misplaced_racks(self) -> frozenset[str]:
+        """The ToRs whose hosts are not as the system's topology has them."""
+        return frozenset(rack_of(host) for m in self.scenario.topology_mistakes for host in (m.name, m.other))
+
+    @cached_property
+    def alertable(self) -> list[Episode[Any]]:
+        """What an alert may be about."""
+        return self.faults + self.of_kind("congestion")
+
+    @cached_property
+    def claims(self) -> list[Alert]:
+        return [alert for alert in self.alerts if alert.is_claim]
+
+    @cached_property
     def firing(self) -> list[Alert]:
         return [alert for alert in self.alerts if alert.state == "firing"]
 
-    def blamed_by(self, alert: Alert) -> list[Fault]:
-        return [fault for fault in self.faults if blames(alert, fault)]
-
-    def is_hidden(self, fault: Fault) -> bool:
+    def is_hidden(self, episode: Episode[Any]) -> bool:
         """Whether its switch had no mirror for the whole of it."""
-        return fault.spec.switch in self.layout.unmirrored or any(
-            fault.spec.switch in off.switches and max(off.start - fault.start, fault.end - off.end) <= SAME_MOMENT_S
+        return episode.switches <= self.layout.unmirrored or any(
+            episode.switches <= off.switches and max(off.start - episode.start, episode.end - off.end) <= SAME_MOMENT_S
             for off in self.mirrors_off
         )
 
-    def must_alert(self, fault: Fault) -> bool:
-        return fault.spec.expect == "alert" and not self.is_hidden(fault)
+    def must_alert(self, episode: Episode[Any]) -> bool:
+        return episode.spec.expect == "alert" and not self.is_hidden(episode)
 
-    def is_open(self, switch: str, at: float) -> bool:
-        states = [alert.state for alert in self._alerts_by_switch[switch] if alert.seen_at <= at]
-        return bool(states) and states[-1] != "resolved"
+    def open_alert(self, switch: str, at: float) -> Alert | None:
+        """What the switch's alert said at that moment, if one was open."""
+        last = next((alert for alert in reversed(self.history[switch]) if alert.seen_at <= at), None)
+        return last if last and last.is_claim else None
 
     @cached_property
-    def _alerts_by_switch(self) -> dict[str, list[Alert]]:
+    def history(self) -> dict[str, list[Alert]]:
+        """Each switch's alert events, less the acknowledgements."""
         found = defaultdict(list)
         for alert in self.alerts:
-            found[alert.switch].append(alert)
+            if alert.state != "acknowledged":
+                found[alert.switch].append(alert)
         return found
 
     def _of_type(self, kind: type[Spec]) -> list[Episode[Spec]]:

@@ -5,17 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from pydantic import BaseModel, ConfigDict
 
-from hopsight.lab.drill.checks import coverage, detection, evidence, hosts, injection, load, ordering, outcomes
+from hopsight.lab.drill.checks import detection, evidence
+from hopsight.lab.drill.checks.catalogue import PROMISES, problems_in
 from hopsight.lab.drill.record import Record
-
-CHECKERS = {
-    "the drill was real": (injection.check, load.check),
-    "1. every probe gets one true, durable outcome in time": (outcomes.check,),
-    "2. alerts name the right switch, with evidence": (evidence.check,),
-    "3. host overload raises no switch alert": (hosts.check,),
-    "4. loss is alerted in time, and the unwatched is not healthy": (detection.check, coverage.check),
-    "5. alerts are ordered, and none is lost": (ordering.check,),
-}
 
 
 class Verdict(BaseModel):
@@ -23,7 +15,7 @@ class Verdict(BaseModel):
 
     name: str
     seed: int
-    problems: dict[str, list[str]]  # for each promise; empty where it held
+    problems: dict[str, list[str]]  # for each promise; each begins with the name of its check
     times_to_alert_s: list[float]  # ascending; infinite for a fault that was missed
     false_alerts: int
     process_failures: int
@@ -36,6 +28,10 @@ class Verdict(BaseModel):
     @property
     def held(self) -> bool:
         return not any(self.problems.values())
+
+    @property
+    def failed_checks(self) -> set[str]:
+        return {problem.partition(":")[0] for problems in self.problems.values() for problem in problems}
 
     def time_to_alert(self, quantile: float) -> str:
         if not self.times_to_alert_s:
@@ -57,12 +53,12 @@ class Verdict(BaseModel):
 def verdict_on(record: Record) -> Verdict:
     scenario, run = record.scenario, record.run
     with ThreadPoolExecutor() as pool:
-        found = pool.map(lambda checks: [problem for check in checks for problem in check(record)], CHECKERS.values())
+        found = pool.map(lambda checks: list(map(str, problems_in(record, checks))), PROMISES.values())
     cores = {role: seconds / scenario.duration for role, seconds in run.cpu_seconds.items()}
     return Verdict(
         name=scenario.name,
         seed=scenario.seed,
-        problems=dict(zip(CHECKERS, found, strict=True)),
+        problems=dict(zip(PROMISES, found, strict=True)),
         times_to_alert_s=sorted(seconds for _, seconds in detection.times_to_alert(record)),
         false_alerts=len(evidence.false_alerts(record)),
         process_failures=len(record.failures),

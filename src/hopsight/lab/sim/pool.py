@@ -2,12 +2,15 @@
 
 import multiprocessing
 import os
+import traceback
 from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 from hopsight import rehearsal
+from hopsight.lab.drill.checks.catalogue import Problem
 from hopsight.lab.network import model
 from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.campaigns import draw_scenario
 from hopsight.lab.sim.findings import Findings, findings_of
 from hopsight.lab.sim.simulation import Simulation
 
@@ -23,5 +26,10 @@ def in_parallel(work: Callable[[Job], Result], jobs: Iterable[Job]) -> Iterator[
         yield from pool.imap_unordered(work, jobs)
 
 
-def simulate(scenario: Scenario) -> tuple[Scenario, Findings]:
-    return scenario, findings_of(Simulation(scenario).run())
+def simulate(job: tuple[str, int]) -> tuple[Scenario, Findings]:
+    """A campaign's scenario for a seed. A crash is one more finding, so that it does not cost the other runs."""
+    scenario = draw_scenario(*job)
+    try:
+        return scenario, findings_of(Simulation(scenario).run())
+    except Exception:
+        return scenario, Findings(scenario.name, [], 0, 0, [Problem("no_crash", traceback.format_exc(limit=-3))])

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -14,7 +13,7 @@ from hopsight.console import coverage as console
 from hopsight.lab.conditions import PlannedWork
 from hopsight.lab.drill.checks.coverage import READ_AFTER_END_S
 from hopsight.lab.drill.layout import Layout
-from hopsight.lab.drill.record import NULL, Alert, Episode, Reading, Record, Run, SeenOutcomes, Wire
+from hopsight.lab.drill.record import NULL, Alert, Episode, Reading, Record, Run, Wire
 from hopsight.lab.drill.runner import length_s
 from hopsight.lab.network.clos import topology_as_told, topology_of
 from hopsight.lab.network.model import Network
@@ -23,6 +22,7 @@ from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.failures import Failures
 from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.lab.sim.nodes import Letters, SimulatedClerk, SimulatedNode
+from hopsight.lab.sim.outcomes import outcomes_of
 from hopsight.lab.sim.ports import Ports, SimulatedWire
 from hopsight.localizer.localizer import Localizer
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER
@@ -34,21 +34,20 @@ from hopsight.topology.load import build_fabric
 BOOT, WARM_UP_S = 1000.0, 3.0  # a monotonic clock does not start at 0 either
 ZERO = BOOT + WARM_UP_S
 DRAINS_PER_S = 8  # a dead switch can fill the recorder in less than a second
-SAMPLE = 211  # of the probes that no switch harmed, the ground truth keeps one in so many
+SAMPLE = 7  # of the probes that no switch harmed the record keeps one in so many, unless there are few in all
 
 
 class Simulation:
-    """`sealed` is shown every seal, with its time from second 0."""
-
-    def __init__(self, scenario: Scenario, sealed: Callable[[float, Seal], None] = lambda at, seal: None) -> None:
+    def __init__(self, scenario: Scenario) -> None:
         self.scenario = scenario = scenario.model_copy(deep=True)
-        scenario.record.sample = SAMPLE
+        scenario.record.sample = max(scenario.record.sample, 1 if scenario.probe_budget else SAMPLE)
         fabric, secret = build_fabric(topology_of(scenario)), f"seed {scenario.seed}".encode()
         told = build_fabric(topology_as_told(scenario)) if scenario.topology_mistakes else fabric
         self.site = Site.of(told, Promise(), scenario.system_probing, secret)
         self._agenda, self._random = Agenda(BOOT), Random(scenario.seed)
         self._network = Network(scenario, fabric, origin=BOOT)
-        self.ledger = MemoryLedger(self._agenda, lambda at, seal: sealed(at - ZERO, seal))
+        self.seals: list[tuple[float, Seal]] = []  # each with its time from second 0
+        self.ledger = MemoryLedger(self._agenda, lambda at, seal: self.seals.append((at - ZERO, seal)))
         self.noticed: set[tuple[str, str]] = set()  # the kind and switch of each notice so far
         self._has_failures = any(isinstance(event, ProcessFailure) for event in scenario.events)
         self._failures = Failures(self._agenda, scenario.cluster, scenario.seed, self._start)
@@ -110,8 +109,10 @@ class Simulation:
                 view = view.followed_by(self.ledger.read_coverage()[0], now)
             alerting = [name for name, event in self.ledger.latest_alerts().items() if event.state != "resolved"]
             report = console.Picture(self.site.fabric, view, alerting, now).report()
-            self.noticed |= {(notice.kind, notice.switch) for notice in report.notices}
-            readings.append(Reading(second, *map(frozenset, (report.faulty, report.unobserved, report.partial))))
+            notices = frozenset((notice.kind, notice.switch) for notice in report.notices)
+            self.noticed |= notices
+            faulty, unobserved, partly = map(frozenset, (report.faulty, report.unobserved, report.partial))
+            readings.append(Reading(second, faulty, unobserved, partly, notices))
         return self._record(np.concatenate(truth), readings)
 
     def _length_s(self) -> float:
@@ -123,15 +124,21 @@ class Simulation:
         wire = Wire(**{name: truth[name].copy() for name in Wire.__annotations__})
         wire.sent_at -= ZERO
         wire.switch = np.array([*(layout.number[name] for name in self.site.fabric.names), NULL])[wire.switch]
+        events, struck = network.events, self._failures.struck
         episodes = [
-            Episode(index, e, e.at, e.ends_at(scenario.duration), layout.place_of(e), network.events.matched(index))
-            for index, e in enumerate(scenario.events)
+            Episode(
+                index=index,
+                spec=event,
+                start=event.at,
+                end=event.ends_at(scenario.duration),
+                switches=layout.place_of(event),
+                matched=events.matched(index),
+                nodes=struck.get(index, ()),
+                overtaken=events.overtaken(index),
+            )
+            for index, event in enumerate(scenario.events)
         ]
-        episodes = [replace(episode, nodes=self._failures.struck.get(episode.index, ())) for episode in episodes]
-        alerts = [
-            Alert(e.switch, e.seq, e.state, e.kind, e.peer, e.chip, e.evidence, at - ZERO)
-            for at, e in self.ledger.alerts
-        ]
+        alerts = [Alert.of(event, at - ZERO) for at, event in self.ledger.alerts]
         run = Run(
             started_at=0,
             ended_at=scenario.duration,
@@ -142,5 +149,5 @@ class Simulation:
             cpu_seconds={},
             peak_rss_mb={},
         )
-        no_outcomes = SeenOutcomes(*np.zeros((3, 0)))
-        return Record(scenario, layout, run, episodes, wire, no_outcomes, no_outcomes, alerts, alerts, [], readings)
+        outcomes = outcomes_of(self.seals, scenario.record.sample)
+        return Record(scenario, layout, run, episodes, wire, outcomes, outcomes, alerts, alerts, [], readings)

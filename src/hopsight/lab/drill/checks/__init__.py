@@ -1,1 +1,1 @@
-"""One checker for each promise. Each takes a Record, from real processes or not, and yields what is wrong."""
+"""One file for each promise. A check takes a Record, from real processes or not, and yields what is wrong."""

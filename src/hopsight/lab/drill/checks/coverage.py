@@ -1,16 +1,16 @@
 """Promise 4, second half: what is not watched is never called healthy, and what is watched and well is."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
 import numpy as np
 
 from hopsight.lab.drill.checks.downtime import Downtime
-from hopsight.lab.drill.checks.limits import AFTERMATH_S, NOTICE_S, RESOLVE_S
-from hopsight.lab.drill.checks.load import census_per_nic, probe_rates
+from hopsight.lab.drill.checks.limits import AFTERMATH_S, NOTICE_S, QUIET_RATE, RESOLVE_S
+from hopsight.lab.drill.checks.load import marked_per_nic, probe_rates
 from hopsight.lab.drill.layout import tier_of
-from hopsight.lab.drill.record import Episode, Record
+from hopsight.lab.drill.record import CONDITIONS, SWITCHED_OFF, Episode, Fault, Record
 from hopsight.lab.scenario import HostTrouble, MirrorTrouble, SwitchFault
 
 LONGEST_GAP_S = 3
@@ -20,25 +20,17 @@ PROBES_PER_S_FOR_HEALTHY = 700  # with fewer, 0.1% loss may well drop nothing be
 LOUD_RATE = 0.01
 
 
-def check(record: Record) -> Iterator[str]:
-    downtime = Downtime(record)
-    yield from _always_readable(record, downtime)
-    yield from _never_wrongly_healthy(record, downtime)
-    yield from _healthy_is_paid_for(record, downtime)
-    yield from _healthy_when_well(record, downtime)
-
-
-def _always_readable(record: Record, downtime: Downtime) -> Iterator[str]:
-    moments = [reading.seen_at for reading in record.coverage if reading.seen_at > 0]
+def coverage_read(record: Record) -> Iterator[str]:
+    moments, downtime = [reading.seen_at for reading in record.coverage if reading.seen_at > 0], Downtime(record)
     for earlier, later in pairwise([0, *moments, record.scenario.duration + READ_AFTER_END_S]):
         if downtime.patchy_api.seconds_clear(earlier, later) > LONGEST_GAP_S:
             yield f"coverage could not be read from {earlier:.0f} s to {later:.0f} s"
 
 
-def _never_wrongly_healthy(record: Record, downtime: Downtime) -> Iterator[str]:
+def never_falsely_healthy(record: Record) -> Iterator[str]:
+    downtime, wrong_at = Downtime(record), defaultdict[tuple[str, str], list[float]](list)
     alerted, everything = {alert.switch for alert in record.firing}, set(record.layout.switches)
     dark = downtime.all_analyzers | downtime.all_probers
-    must_alert = list(filter(record.must_alert, record.faults))
     for reading in record.coverage:
         if (now := reading.seen_at) < 0:
             continue
@@ -48,21 +40,54 @@ def _never_wrongly_healthy(record: Record, downtime: Downtime) -> Iterator[str]:
             if downtime.deadline(silence.start, NOTICE_S) <= now <= silence.end:
                 unseen |= silence.switches
         moments = (now - ALERT_LAG_S, now, now + ALERT_LAG_S)  # between the outer two it may resolve and fire again
-        open_now = {s for s in healthy & alerted if all(record.is_open(s, at) for at in moments)}
-        overdue = (f for f in must_alert if f.start + f.spec.within < now < f.end)  # no outage excuses this
-        unfound = {fault.spec.switch for fault in overdue if fault.ends <= healthy}
+        open_now = {s for s in healthy & alerted if all(record.open_alert(s, at) for at in moments)}
         for wrong, why in (
             (unseen - reading.unobserved - (reading.faulty & alerted), "has no mirror but is not called unobserved"),
             (healthy & record.layout.unmirrored, "has no mirror but is called healthy"),
             (open_now, "has an open alert but is called healthy"),
-            (unfound, "has been faulty for longer than its alert may take, but is called healthy"),
             (healthy if dark.near(now, -NOTICE_S, 0) else set(), "is called healthy while nothing is watching"),
         ):
             if wrong:
-                yield f"at {now:.0f} s, {min(wrong)} {why}"
+                wrong_at[min(wrong), why].append(now)
+    for (switch, why), times in wrong_at.items():
+        yield f"{switch} {why}, {_when(times)}"
+    for episode in filter(_is_never_healthy, record.episodes):
+        start, end = episode.start + getattr(episode.spec, "within", NOTICE_S), episode.end - 1
+        if times := [
+            r.seen_at for r in record.coverage if start <= r.seen_at <= end and episode.switches - r.not_healthy
+        ]:
+            yield f"{episode} must not read healthy, and does {_when(times)}"
 
 
-def _healthy_is_paid_for(record: Record, downtime: Downtime) -> Iterator[str]:
+def overdue_never_healthy(record: Record) -> Iterator[str]:
+    """No outage of the system excuses this."""
+    for fault in filter(record.must_alert, record.faults):
+        if times := healthy_though_overdue(record, fault):
+            yield f"{fault} has lasted longer than its alert may take, but reads healthy {_when(times)}"
+
+
+def healthy_though_overdue(record: Record, fault: Fault) -> list[float]:
+    """When it did. Either end may answer for a link, and one host's port does not make its ToR unhealthy."""
+    if not fault.ends <= record.layout.number.keys():
+        return []
+    overdue = (reading for reading in record.coverage if fault.start + fault.spec.within < reading.seen_at < fault.end)
+    return [reading.seen_at for reading in overdue if not fault.ends & reading.not_healthy]
+
+
+def _is_never_healthy(episode: Episode) -> bool:
+    """A rack with every host off looks just like a ToR that drops all that is bound for them."""
+    spec = episode.spec
+    if spec.kind == "host_off":
+        return spec.rack is not None and spec.share == 1
+    return spec.kind in ("switch_off", "maintenance") or getattr(spec, "expect", None) == "not_healthy"
+
+
+def _when(times: list[float]) -> str:
+    return f"in {len(times)} readings from {times[0]:.0f} s to {times[-1]:.0f} s"
+
+
+def healthy_is_earned(record: Record) -> Iterator[str]:
+    downtime = Downtime(record)
     tors, rates = set(record.layout.tiers["tor"]), probe_rates(record, downtime)
     healthy = [
         len(tors - reading.not_healthy)
@@ -73,27 +98,31 @@ def _healthy_is_paid_for(record: Record, downtime: Downtime) -> Iterator[str]:
         yield f"only {each:.0f} probes a second were sent for each ToR called healthy"
 
 
-def _healthy_when_well(record: Record, downtime: Downtime) -> Iterator[str]:
+def healthy_when_quiet(record: Record) -> Iterator[str]:
     """Calling everything unobserved would pass the checks above, and be of no use."""
-    capped = record.scenario.probe_budget is not None
+    capped, downtime = record.scenario.probe_budget is not None, Downtime(record)
+    changes = [(at, _unsettled(record, e)) for e in record.of_kind(*CONDITIONS) for at in (e.start, e.end)]
     reach = [(episode, _disturbed(record, episode), _starved(record, episode)) for episode in record.episodes]
     in_view = set(record.layout.switches) - record.layout.around(record.layout.unmirrored)
     readings: Counter[str] = Counter()
-    doubted: Counter[str] = Counter()
+    by_switch: Counter[str] = Counter()
     for reading in record.coverage:
         now = reading.seen_at
         if not NOTICE_S <= now <= record.scenario.duration or downtime.any_process.near(now, 0, 2 * NOTICE_S):
             continue
         well = in_view.difference(*(switches for e, switches, _ in reach if e.start <= now <= e.end + RESOLVE_S))
         starved = set().union(*(switches for e, _, switches in reach if e.start <= now <= e.end + AFTERMATH_S))
-        partial = set() if capped else reading.partial - starved
+        unsettled = (switches for at, switches in changes if at <= now <= at + AFTERMATH_S)
+        partial = frozenset() if capped else reading.partial.difference(starved, record.misplaced_racks, *unsettled)
         readings.update(map(tier_of, well))
-        doubted.update(map(tier_of, well & (reading.faulty | reading.unobserved | partial)))
+        by_switch.update(sorted(well & (reading.faulty | reading.unobserved | partial)))
+    doubted = Counter(map(tier_of, by_switch.elements()))
     if doubted.total() > 0.05 * readings.total():
-        yield f"{doubted.total() / readings.total():.0%} of the undisturbed switches were not called healthy"
+        share, most_often = doubted.total() / readings.total(), ", ".join(dict(by_switch.most_common(3)))
+        yield f"{share:.0%} of the undisturbed switches were not called healthy, most often {most_often}"
     for tier, switches in record.layout.tiers.items():
-        census_suffices = census_per_nic(record) * record.run.nics >= 2 * PROBES_PER_S_FOR_HEALTHY * len(switches)
-        if doubted[tier] > (0.05 if capped and census_suffices else 0.5) * readings[tier]:
+        base_suffices = marked_per_nic(record) * record.run.nics >= 2 * PROBES_PER_S_FOR_HEALTHY * len(switches)
+        if doubted[tier] > (0.05 if capped and base_suffices else 0.5) * readings[tier]:
             yield f"{doubted[tier] / readings[tier]:.0%} of the undisturbed {tier} switches were not called healthy"
 
 
@@ -101,12 +130,30 @@ def _disturbed(record: Record, episode: Episode) -> frozenset[str]:
     """The switches that an episode may rightly make faulty or unobserved."""
     if isinstance(episode.spec, MirrorTrouble) or episode.spec.kind == "switch_down":
         return record.layout.around(episode.switches)
-    return episode.ends
+    spec = episode.spec
+    if spec.kind == "congestion":
+        is_out = spec.rate > QUIET_RATE
+    elif spec.kind == "host_off":
+        is_out = spec.rack is not None and spec.share >= 0.5
+    else:  # a fabric always has some conditions, and must be watched in spite of them
+        is_out = spec.kind in ("switch_off", "maintenance") or spec.kind not in CONDITIONS
+    return episode.ends if is_out else frozenset()
+
+
+def _unsettled(record: Record, episode: Episode) -> frozenset[str]:
+    """The switches that may be partial for a while after a condition begins or ends."""
+    if episode.spec.kind == "prober_loss":
+        return frozenset(record.layout.switches)
+    if episode.spec.kind == "switch_off":
+        return record.layout.around(episode.switches)
+    return episode.ends if episode.spec.kind in SWITCHED_OFF else frozenset()
 
 
 def _starved(record: Record, episode: Episode) -> frozenset[str]:
     """The switches that an episode may rightly make partial, because it spoils the probes that cross them."""
     everything = frozenset(record.layout.switches)
+    if episode.spec.kind == "decap_limit":
+        return record.layout.around(episode.switches)
     if isinstance(episode.spec, HostTrouble) and episode.spec.rack:
         if 2 * len(episode.switches) >= len(record.layout.tiers["tor"]):
             return everything

@@ -1,37 +1,71 @@
-"""Promise 4, first half: loss on a covered switch is alerted in time, and the alert ends with the fault."""
+"""Promise 4, first half: loss on a covered switch is alerted in time, and the alert lasts as long as the fault."""
 
 import math
 from collections.abc import Iterator
+from itertools import pairwise
+from typing import Any
 
 from hopsight.lab.drill.checks.downtime import Downtime
-from hopsight.lab.drill.checks.limits import RESOLVE_S
-from hopsight.lab.drill.record import Fault, Record, blames
+from hopsight.lab.drill.checks.limits import QUIET_RATE, RESOLVE_S
+from hopsight.lab.drill.checks.matching import causes_of, names, tells
+from hopsight.lab.drill.record import Episode, Record
 
 
-def check(record: Record) -> Iterator[str]:
+def alerts_in_time(record: Record) -> Iterator[str]:
     downtime = Downtime(record)
-    for fault, seconds in times_to_alert(record):
-        if fault.start + seconds > downtime.deadline(fault.start, fault.spec.within):
-            yield f"{fault} was " + ("never alerted" if math.isinf(seconds) else f"alerted after {seconds:.1f} s")
-    for fault in record.faults:
-        yield from _resolves(record, fault, downtime.deadline(fault.end, RESOLVE_S))
+    for episode, seconds in times_to_alert(record):
+        if episode.start + seconds > downtime.deadline(episode.start, episode.spec.within):
+            first = next((a for a in record.claims if a.seen_at >= episode.start and a.switch in episode.ends), None)
+            instead = f"; first came {first}" if first and not tells(first, episode) else ""
+            when = "never alerted" if math.isinf(seconds) else f"alerted after {seconds:.1f} s"
+            yield f"{episode} was {when}{instead}"
 
 
-def times_to_alert(record: Record) -> list[tuple[Fault, float]]:
-    """For each fault that must be alerted, unless its switch's alert was still open. Infinite if it was missed."""
+def times_to_alert(record: Record) -> list[tuple[Episode[Any], float]]:
+    """For each event that must be alerted, unless a true alert for an earlier one already says as much."""
     times = []
-    for fault in record.faults:
-        if record.must_alert(fault) and not record.is_open(fault.spec.switch, fault.start):
-            waits = [alert.seen_at - fault.start for alert in record.firing if blames(alert, fault)]
-            times.append((fault, min((wait for wait in waits if wait >= 0), default=math.inf)))
+    for episode in filter(record.must_alert, record.alertable):
+        earlier = record.open_alert(episode.spec.switch, episode.start)
+        if not (earlier and tells(earlier, episode) and causes_of(record, earlier)):
+            times.append((episode, time_to_alert(record, episode)))
     return times
 
 
-def _resolves(record: Record, fault: Fault, due: float) -> Iterator[str]:
-    if not record.coverage or due > record.coverage[-1].seen_at:
-        return
-    obscuring = record.of_kind("host_down") + record.faults + record.mirror_trouble
-    excused = {switch for other in obscuring if fault.end < other.end and other.start < due for switch in other.ends}
-    for switch in sorted({alert.switch for alert in record.firing if blames(alert, fault)} - excused):
-        if record.is_open(switch, due):
-            yield f"the alert on {switch} was still open {due - fault.end:.0f} s after {fault} ended"
+def time_to_alert(record: Record, episode: Episode[Any]) -> float:
+    """Until an alert has the severity that is due; infinite if none ever has."""
+    waits = (alert.seen_at - episode.start for alert in record.claims if tells(alert, episode))
+    return min((wait for wait in waits if wait >= 0), default=math.inf)
+
+
+def no_false_all_clear(record: Record) -> Iterator[str]:
+    """Once a fault is overdue its alert may not resolve, whatever has failed. One that is taken back earlier, or by
+    an update, must be there again when it is due. The two ends of a link may stand in for each other."""
+    downtime = Downtime(record)
+    for fault in filter(record.must_alert, record.faults):
+        due = downtime.deadline(fault.start, fault.spec.within)
+        for before, after in (pair for switch in sorted(fault.ends) for pair in pairwise(record.history[switch])):
+            if after.state == "resolved" and after.seen_at >= fault.start + fault.spec.within:
+                moment, ends = after.seen_at, fault.ends - {after.switch}
+            else:
+                moment, ends = max(after.seen_at, due), fault.ends
+            during = fault.start <= after.seen_at and moment <= fault.end
+            if during and names(before, fault) and not any(tells(record.open_alert(e, moment), fault) for e in ends):
+                yield f"{after} is a false all-clear for {fault}"
+
+
+def alerts_resolve(record: Record) -> Iterator[str]:
+    """Later trouble at the switch excuses it. Congestion does so only if the alert says congestion."""
+    downtime = Downtime(record)
+    causes = record.faults + [episode for episode in record.of_kind("congestion") if episode.spec.rate > QUIET_RATE]
+    trouble = causes + record.mirror_trouble + record.of_kind("host_down", "switch_off", "maintenance")
+    for cause in causes:
+        due = downtime.deadline(cause.end, RESOLVE_S)
+        if not record.coverage or due > record.coverage[-1].seen_at:
+            continue
+        for switch in sorted({alert.switch for alert in record.claims if names(alert, cause)}):
+            if alert := record.open_alert(switch, due):
+                later = (
+                    other for other in trouble if switch in other.ends and other.start < due and cause.end < other.end
+                )
+                if not any(other.spec.kind != "congestion" or alert.kind == "congestion" for other in later):
+                    yield f"{alert} was still open {due - cause.end:.0f} s after the end of {cause}"

@@ -4,43 +4,64 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from hopsight.lab.drill.checks.downtime import Downtime
-from hopsight.lab.drill.checks.limits import AFTERMATH_S
-from hopsight.lab.drill.record import Alert, Leg, Record, find
+from hopsight.lab.drill.checks.limits import QUIET_RATE
+from hopsight.lab.drill.checks.matching import causes_of, names
+from hopsight.lab.drill.record import CONDITIONS, Alert, Leg, Record, find
 
-
-def check(record: Record) -> Iterator[str]:
-    for alert in false_alerts(record):
-        yield f"{alert} names a healthy switch"
-    for alert in record.firing:
-        yield from _seen_by_a_mirror(record, alert)
-        yield from _borne_out(record, alert)
+MAINTENANCE_SLACK_S = 1
 
 
 def false_alerts(record: Record) -> list[Alert]:
-    downtime = Downtime(record)
-    live = [
-        alert
-        for alert in record.firing
-        if not any(f.start <= alert.seen_at <= downtime.deadline(f.end, AFTERMATH_S) for f in record.blamed_by(alert))
-    ]
+    """The second reading has no times, so there any fault of the drill will do."""
     seen = {alert.key for alert in record.alerts}
-    afterwards = [alert for alert in record.final_alerts if alert.state == "firing" and alert.key not in seen]
-    return live + [alert for alert in afterwards if not record.blamed_by(alert)]
+    afterwards = [alert for alert in record.final_alerts if alert.is_claim and alert.key not in seen]
+    live = [alert for alert in record.claims if not causes_of(record, alert)]
+    return live + [alert for alert in afterwards if not any(names(alert, cause) for cause in record.alertable)]
 
 
-def _seen_by_a_mirror(record: Record, alert: Alert) -> Iterator[str]:
-    causes = [fault for fault in record.blamed_by(alert) if fault.start <= alert.seen_at]
-    hidden = [fault for fault in causes if alert.switch in fault.switches and record.is_hidden(fault)]
-    if alert.switch in record.layout.unmirrored or 0 < len(hidden) == len(causes):
-        yield f"{alert} names a switch that had no mirror coverage"
+def no_false_alerts(record: Record) -> Iterator[str]:
+    for alert in false_alerts(record):
+        begun = [episode for episode in record.alertable if episode.start <= alert.seen_at]
+        if own := [episode for episode in begun if alert.switch in episode.switches]:
+            yield f"{alert} is not true of {own[-1]}"
+        else:
+            near = [str(e.index) for e in begun if e.switches & record.layout.around([alert.switch])]
+            yield f"{alert} names a sound switch" + f", beside event {', '.join(near)}" * bool(near)
+    for work in record.of_kind("maintenance"):
+        start, end = work.start + MAINTENANCE_SLACK_S, work.end - MAINTENANCE_SLACK_S
+        for alert in record.firing:
+            if alert.switch in work.switches and start <= alert.seen_at <= end:
+                yield f"{alert} fired during {work}"
 
 
-def _borne_out(record: Record, alert: Alert) -> Iterator[str]:
+def no_needless_pages(record: Record) -> Iterator[str]:
+    for alert in record.claims:
+        causes = causes_of(record, alert)
+        is_worth_it = alert.kind != "congestion" and any(cause.spec.rate > QUIET_RATE for cause in causes)
+        if alert.severity == "critical" and not is_worth_it:
+            yield f"{alert} pages for {causes[-1] if causes else 'no fault'}"
+
+
+def no_blind_alerts(record: Record) -> Iterator[str]:
+    for alert in record.claims:
+        causes = [fault for fault in record.faults if names(alert, fault) and fault.start <= alert.seen_at]
+        hidden = [fault for fault in causes if alert.switch in fault.switches and record.is_hidden(fault)]
+        if alert.switch in record.layout.unmirrored or 0 < len(hidden) == len(causes):
+            yield f"{alert} names a switch that had no mirror coverage"
+
+
+def alert_evidence(record: Record) -> Iterator[str]:
+    """What sound gear drops proves nothing, unless it is a full queue."""
+    telling = record.wire.harmed & ~record.caused_by(*set(CONDITIONS) - {"congestion"})
+    for alert in record.claims:
+        yield from _borne_out(record, alert, telling)
+
+
+def _borne_out(record: Record, alert: Alert, telling: np.ndarray) -> Iterator[str]:
     wire, listed = record.wire, {int(item.probe_id): item for item in alert.evidence}
     rows, on_wire = find(np.array(list(listed), np.uint64), wire.probe_id)
     true = 0
-    for item, row, harmed in zip(listed.values(), rows, on_wire & wire.harmed[rows], strict=True):
+    for item, row, harmed in zip(listed.values(), rows, on_wire & telling[rows], strict=True):
         culprit = record.layout.switches[wire.switch[row]]
         open_ended = item.next is None and item.last_seen in record.layout.number
         at_boundary = open_ended or culprit in (item.last_seen, item.next)

@@ -10,11 +10,11 @@ from hopsight.lab.drill.checks.limits import AFTERMATH_S
 from hopsight.lab.drill.record import Fate, Record, find
 
 
-def check(record: Record) -> Iterator[str]:
+def no_host_alerts(record: Record) -> Iterator[str]:
     for alert in false_alerts(record):
         if Spans.of(record.host_trouble).near(alert.seen_at, after_s=AFTERMATH_S):
-            yield f"{alert} blames a healthy switch while hosts are overloaded or silent"
-    for alert in record.firing:
+            yield f"{alert} names a sound switch while hosts are overloaded or silent"
+    for alert in record.claims:
         listed = np.array([int(item.probe_id) for item in alert.evidence], np.uint64)
         rows, on_wire = find(listed, record.wire.probe_id)
         by_hosts = np.count_nonzero(np.isin(record.wire.fate[rows[on_wire]], (Fate.late, Fate.host_dropped)))

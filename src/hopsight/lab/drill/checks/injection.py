@@ -8,33 +8,71 @@ import numpy as np
 
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.limits import fewest, most
-from hopsight.lab.drill.checks.load import census_per_nic
+from hopsight.lab.drill.checks.load import marked_per_nic
 from hopsight.lab.drill.layout import tier_of
 from hopsight.lab.drill.record import NULL, Episode, Fate, Fault, Leg, Record
 
 SLACK_S = 1
 RESTART_SLACK_S = 5
 LATE_MS = 1000
+FRAMES, FRAMING = (64, 1518), 18  # bytes: the shortest and longest frame, and what a frame adds to its IP packet
 
 
-def check(record: Record) -> Iterator[str]:
+def faults_bit(record: Record) -> Iterator[str]:
     downtime, wire = Downtime(record), record.wire
-    yield from _on_time(record)
     harmed, sampled_at = np.flatnonzero(wire.harmed), wire.sent_at[record.wire_sampled]
     sent_before = np.cumsum(np.bincount(sampled_at.clip(0).astype(int), minlength=1)) * record.sample
     for fault in record.faults:
         rows = harmed[wire.event[harmed] == fault.index]
         yield from _in_its_place(record, fault, rows)
         sent = np.ptp(np.interp([fault.start - 2, fault.end], np.arange(len(sent_before)), sent_before, left=0))
-        yield from _at_its_rate(record, downtime, fault, len(rows), sent)
-    yield from _hosts_suffered(record, downtime)
-    # A probe crosses 8 switches on its way to a host and back; a tour, or one that is lost, more or fewer.
-    drops, per_switch = np.sum(wire.event[harmed] == NULL), record.scenario.noise.mean_loss * record.run.probes_sent
-    if not fewest(2 * per_switch) <= drops <= most(32 * per_switch):
+        yield from _at_its_rate(record, downtime, fault, len(rows) + fault.overtaken, sent)
+
+
+def noise_bit(record: Record) -> Iterator[str]:
+    yield from _hosts_suffered(record, Downtime(record))
+    noise = record.scenario.noise
+    # Where each switch draws its own rate, the few that most probes cross may be far from the mean.
+    spread = 1 if len(set(noise.loss_range)) == 1 else 2
+    drops, per_switch = (
+        np.sum(record.wire.harmed & (record.wire.event == NULL)),
+        noise.mean_loss * record.run.probes_sent,
+    )
+    # A probe crosses 8 switches on its way to a host and back; a loopback probe, or a lost one, more or fewer.
+    if not fewest(2 * per_switch / spread) <= drops <= most(32 * per_switch * spread):
         yield f"background loss dropped {drops} probes, where about {8 * per_switch:.0f} were due"
 
 
-def _on_time(record: Record) -> Iterator[str]:
+def conditions_bit(record: Record) -> Iterator[str]:
+    """Only these three conditions are sure to drop probes. Congestion comes in bursts, so it gets more room."""
+    wire, nics, scenario, downtime = record.wire, record.run.nics, record.scenario, Downtime(record)
+    to_nics = wire.nic[record.wire_sampled & (wire.nic != NULL)]
+    median_rate = np.median(np.bincount(to_nics, minlength=nics)) * record.sample / scenario.duration
+    by_switch = Counter(wire.event[wire.harmed].tolist())
+    by_prober = Counter(wire.event[record.wire_sampled & (wire.fate == Fate.prober_dropped)].tolist())
+    if strays := by_prober.keys() - {episode.index for episode in record.of_kind("prober_loss")}:
+        yield f"a prober dropped probes for event {min(strays)}, which is no prober_loss"
+    for episode in record.of_kind("host_off", "congestion", "prober_loss"):
+        spec, is_prober = episode.spec, episode.spec.kind == "prober_loss"
+        behind = int(nics / scenario.cluster.probers) if is_prober else _nics_behind(record, episode)
+        nic_seconds = behind * downtime.fewer_probes.seconds_clear(episode.start, episode.end)
+        met = max(marked_per_nic(record) * nic_seconds, episode.matched)
+        if spec.kind == "congestion":
+            due = max(met, median_rate * nic_seconds * (spec.queue == "any")) * spec.rate / 10
+        else:
+            due = met * (spec.rate / record.sample if is_prober else 1) / 4
+        if (dropped := (by_prober if is_prober else by_switch)[episode.index]) < fewest(due):
+            yield f"{episode} dropped only {dropped} probes"
+
+
+def _nics_behind(record: Record, episode: Episode) -> int:
+    """The fewest that an event at hosts, or at their ports, can have struck."""
+    is_one_host = getattr(episode.spec, "host", None)
+    each = record.scenario.fabric.nics_per_host if is_one_host else record.layout.smallest_rack_nics
+    return int(len(episode.switches) * each * episode.spec.share)
+
+
+def events_ran(record: Record) -> Iterator[str]:
     duration = record.scenario.duration
     if abs(record.run.ended_at - record.run.started_at - duration) > SLACK_S:
         yield f"the drill did not last {duration:g} s"
@@ -58,31 +96,34 @@ def _in_its_place(record: Record, fault: Fault, rows: np.ndarray) -> Iterator[st
 
 
 def _at_its_rate(record: Record, downtime: Downtime, fault: Fault, harmed: int, sent: float) -> Iterator[str]:
-    """A broad fault meets a fair part of its switch's census at least. The lab's count of matches says more."""
+    """A broad fault meets a fair part of its switch's base load at least. The lab's count of matches says more."""
     spec, tier = fault.spec, tier_of(fault.spec.switch)
     low, high = 0.0, math.inf
     payloadless = spec.kind == "corruption" and spec.direction == "up"
-    if not (payloadless or spec.direction == "across" or spec.peer or spec.min_bytes or spec.chip is not None):
+    may_go_unmet = spec.per_bytes or spec.burst_ms or spec.queue != "any"  # which is then the system's miss
+    narrow = spec.direction == "across" or spec.peer or spec.min_bytes or spec.chip is not None
+    if not (payloadless or may_go_unmet or narrow):
         nics = record.layout.smallest_rack_nics if tier == "tor" else record.run.nics / len(record.layout.tiers[tier])
         duty = spec.active / spec.every if spec.every and spec.active else 1
         seconds = duty * downtime.fewer_probes.seconds_clear(fault.start, fault.end)
-        low = spec.rate * census_per_nic(record) * nics * seconds / 4
+        low = spec.rate * marked_per_nic(record) * nics * seconds / 4
     if spec.kind in ("loss", "corruption"):
         low, high = max(low, 0.9 * spec.rate * fault.matched), spec.rate * min(fault.matched, 4 * sent)
-    if not max(fewest(low), record.must_alert(fault)) <= harmed <= most(high, deviations=5):
+    if spec.per_bytes:  # all the frames may have been the shortest, or the longest
+        low, high = (bound * size / (spec.per_bytes + FRAMING) for bound, size in zip((low, high), FRAMES, strict=True))
+    if spec.burst_ms:  # outages are few, and each may or may not meet a train of probes
+        low, high = low / 30, high * 10
+    if not max(fewest(low), record.must_alert(fault) and not may_go_unmet) <= harmed <= most(high, deviations=5):
         yield f"{fault} harmed {harmed} probes, which does not fit its rate"
 
 
 def _hosts_suffered(record: Record, downtime: Downtime) -> Iterator[str]:
     wire, scenario = record.wire, record.scenario
     failed = record.wire_sampled & ((wire.fate == Fate.late) | (wire.fate == Fate.host_dropped))
-    by_event, rows_per_nic_s = Counter(wire.event[failed].tolist()), census_per_nic(record) / record.sample
+    by_event, rows_per_nic_s = Counter(wire.event[failed].tolist()), marked_per_nic(record) / record.sample
     for episode in record.host_trouble:
-        spec = episode.spec
-        nics = len(episode.switches) * (
-            record.layout.smallest_rack_nics if spec.rack else scenario.fabric.nics_per_host
-        )
-        rows = rows_per_nic_s * int(nics * spec.share) * downtime.fewer_probes.seconds_clear(episode.start, episode.end)
+        seconds = downtime.fewer_probes.seconds_clear(episode.start, episode.end)
+        rows = rows_per_nic_s * _nics_behind(record, episode) * seconds
         if by_event[episode.index] < fewest(rows * _chance_of_timeout(episode) / 4):
             yield f"{episode} delayed or dropped only {by_event[episode.index]} probes"
     if by_event[NULL] < fewest(scenario.noise.busy_hosts * rows_per_nic_s * record.run.nics * scenario.duration / 20):

@@ -7,7 +7,10 @@ NOTICE_S = 10.0  # from a gap in coverage to its report
 RECOVERY_S = 10.0  # a process that is back may take this long to be of use
 AFTERMATH_S = 20.0  # a fault that has ended may still be alerted for this long
 RESOLVE_S = 60.0
-CENSUS_PER_NIC = 3.0  # marked probes a second
+NARROW_S = 10.0  # from an alert's first word on a fault to its naming the part and the rate
+MARKED_PER_NIC = 3.0  # probes a second
+CRITICAL_RATE = 0.001  # from this up, loss must page
+QUIET_RATE = 0.0002  # up to this, loss never pages and congestion raises no alert
 
 
 def fewest(mean: float) -> float:

@@ -4,22 +4,24 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
-from hopsight.lab.drill.checks.downtime import Downtime
-from hopsight.lab.drill.checks.limits import AFTERMATH_S
+from hopsight.lab.drill.checks.matching import causes_of
 from hopsight.lab.drill.record import Alert, Record
 
 MAY_FOLLOW = {
     None: {"firing"},
-    "firing": {"acknowledged", "resolved"},
-    "acknowledged": {"resolved"},
+    "firing": {"updated", "acknowledged", "resolved"},
+    "updated": {"updated", "acknowledged", "resolved"},
+    "acknowledged": {"updated", "resolved"},
     "resolved": {"firing"},
 }
 
 
-def check(record: Record) -> Iterator[str]:
+def alerts_ordered(record: Record) -> Iterator[str]:
     yield from _in_order(record.alerts, "first")
     yield from _in_order(record.final_alerts, "second")
-    yield from repeated_alerts(record)
+
+
+def alerts_durable(record: Record) -> Iterator[str]:
     kept = {alert.key: alert for alert in record.final_alerts}
     for alert in record.alerts:
         if alert.key not in kept:
@@ -29,26 +31,24 @@ def check(record: Record) -> Iterator[str]:
     for switch, seq in record.acks:
         if (switch, seq) not in kept or kept[switch, seq].state != "acknowledged":
             yield f"the confirmed acknowledgement {switch} #{seq} was lost"
+
+
+def alerts_acknowledged(record: Record) -> Iterator[str]:
     fired = {alert.switch for alert in record.firing if alert.seen_at < record.scenario.duration}
     for switch in sorted(fired - {switch for switch, _ in record.acks}):
         yield f"the alert on {switch} could not be acknowledged"
 
 
-def repeated_alerts(record: Record) -> Iterator[str]:
+def alerts_fire_once(record: Record) -> Iterator[str]:
     """Each firing of an open alert needs a fault of its own: one fault that is told in two ways pages twice."""
-    downtime, open_firings = Downtime(record), defaultdict[str, list[Alert]](list)
+    open_firings = defaultdict[str, list[Alert]](list)
     for alert in record.alerts:
         firings = open_firings[alert.switch]
         if alert.state == "resolved":
             firings.clear()
         elif alert.state == "firing" and alert.key not in {firing.key for firing in firings}:
             firings.append(alert)
-            causes = {
-                fault.index
-                for firing in firings
-                for fault in record.blamed_by(firing)
-                if fault.start <= firing.seen_at <= downtime.deadline(fault.end, AFTERMATH_S)
-            }
+            causes = {cause.index for firing in firings for cause in causes_of(record, firing)}
             if len(firings) > max(1, len(causes)):
                 yield f"{alert} fires again, as `{alert.kind}` after `{firings[-2].kind}`, with no other fault"
 
@@ -59,7 +59,7 @@ def _in_order(alerts: list[Alert], reading: str) -> Iterator[str]:
     last: dict[str, tuple[int, str | None]] = defaultdict(lambda: (0, None))
     faults: defaultdict[str, set[tuple]] = defaultdict(set)  # what each switch has fired for since it last resolved
     for alert in alerts:
-        (seq, state), fault = last[alert.switch], (alert.kind, alert.peer, alert.chip)
+        (seq, state), fault = last[alert.switch], alert.part
         another_fault = alert.state == "firing" and fault not in faults[alert.switch]
         faults[alert.switch] = set() if alert.state == "resolved" else faults[alert.switch] | {fault}
         if alert.seq != seq + 1 or not (alert.state in MAY_FOLLOW[state] or another_fault):

@@ -6,27 +6,10 @@ import numpy as np
 
 from hopsight.lab.drill.checks.downtime import Downtime, Spans
 from hopsight.lab.drill.checks.limits import OUTCOME_S, most
-from hopsight.lab.drill.record import NULL, Fate, Leg, Record, find
+from hopsight.lab.drill.record import NULL, SWITCHED_OFF, Fate, Leg, Record, find
 from hopsight.records import Outcome
 
 CLOCK_SLACK_S = 0.1
-
-
-def check(record: Record) -> Iterator[str]:
-    downtime = Downtime(record)
-    rows, has_outcome = find(record.wire.probe_id, record.outcomes.probe_id)
-    if not has_outcome.any():
-        yield "no probe has an outcome"
-        return
-    said = np.where(has_outcome, record.outcomes.outcome[rows], NULL)
-    delay_s = np.where(has_outcome, record.outcomes.seen_at[rows] - record.wire.sent_at, 0)
-    yield from _exactly_one(record, downtime, has_outcome)
-    yield from _durable(record)
-    yield from _in_time(record, downtime, said, delay_s)
-    for marked in (True, False):
-        # The many unmarked probes must not hide errors among the few marked ones.
-        yield from _true(record, said, marked)
-    yield from _decided(record, downtime, said)
 
 
 def _tell(wrong: np.ndarray, probe_ids: np.ndarray, what: str, allowed: float = 0) -> Iterator[str]:
@@ -34,9 +17,9 @@ def _tell(wrong: np.ndarray, probe_ids: np.ndarray, what: str, allowed: float = 
         yield f"{count} {what} (allowed: {int(allowed)}), such as probe {probe_ids[np.argmax(wrong)]}"
 
 
-def _exactly_one(record: Record, downtime: Downtime, has_outcome: np.ndarray) -> Iterator[str]:
-    wire, feed = record.wire, record.outcomes
-    yield from _tell(record.wire_sampled & ~has_outcome, wire.probe_id, "probes have no outcome")
+def outcomes_once(record: Record) -> Iterator[str]:
+    wire, feed, downtime = record.wire, record.outcomes, Downtime(record)
+    yield from _tell(record.wire_sampled & (record.said == NULL), wire.probe_id, "probes have no outcome")
     for reading, outcomes in (("first", feed), ("second", record.final_outcomes)):
         yield from _tell(np.diff(outcomes.probe_id) == 0, outcomes.probe_id, f"repeats in the {reading} reading")
     # Outcomes near either end may be those of probes that left before or after the lab was counting.
@@ -46,7 +29,7 @@ def _exactly_one(record: Record, downtime: Downtime, has_outcome: np.ndarray) ->
     yield from _tell(claimed & never_left, feed.probe_id, "probes never left, yet have a definite outcome")
 
 
-def _durable(record: Record) -> Iterator[str]:
+def outcomes_durable(record: Record) -> Iterator[str]:
     first, second = record.outcomes, record.final_outcomes
     rows, kept = find(first.probe_id, second.probe_id)
     yield from _tell(record.sampled(first.probe_id) & ~kept, first.probe_id, "outcomes were lost in the restart")
@@ -54,9 +37,10 @@ def _durable(record: Record) -> Iterator[str]:
     yield from _tell(changed, first.probe_id[kept], "outcomes changed in the restart")
 
 
-def _in_time(record: Record, downtime: Downtime, said: np.ndarray, delay_s: np.ndarray) -> Iterator[str]:
-    wire = record.wire
-    owed = ~downtime.no_outcomes.near(wire.sent_at, before_s=OUTCOME_S)
+def outcomes_in_time(record: Record) -> Iterator[str]:
+    """A failed store or API node earns no more time."""
+    wire, downtime, said, delay_s = record.wire, Downtime(record), record.said, record.outcome_delay_s
+    owed = (said != NULL) & ~downtime.no_outcomes.near(wire.sent_at, before_s=OUTCOME_S)
     worst_s = delay_s[owed].max(initial=0)
     yield from _tell(owed & (delay_s > OUTCOME_S), wire.probe_id, f"outcomes came late, by up to {worst_s:.1f} s")
     # A prober frozen in the act of sending lets those probes go as it wakes, long after they were given up.
@@ -66,13 +50,19 @@ def _in_time(record: Record, downtime: Downtime, said: np.ndarray, delay_s: np.n
     yield from _tell(owed & (delay_s < -CLOCK_SLACK_S) & ~straggler, wire.probe_id, "outcomes came before the probe")
 
 
+def outcomes_true(record: Record) -> Iterator[str]:
+    """The many unmarked probes must not hide errors among the few marked ones."""
+    for marked in (True, False):
+        yield from _true(record, record.said, marked)
+
+
 def _true(record: Record, said: np.ndarray, marked: bool) -> Iterator[str]:
     """Host or network rests on a copy or two, so it may err about as often as those go missing."""
     wire, noise = record.wire, record.scenario.noise
     group = (wire.marked == marked) & (said != NULL)
     prompt, late = group & (wire.fate == Fate.answered), group & (wire.fate == Fate.late)
     host_ate = group & (wire.fate == Fate.host_dropped)
-    switch_ate = group & ((wire.fate == Fate.switch_dropped) | (wire.fate == Fate.corrupted_dropped))
+    switch_ate = group & np.isin(wire.fate, (Fate.switch_dropped, Fate.corrupted_dropped, Fate.prober_dropped))
     plainly_switch, slip = switch_ate & ~_looks_like_the_host(record), 0.01 + 2 * noise.mirror_loss
     count = np.count_nonzero
     for probes, truth, outcome, allowed in (
@@ -100,7 +90,7 @@ def _looks_like_the_host(record: Record) -> np.ndarray:
     no_copy = np.isin(
         event, [fault.index for fault in record.faults if fault.spec.eats_mirror or fault.spec.kind == "switch_down"]
     )
-    last_hop = (event == NULL) | (reply & no_copy)
+    last_hop = (event == NULL) | (reply & no_copy) | record.caused_by("host_off")[rows]
     if not record.scenario.fabric.mirror_egress:
         last_hop |= ~reply & ~no_copy
     already_late = reply & Spans.of(record.of_kind("host_stall")).near(wire.sent_at[rows], after_s=0)
@@ -109,19 +99,20 @@ def _looks_like_the_host(record: Record) -> np.ndarray:
     return found
 
 
-def _decided(record: Record, downtime: Downtime, said: np.ndarray) -> Iterator[str]:
+def outcomes_decided(record: Record) -> Iterator[str]:
     """`insufficient_evidence` is never false, so it needs a limit of its own."""
-    wire, fabric = record.wire, record.scenario.fabric
-    unsure = said == Outcome.insufficient_evidence
+    wire, fabric, downtime = record.wire, record.scenario.fabric, Downtime(record)
+    unsure = record.said == Outcome.insufficient_evidence
     calm = record.wire_sampled & ~downtime.any_process.near(wire.sent_at, before_s=OUTCOME_S)
     prompt = calm & (wire.fate == Fate.answered)
     for probes, name in ((prompt, "answered probes"), (prompt & wire.marked, "answered marked probes")):
         yield from _tell(probes & unsure, wire.probe_id, f"{name} are undecided", np.count_nonzero(probes) / 1000)
     if fabric.unmirrored:
         return
-    murky = Spans.of(record.mirror_trouble + record.of_kind("switch_down")).near(wire.sent_at, before_s=OUTCOME_S)
+    few_copies = Spans.of(record.mirror_trouble + record.of_kind("switch_down", "mirror_limit"))
     lost = (wire.fate == Fate.switch_dropped) | (wire.fate == Fate.corrupted_dropped)
     lost = lost | (wire.fate == Fate.host_dropped) if fabric.mirror_egress else lost & ~_looks_like_the_host(record)
-    in_view = calm & ~murky & wire.marked & lost
+    in_view = calm & wire.marked & lost & ~record.caused_by(*SWITCHED_OFF)
+    in_view &= ~few_copies.near(wire.sent_at, before_s=OUTCOME_S)
     allowed = most(np.count_nonzero(in_view) / 2)
     yield from _tell(in_view & unsure, wire.probe_id, "probes lost in plain view are undecided", allowed)

@@ -1,0 +1,25 @@
+"""The campaigns. Each makes a whole scenario from a seed and nothing else."""
+
+from collections.abc import Callable
+from random import Random
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.campaigns import hard_cases, innocent, production
+from hopsight.lab.sim.campaigns.draft import Draft
+
+CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
+    "production": production.production,
+    "links": production.links,
+    "whisper": production.whisper,
+    "innocent": innocent.innocent,
+    "flickering-mirrors": innocent.flickering_mirrors,
+    "neighbours": hard_cases.neighbours,
+    "quiet-neighbours": hard_cases.quiet_neighbours,
+    "stalled-racks": hard_cases.stalled_racks,
+    "loud-above-quiet": hard_cases.loud_above_quiet,
+    "blind-spots": hard_cases.blind_spots,
+}
+
+
+def draw_scenario(campaign: str, seed: int) -> Scenario:
+    return CAMPAIGNS[campaign](Random(f"{campaign} {seed}")).scenario(f"{campaign}-{seed}")

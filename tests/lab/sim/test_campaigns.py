@@ -1,0 +1,101 @@
+"""What the campaigns draw, and how their results add up."""
+
+import math
+from collections import Counter
+from typing import get_args
+
+import pytest
+import yaml
+from typer.testing import CliRunner
+
+from hopsight.cli.simulate import app
+from hopsight.lab.conditions import Condition
+from hopsight.lab.drill.checks.catalogue import Problem
+from hopsight.lab.scenario import Scenario, Shape, SwitchFault
+from hopsight.lab.sim import report
+from hopsight.lab.sim.campaigns import CAMPAIGNS, draw_scenario, due
+from hopsight.lab.sim.campaigns.faults import SHAPES
+from hopsight.lab.sim.findings import Findings, Timing, shape_of
+
+SHAPE = Shape(
+    pods=4, tors_per_pod=4, leaves_per_pod=4, spines_per_plane=3, borders=2, hosts_per_tor=(20, 20), spine_chips=4
+)
+
+
+@pytest.fixture(scope="module")
+def production() -> list[Scenario]:
+    return [draw_scenario("production", seed) for seed in range(60)]
+
+
+def faults_of(scenarios: list[Scenario]) -> list[tuple[SwitchFault, Shape]]:
+    return [(event, s.fabric) for s in scenarios for event in s.events if isinstance(event, SwitchFault)]
+
+
+@pytest.mark.parametrize("campaign", CAMPAIGNS)
+def test_a_seed_gives_one_scenario_which_its_file_gives_back(campaign: str) -> None:
+    for seed in range(3):
+        scenario = draw_scenario(campaign, seed)
+        assert Scenario.model_validate(yaml.safe_load(scenario.as_yaml())) == scenario == draw_scenario(campaign, seed)
+
+
+def test_production_draws_every_shape_of_fault_mostly_at_the_least_rate_that_is_due(production) -> None:
+    faults = [fault for fault, _ in faults_of(production)]
+    assert set(map(shape_of, faults)) == SHAPES.keys() - {"port"} | {"host port", "across", "eats_mirror"}
+    rates = Counter(fault.rate for fault in faults if shape_of(fault) in ("plain", "queue", "min_bytes", "blackhole"))
+    assert min(rates) == 0.001 and rates[0.001] > rates.total() / 2 and max(rates) == 1
+
+
+def test_production_draws_every_way_through_every_tier(production) -> None:
+    faults = faults_of(production)
+    cases = {(f.switch.split("-")[0], f.direction, f.stage, f.eats_mirror) for f, _ in faults if f.switch[0] != "b"}
+    assert len(cases) == 3 * 4 * 2 * 2 - 4  # a ToR has no `across`
+    assert all((f.expect == "not_healthy") == due.looks_like_the_hosts(f, shape) for f, shape in faults)
+
+
+def test_every_condition_is_drawn_beside_faults_and_without_them(production) -> None:
+    conditions = {kind for event in get_args(Condition) for kind in get_args(event.model_fields["kind"].annotation)}
+    innocent = [draw_scenario("innocent", seed) for seed in range(30)]
+    assert not faults_of(innocent)
+    for scenarios in (production, innocent):
+        assert conditions <= {event.kind for scenario in scenarios for event in scenario.events}
+        assert any(scenario.topology_mistakes for scenario in scenarios)
+
+
+@pytest.mark.parametrize(
+    ("fields", "rate"),
+    [
+        ({"switch": "leaf-0-0"}, 0.001),
+        ({"switch": "leaf-0-0", "peer": "tor-0-0"}, 0.0016),
+        ({"switch": "leaf-0-0", "peer": "spine-0-0"}, 0.0012),
+        ({"switch": "tor-0-0", "peer": "host-0-0-0"}, 0.008),
+        ({"switch": "tor-0-0", "direction": "down", "per_bytes": 1500}, 0.001),
+        ({"switch": "tor-0-0", "direction": "up", "per_bytes": 1500}, 0.001 * 1518 / 64),
+        ({"switch": "tor-0-0", "burst_ms": 2}, 0.01),
+        ({"switch": "tor-0-0", "every": 4, "active": 1}, 0.004),
+        ({"switch": "spine-0-0", "chip": 1, "direction": "down"}, 0.002),
+        ({"switch": "spine-0-0", "chip": 1, "direction": "up"}, 0.004),
+        ({"switch": "spine-0-0", "chip": 2, "direction": "down"}, math.inf),
+    ],
+)
+def test_the_rate_from_which_a_fault_is_due(fields: dict, rate: float) -> None:
+    fault = SwitchFault.model_validate({"at": 0, "kind": "loss", "rate": 1, **fields})
+    assert due.least_rate(fault, SHAPE, rack_hosts=20) == pytest.approx(rate)
+
+
+def test_saved_results_add_up_with_each_scenario_counted_once(tmp_path) -> None:
+    found = Timing("event 0", "link", 0.01, True, 10, 2.0, "critical loss", True, False)
+    missed = Timing("event 0", "link", 0.01, True, 10, math.inf, "", False, True)
+    first, second = Findings("a", [found], 0, 0, []), Findings("b", [missed], 2, 1, [Problem("alerts_in_time", "late")])
+    report.save([first], tmp_path / "1.json")
+    report.save([first, second], tmp_path / "2.json")
+    result = CliRunner().invoke(app, ["campaign-report", *map(str, tmp_path.iterdir()), "--check", "alerts_in_time"])
+    lines = {" ".join(line.split()) for line in result.stdout.splitlines()}
+    assert result.exit_code == 1
+    assert lines >= {
+        "b: alerts_in_time: late",
+        "all but ports 2 1 50.00% 2.00 s never never 1",
+        "links and ports named as such: 1 of 2 (50.00%)",
+        "sound switches named: 1; false alert events of any sort: 2",
+        "failed alerts_in_time: 1 times, in 1 scenarios",
+        "1 of 2 scenarios passed every check",
+    }
