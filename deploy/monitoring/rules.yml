@@ -62,6 +62,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The api node at {{ $labels.instance }} cannot archive outcomes."
+      - alert: HopsightArchiveHasHoles
+        expr: max(hopsight_archive_holes) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} files of the archive are missing or damaged."
       - alert: HopsightSwitchesUnobserved
         expr: min(sum by (instance) (hopsight_switches{reason=~"mirror_silent|not_probed"})) > 0
         for: 5m

@@ -11,8 +11,8 @@ from hopsight.lab.lockdown import Lockdown
 from hopsight.lab.objects import BUCKET
 from hopsight.lab.ports import Ports
 from hopsight.ledger import archiver
-from hopsight.ledger.archive import ArchiveUnavailable
-from hopsight.ledger.archiver import SECONDS_PER_DAY, Archiver
+from hopsight.ledger.archive import SECONDS_PER_DAY, ArchiveUnavailable
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.history import BadCursor
 from hopsight.ledger.outcomes import outcome_of
 from hopsight.records import Intent, Outcome, batch_id

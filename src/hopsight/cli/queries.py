@@ -4,7 +4,7 @@ import getpass
 import os
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -137,9 +137,12 @@ def query(
     ] = LOCAL_CONFIG,
     as_json: AsJson = False,
 ) -> None:
-    """Run SQL over the history. The views: alerts, alert_events, evidence, batches, outcomes, unanswered."""
+    """Run SQL over the history. The views: alerts, alert_events, evidence, batches, outcomes, unanswered.
+
+    If outcomes that it needs are lost from the archive, it answers from the rest, says which are lost, and exits 3.
+    """
     from hopsight.cli import tables
-    from hopsight.console.sql import run_query
+    from hopsight.console.sql import Query
 
     def alert_feed() -> Iterator["AlertEvent"]:
         with connect(apis, config_file) as client:
@@ -149,8 +152,14 @@ def query(
                 cursor, caught_up = page.cursor, page.caught_up
                 yield from page.events
 
-    rows = run_query(load_config(config_file), sql, alert_feed())
-    (tables.show_json_rows if as_json else tables.show_table)(rows)
+    asked = Query(load_config(config_file), sql, alert_feed())
+    with closing(asked.rows()) as rows:
+        (tables.show_json_rows if as_json else tables.show_table)(rows)
+    if asked.caveat:
+        print(f"warning: {asked.caveat}", file=sys.stderr)
+    for hole in asked.holes:
+        print(f"incomplete: {hole}", file=sys.stderr)
+    raise typer.Exit(3 if asked.holes else 0)
 
 
 @app.command(rich_help_panel=PANEL)

@@ -22,6 +22,7 @@ from hopsight.console.schema import (
     Acknowledgement,
     AlertPage,
     CoverageReport,
+    HoleReport,
     MaintenanceRequest,
     ProbeReport,
     Problem,
@@ -30,6 +31,7 @@ from hopsight.console.schema import (
     SwitchReport,
 )
 from hopsight.console.tracker import Tracker
+from hopsight.ledger.archive import Hole
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import ALERTS_PER_READ, Ledger, LedgerUnavailable, Overtaken
 from hopsight.ledger.history import BadCursor, History, NotOpen
@@ -40,14 +42,14 @@ from hopsight.topology.fabric import Fabric
 
 MAX_WAIT_S = 10
 MAX_THREADS = 256  # each long poll holds one
-_STATUS_CODES = {LedgerUnavailable: 503, NotOpen: 409, Overtaken: 409, BadCursor: 410}
+_STATUS_CODES = {LedgerUnavailable: 503, NotOpen: 409, Overtaken: 409, BadCursor: 410, Hole: 410}
 _MEANINGS = {
     400: "The sample or the partition makes no sense.",
     401: "The token is missing, unknown or revoked.",
     403: "The token is a viewer's, and this needs an operator's.",
     404: "There is no such switch, or the probe has no outcome yet or is past its retention.",
     409: "There is no such open alert, or the switch's maintenance was changed meanwhile.",
-    410: "The cursor is beyond the feed's end or past its retention.",
+    410: "The cursor is beyond the feed's end or past its retention; or the archive has a `hole` there.",
     503: "This node cannot reach the ledger or the archive. Try another; every request is safe to repeat.",
 }
 
@@ -64,7 +66,12 @@ class ApiNode:
     couriers: list[Courier]
 
     def status(self) -> Status:
-        reported = [self.tracker.trouble, self.archiver.trouble, *(courier.trouble for courier in self.couriers)]
+        reported = [
+            self.tracker.trouble,
+            self.archiver.trouble,
+            self.archiver.loss,
+            *(courier.trouble for courier in self.couriers),
+        ]
         troubles = [trouble for trouble in reported if trouble]
         return self.tracker.picture().status(self.name, [*self.config.probers, *self.config.analyzers], troubles)
 
@@ -107,7 +114,10 @@ async def _lifespan(_: FastAPI) -> AsyncIterator[None]:
 
 async def _explain(_: Request, error: Exception) -> Response:
     code = next(code for kind, code in _STATUS_CODES.items() if isinstance(error, kind))
-    return JSONResponse({"detail": str(error)}, code)
+    problem = Problem(detail=str(error))
+    if isinstance(error, Hole):
+        problem.hole = HoleReport(batches=error.last + 1 - error.first, cursor=str(error.last))
+    return JSONResponse(problem.model_dump(exclude_none=True), code)
 
 
 def problems(*codes: int) -> dict[int | str, dict[str, Any]]:
@@ -129,9 +139,9 @@ async def status(node: Node) -> Status:
 @router.get("/metrics", response_class=PlainTextResponse)
 def prometheus_metrics(node: Node) -> Response:
     """Every role's metrics, for Prometheus. Scrape each api node."""
-    tracker, archiving = node.tracker, node.archiver.trouble is None
+    tracker = node.tracker
     scrape = metrics.Scrape(
-        node.config, node.ledger, node.status(), tracker.picture(), tracker.board, node.couriers, archiving
+        node.config, node.ledger, node.status(), tracker.picture(), tracker.board, node.couriers, node.archiver
     )
     return Response(scrape.render(), media_type=metrics.MEDIA_TYPE)
 
@@ -206,7 +216,7 @@ def end_maintenance(node: Node, switch: str, as_of: AsOf = None) -> None:
     node.ledger.end_maintenance(switch, as_of)
 
 
-@router.get("/probes/{probe_id}", responses=problems(404, 503))
+@router.get("/probes/{probe_id}", responses=problems(404, 410, 503))
 def probe(node: Node, probe_id: Annotated[int, Path(ge=0, lt=2**64)]) -> ProbeReport:
     """One probe's outcome and path."""
     seal = node.history.find_seal(probe_id)
@@ -242,6 +252,7 @@ def outcome_feed(
     """Each probe's outcome once, as an Arrow stream of `probe_id` and `outcome`.
 
     The header `Hopsight-Cursor` resumes after the page, and `Hopsight-Caught-Up` says if the feed held nothing more.
+    Outcomes that the archive has lost are never skipped: the answer is 410, with the cursor that goes past the `hole`.
     """
     try:
         selection = Selection(partition, partitions, sample, ranges)

@@ -20,11 +20,13 @@ from hopsight.console.schema import (
     Acknowledgement,
     AlertPage,
     CoverageReport,
+    HoleReport,
     ProbeReport,
     Status,
     SwitchCoverage,
     SwitchReport,
 )
+from hopsight.ledger.outcomes import Selection
 from hopsight.records import MAINTENANCE_S, AlertEvent, Maintenance
 from hopsight.security import tls
 
@@ -45,6 +47,14 @@ class Refused(Exception):
     """The API said no: an unknown switch or probe, no alert to acknowledge, or the wrong token."""
 
 
+class Lost(Refused):
+    """The archive has a hole: it has lost outcomes that were asked for. `cursor` resumes the feed after them."""
+
+    def __init__(self, detail: str, hole: HoleReport) -> None:
+        super().__init__(detail)
+        self.batches, self.cursor = hole.batches, hole.cursor
+
+
 @dataclass(frozen=True)
 class OutcomePage:
     table: pa.Table  # probe_id (uint64), outcome (a dictionary of names); a sampled page may have no rows
@@ -52,6 +62,7 @@ class OutcomePage:
     caught_up: bool
 
 
+OnHole = Callable[[Lost], object] | None
 Page = TypeVar("Page", AlertPage, OutcomePage)
 
 
@@ -128,11 +139,24 @@ class Client:
         return AlertPage.model_validate(self._ask("GET", "/feeds/alerts", PATIENCE_S, wait_s, params=query).json())
 
     def outcome_page(
-        self, cursor: str = "", wait_s: float = 0, sample: int = 1, partition: int = 0, partitions: int = 1
+        self,
+        cursor: str = "",
+        wait_s: float = 0,
+        sample: int = 1,
+        partition: int = 0,
+        partitions: int = 1,
+        on_hole: OnHole = None,
     ) -> OutcomePage:
+        """At a hole in the archive it raises Lost; or tells `on_hole`, and gives an empty page that goes past it."""
         selection = {"sample": sample, "partition": partition, "partitions": partitions, "ranges": sample == 1}
         query = {"cursor": cursor, "wait_s": wait_s, **selection}
-        reply = self._ask("GET", "/feeds/outcomes", BULK_PATIENCE_S, wait_s, params=query)
+        try:
+            reply = self._ask("GET", "/feeds/outcomes", BULK_PATIENCE_S, wait_s, params=query)
+        except Lost as hole:
+            if on_hole is None:
+                raise
+            on_hole(hole)
+            return OutcomePage(Selection().table([]), hole.cursor, caught_up=False)
         caught_up = reply.headers[arrow.CAUGHT_UP_HEADER] == "true"
         return OutcomePage(arrow.decode(reply.content), reply.headers[arrow.CURSOR_HEADER], caught_up)
 
@@ -158,12 +182,13 @@ class Client:
         sample: int = 1,
         partition: int = 0,
         partitions: int = 1,
+        on_hole: OnHole = None,
     ) -> Iterator[OutcomePage]:
         """Every outcome after the cursor, once each, through any outage, until `stop` is set."""
         stop = stop or threading.Event()
         while not stop.is_set():
             try:
-                page = self.outcome_page(cursor, 0, sample, partition, partitions)
+                page = self.outcome_page(cursor, 0, sample, partition, partitions, on_hole)
             except ApiUnavailable:
                 stop.wait(RETRY_PAUSE_S)
                 continue
@@ -179,10 +204,10 @@ class Client:
             yield from page.events
 
     def read_outcomes(
-        self, cursor: str = "", sample: int = 1, partition: int = 0, partitions: int = 1
+        self, cursor: str = "", sample: int = 1, partition: int = 0, partitions: int = 1, on_hole: OnHole = None
     ) -> Iterator[OutcomePage]:
         """Ends once it has caught up with the feed."""
-        return _read(lambda at: self.outcome_page(at, 0, sample, partition, partitions), cursor)
+        return _read(lambda at: self.outcome_page(at, 0, sample, partition, partitions, on_hole), cursor)
 
     def _sighted(self, path: str) -> dict[str, Any]:
         return self._ask("GET", path, good=lambda reply: not reply.json()["blind"]).json()
@@ -209,7 +234,7 @@ class Client:
             if reply.is_server_error:
                 problems.append(f"{self._urls[node]}: {_detail(reply)}")
             elif reply.is_client_error:
-                raise Refused(_detail(reply))
+                raise _refusal(reply)
             elif good(reply):
                 self._preferred = node
                 return reply
@@ -220,6 +245,13 @@ class Client:
         if timeouts:  # the nodes may only be slow, and asking as briefly again would never succeed
             self._stretched_s[path] = min(2 * patience_s, MAX_PATIENCE_S)
         raise ApiUnavailable("; ".join(problems))
+
+
+def _refusal(reply: httpx.Response) -> Refused:
+    try:
+        return Lost(_detail(reply), HoleReport.model_validate(reply.json()["hole"]))
+    except (ValueError, KeyError):
+        return Refused(_detail(reply))
 
 
 def _detail(reply: httpx.Response) -> str:

@@ -19,6 +19,7 @@ from hopsight.console.coverage import Picture
 from hopsight.console.notify.courier import Courier
 from hopsight.console.schema import Status
 from hopsight.console.tracker import Board
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.deliveries import Deliveries
 from hopsight.ledger.store.reports import ask
@@ -36,7 +37,7 @@ class Scrape:
     picture: Picture
     board: Board
     couriers: Sequence[Courier]
-    archiving: bool
+    archiver: Archiver
 
     def render(self) -> bytes:
         registry = CollectorRegistry()
@@ -95,7 +96,8 @@ class Scrape:
         yield _gauges("store_free_bytes", "Free space on its disk.", ("node",), free)
 
     def _ledger(self) -> Iterator[Metric]:
-        yield _gauge("archive_up", "Whether this api node's last attempt at archiving went well.", self.archiving)
+        yield _gauge("archive_up", "Whether this api node's archiver is working.", self.archiver.trouble is None)
+        yield _gauge("archive_holes", "Files of the archive that are missing or damaged.", len(self.archiver.holes))
         try:
             room, backlogs = self.ledger.room(), Deliveries(self.ledger.etcd).backlogs()
         except LedgerUnavailable:

@@ -47,7 +47,7 @@ def run(config: Config, name: str) -> None:
         history = stack.enter_context(closing(History(config, ledger)))
         tracker = Tracker(fabric, ledger, history)
         couriers = couriers_for(config.notify, ledger, history, tracker)
-        node = ApiNode(name, config, fabric, history, tracker, archiver.start(config, ledger), ledger, couriers)
+        node = ApiNode(name, config, fabric, history, tracker, archiver.start(config, ledger, name), ledger, couriers)
         stack.callback(node.archiver.stop)
         stack.callback(node.tracker.stop)
         node.tracker.start()

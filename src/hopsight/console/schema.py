@@ -88,5 +88,13 @@ class ProbeReport(BaseModel):
     hops: list[Hop] = Field(description="kept only for marked probes that were lost, up to a cap for each batch")
 
 
+class HoleReport(BaseModel):
+    """Outcomes that were confirmed, and that the archive has lost."""
+
+    batches: int
+    cursor: str = Field(description="resumes the outcome feed after the hole")
+
+
 class Problem(BaseModel):
     detail: str
+    hole: HoleReport | None = None

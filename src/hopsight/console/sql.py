@@ -5,7 +5,8 @@ pyarrow reads the files, so DuckDB needs no extension, and an archive in S3 is r
 
 import functools
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Generator, Iterable
+from contextlib import ExitStack
 from importlib.resources import files
 
 import duckdb
@@ -15,33 +16,53 @@ from duckdb.func import PythonUDFType
 from hopsight.config import Config
 from hopsight.console.targets import SQL_TYPE, Targets
 from hopsight.inputs import BadInput
-from hopsight.ledger.archive import Archive, ArchiveUnavailable
+from hopsight.ledger.archive_format import SCHEMA
+from hopsight.ledger.archive_scan import Scan
+from hopsight.ledger.client import LedgerUnavailable
 from hopsight.records import AlertEvent
 
 ROWS_PER_BATCH = 8192
 _NAMES_ALERTS = re.compile(r"\b(alerts|alert_events|evidence)\b", re.IGNORECASE)
+_NAMES_OUTCOMES = re.compile(r"\b(batches|outcomes|unanswered|_seals|_listed|_unlisted|_probes)\b", re.IGNORECASE)
 
 
-def run_query(config: Config, sql: str, alert_feed: Iterable[AlertEvent]) -> Iterator[dict[str, object]]:
-    """The feed is read only if the query names it, so outcomes can be read while the cluster is down."""
-    events = [event.model_dump_json() for event in alert_feed] if _NAMES_ALERTS.search(sql) else []
-    try:
-        with _open(config, events) as database:
-            result = database.sql(sql)  # None for a statement that has no rows to give
-            for batch in () if result is None else result.to_arrow_reader(ROWS_PER_BATCH):
-                yield from batch.to_pylist()
-    except (duckdb.Error, pa.ArrowException, OSError, ArchiveUnavailable) as error:
-        raise BadInput(f"query: {' '.join(str(error).partition('LINE ')[0].split())}") from error
+class Query:
+    """Once its rows have been read, `holes` has a sentence for each stretch of outcomes that they had to leave out."""
+
+    def __init__(self, config: Config, sql: str, alert_feed: Iterable[AlertEvent]) -> None:
+        """The feed is read only if the query names it, so outcomes can be read while the cluster is down."""
+        self._config, self._sql = config, sql
+        self._events = [event.model_dump_json() for event in alert_feed] if _NAMES_ALERTS.search(sql) else []
+        self._scan: Scan | None = None
+
+    def rows(self) -> Generator[dict[str, object], None, None]:
+        try:
+            with ExitStack() as stack:
+                self._scan = Scan(self._config, stack) if _NAMES_OUTCOMES.search(self._sql) else None
+                database = stack.enter_context(_open(self._config, self._events, self._scan))
+                result = database.sql(self._sql)  # None for a statement that has no rows to give
+                for batch in () if result is None else result.to_arrow_reader(ROWS_PER_BATCH):
+                    yield from batch.to_pylist()
+        except (duckdb.Error, pa.ArrowException, OSError, LedgerUnavailable) as error:
+            raise BadInput(f"query: {' '.join(str(error).partition('LINE ')[0].split())}") from error
+
+    @property
+    def holes(self) -> list[str]:
+        return [str(hole) for _, hole in sorted(self._scan.holes.items())] if self._scan else []
+
+    @property
+    def caveat(self) -> str | None:
+        return self._scan.caveat if self._scan else None
 
 
-def _open(config: Config, events: list[str]) -> duckdb.DuckDBPyConnection:
+def _open(config: Config, events: list[str], scan: Scan | None) -> duckdb.DuckDBPyConnection:
     targets = functools.cache(lambda: Targets(config.topology))  # a large topology takes seconds to load
 
     def target(plans: pa.ChunkedArray, indexes: pa.ChunkedArray) -> pa.Array:
         return targets().of(plans, indexes)
 
     database = duckdb.connect(config={"autoinstall_known_extensions": False})
-    database.register("_seals", Archive(config.archive).dataset())
+    database.register("_seals", scan.table if scan else SCHEMA.empty_table())
     database.register("_feed", pa.table({"event": pa.array(events, pa.string())}))
     database.create_function("_target", target, ["BLOB", "BIGINT"], SQL_TYPE, type=PythonUDFType.ARROW)
     database.execute(files(__package__).joinpath("views.sql").read_text())

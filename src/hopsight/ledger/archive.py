@@ -1,42 +1,47 @@
-"""The archive: Parquet files of seals, in a folder or an S3-compatible store, with a row for each batch."""
+"""The archive's files, in a folder or an S3-compatible store.
 
+    outcomes/DAY/TIME-FIRST-LAST.parquet    the seals at those positions
+    identity/ID/POSITION                    empty: this is the archive with that ID, written up to that position
+
+The second tells the archive from a bare mount point, from another machine's own folder and from an old copy.
+"""
+
+import calendar
+import contextlib
+import errno
 import functools
+import re
 import time
 import uuid
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Self
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.fs
-import pyarrow.parquet as pq
 from pydantic import BaseModel
 
 from hopsight import config
+from hopsight.ledger import archive_format
 from hopsight.ledger.disk import sync
 from hopsight.ledger.etcd import LedgerUnavailable
-from hopsight.records import Intent, Outcome, Seal, epoch_of
+from hopsight.records import Seal, epoch_of
 
-SCHEMA = pa.schema(
-    [
-        ("position", pa.int64()),
-        ("archived_at", pa.timestamp("ms", "UTC")),
-        ("batch", pa.uint64()),  # the ID of its first probe
-        ("count", pa.uint32()),
-        ("usual", pa.uint8()),  # an Outcome, that of every probe but the exceptions
-        ("exceptions", pa.list_(pa.uint32())),  # indexes within the batch
-        ("outcomes", pa.list_(pa.uint8())),
-        ("plan", pa.binary()),
-        ("paths", pa.binary()),
-    ]
-)
-SEALS_PER_ROW_GROUP = 64
-CACHED_ROW_GROUPS = 4
+SECONDS_PER_DAY = 86_400
+_FILE_TIME = "%Y-%m-%d/%H%M%S"
+_FILE_NAME = re.compile(r"outcomes/(\d{4}-\d\d-\d\d/\d{6})-(\d+)-(\d+)\.parquet$")
 
 
 class ArchiveUnavailable(LedgerUnavailable):
-    """The archive could not be read or written."""
+    """The archive could not be read or written. That says nothing of what it holds."""
+
+
+class Hole(Exception):
+    """The outcomes at positions `first` to `last` were confirmed, and the archive no longer has them."""
+
+    def __init__(self, first: int, last: int, cause: str) -> None:
+        super().__init__(f"the outcomes at positions {first} to {last} are lost from the archive: {cause}")
+        self.first, self.last, self.cause = first, last, cause
 
 
 class Segment(BaseModel, frozen=True):
@@ -45,7 +50,7 @@ class Segment(BaseModel, frozen=True):
     first: int
     last: int
     archived_at: float  # a wall clock, for retention, where seconds of skew do not matter
-    spans: tuple[tuple[int, int], ...]  # the lowest and highest batch of each epoch
+    spans: tuple[tuple[int, int], ...] = ()  # the lowest and highest batch of each epoch
 
     @classmethod
     def of(cls, first: int, batches: Sequence[int]) -> Self:
@@ -57,12 +62,13 @@ class Segment(BaseModel, frozen=True):
 
     @property
     def file(self) -> str:
-        return time.strftime(
-            f"outcomes/%Y-%m-%d/%H%M%S-{self.first}-{self.last}.parquet", time.gmtime(self.archived_at)
-        )
+        return f"outcomes/{time.strftime(_FILE_TIME, time.gmtime(self.archived_at))}-{self.first}-{self.last}.parquet"
 
     def may_hold(self, batch: int) -> bool:
         return any(low <= batch <= high for low, high in self.spans)
+
+    def is_older_than(self, days: float, now: float) -> bool:
+        return now - self.archived_at >= days * SECONDS_PER_DAY
 
 
 def _as_archive_trouble(method):
@@ -81,8 +87,6 @@ class Archive:
 
     def __init__(self, settings: config.Archive) -> None:
         self.location = settings.url or str(settings.path.absolute())
-        # A feed that catches up reads one row group over several pages.
-        self._row_group = functools.lru_cache(CACHED_ROW_GROUPS)(self._read_row_group)
 
     @functools.cached_property
     def _store(self) -> tuple[pyarrow.fs.FileSystem, str]:
@@ -92,97 +96,89 @@ class Archive:
         return pyarrow.fs.LocalFileSystem(), self.location
 
     @_as_archive_trouble
-    def write(self, segment: Segment, seals: Iterable[Seal]) -> None:
-        """Returns once the whole file is durable. No reader ever sees a part of it."""
-        files, root = self._store
-        data, path = _parquet(segment, seals), f"{root}/{segment.file}"
+    def new_identity(self, position: int) -> str:
+        """An ID that only this place has, so whoever else finds it shares the place."""
+        (files, root), identity = self._store, uuid.uuid4().hex
         if isinstance(files, pyarrow.fs.LocalFileSystem):
-            _write_durably(Path(path), data)
-        else:
-            with files.open_output_stream(path) as stream:
-                stream.write(data)
+            Path(root, "identity", identity).mkdir(parents=True)
+        self._put(identity, f"identity/{identity}/{position}", b"")
+        return identity
+
+    @_as_archive_trouble
+    def reaches(self, identity: str, position: int) -> bool:
+        """Whether this is the archive with that ID, and has been written at least up to that position."""
+        return any(mark >= position for mark in self._marks(identity))
+
+    @_as_archive_trouble
+    def write(self, identity: str, segment: Segment, seals: Iterable[Seal]) -> None:
+        """Returns once the whole file is durable and has been read back. No reader ever sees a part of it."""
+        positions = range(segment.first, segment.last + 1)
+        self._put(identity, segment.file, archive_format.encode(segment.file, positions, segment.archived_at, seals))
+        try:
+            self.read(segment)
+        except Hole as hole:
+            raise OSError(f"{hole.cause}, although it was just written") from hole
+        self._put(identity, f"identity/{identity}/{segment.last}", b"")
+        for mark in self._marks(identity):
+            if mark < segment.first - 1:  # one who is listing them just now may see only the one before
+                self._delete(f"identity/{identity}/{mark}")
+
+    @_as_archive_trouble
+    def read(self, segment: Segment) -> bytes:
+        """The file, exactly as it was written. Raises Hole if this place does not have that."""
+        files, root = self._store
+        try:
+            with files.open_input_file(f"{root}/{segment.file}") as file:
+                data = file.read()
+        except OSError as error:
+            if not (isinstance(error, FileNotFoundError) or error.errno == errno.EIO):
+                raise
+            state = "cannot be read from its disk" if error.errno == errno.EIO else "is missing"
+            raise Hole(segment.first, segment.last, f"{segment.file} {state}") from error
+        if not archive_format.is_intact(segment.file, data):
+            raise Hole(segment.first, segment.last, f"{segment.file} is damaged")
+        return data
 
     @_as_archive_trouble
     def remove(self, segment: Segment) -> None:
-        files, root = self._store
-        if files.get_file_info(f"{root}/{segment.file}").is_file:
-            files.delete_file(f"{root}/{segment.file}")
+        self._delete(segment.file)
 
     @_as_archive_trouble
-    def dataset(self) -> "pyarrow.dataset.Dataset":
-        """Every file as one table, read as it is scanned."""
-        import pyarrow.dataset  # which no role needs
-
-        files, root = self._store
-        listing = files.get_file_info(pyarrow.fs.FileSelector(f"{root}/outcomes", allow_not_found=True, recursive=True))
-        paths = sorted(file.path for file in listing if file.extension == "parquet")
-        return pyarrow.dataset.dataset(paths, SCHEMA, "parquet", files)
-
-    def seals(self, segment: Segment, first: int) -> Iterator[Seal]:
-        """From position `first` to the segment's end."""
-        for row in range(first - segment.first, segment.last + 1 - segment.first):
-            yield self._seal(segment, row)
-
-    @_as_archive_trouble
-    def find(self, segment: Segment, batch: int) -> Seal | None:
-        with self._open(segment) as file:
-            rows = np.flatnonzero(file.read(["batch"], use_threads=False)["batch"].to_numpy() == np.uint64(batch))
-        return self._seal(segment, int(rows[0])) if len(rows) else None
-
-    def _open(self, segment: Segment) -> pq.ParquetFile:
-        files, root = self._store
-        return pq.ParquetFile(f"{root}/{segment.file}", filesystem=files, page_checksum_verification=True)
-
-    @_as_archive_trouble
-    def _read_row_group(self, segment: Segment, group: int) -> list[Seal]:
-        with self._open(segment) as file:
-            table = file.read_row_group(group, use_threads=False)
-        plain = [table[name].to_pylist() for name in ("batch", "count", "plan", "usual", "paths")]
-        lists = [[item.values.to_numpy() for item in table[name]] for name in ("exceptions", "outcomes")]
+    def segments(self) -> list[Segment]:
+        """The files that are there, as far as their names describe them."""
+        names = (name.groups() for file in self._list("outcomes") if (name := _FILE_NAME.search(file.path)))
         return [
-            Seal(Intent(batch, count, plan), Outcome(usual), exceptions, outcomes, paths)
-            for batch, count, plan, usual, paths, exceptions, outcomes in zip(*plain, *lists, strict=True)
+            Segment(first=int(first), last=int(last), archived_at=calendar.timegm(time.strptime(moment, _FILE_TIME)))
+            for moment, first, last in names
         ]
 
-    def _seal(self, segment: Segment, row: int) -> Seal:
-        group, offset = divmod(row, SEALS_PER_ROW_GROUP)
-        return self._row_group(segment, group)[offset]
+    def _marks(self, identity: str) -> list[int]:
+        return [int(file.base_name) for file in self._list(f"identity/{identity}") if file.base_name.isdigit()]
 
+    def _list(self, folder: str) -> list[pyarrow.fs.FileInfo]:
+        files, root = self._store
+        return files.get_file_info(pyarrow.fs.FileSelector(f"{root}/{folder}", allow_not_found=True, recursive=True))
 
-def _parquet(segment: Segment, seals: Iterable[Seal]) -> pa.Buffer:
-    sink, remaining = pa.BufferOutputStream(), iter(seals)
-    options = {"use_dictionary": False, "column_encoding": {"exceptions.list.element": "DELTA_BINARY_PACKED"}}
-    with pq.ParquetWriter(sink, SCHEMA, compression="zstd", write_page_checksum=True, **options) as writer:
-        for first in range(segment.first, segment.last + 1, SEALS_PER_ROW_GROUP):
-            positions = range(first, min(first + SEALS_PER_ROW_GROUP, segment.last + 1))
-            writer.write_table(_table(segment, positions, [next(remaining) for _ in positions]))
-    return sink.getvalue()
+    def _delete(self, name: str) -> None:
+        files, root = self._store
+        with contextlib.suppress(FileNotFoundError):
+            files.delete_file(f"{root}/{name}")
 
-
-def _table(segment: Segment, positions: range, seals: list[Seal]) -> pa.Table:
-    offsets = np.cumsum([0, *(len(seal.exceptions) for seal in seals)], dtype=np.int32)
-    columns = {
-        "position": list(positions),
-        "archived_at": [int(segment.archived_at * 1000)] * len(seals),
-        "batch": [seal.intent.batch for seal in seals],
-        "count": [seal.intent.count for seal in seals],
-        "usual": [int(seal.usual) for seal in seals],
-        "exceptions": pa.ListArray.from_arrays(offsets, np.concatenate([seal.exceptions for seal in seals])),
-        "outcomes": pa.ListArray.from_arrays(offsets, np.concatenate([seal.outcomes for seal in seals])),
-        "plan": [seal.intent.plan for seal in seals],
-        "paths": [seal.paths for seal in seals],
-    }
-    return pa.table(columns, SCHEMA)
-
-
-def _write_durably(path: Path, data: pa.Buffer) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    draft = path.with_name(f".{uuid.uuid4().hex}.draft")
-    try:
-        draft.write_bytes(data)
-        sync(draft)
-        draft.replace(path)
-    finally:
-        draft.unlink(missing_ok=True)
-    for folder in path.parents[:4]:  # the day's, outcomes/, the archive and its parent: any of them may be new
-        sync(folder)
+    def _put(self, identity: str, name: str, data: bytes | bytearray) -> None:
+        files, root = self._store
+        if not isinstance(files, pyarrow.fs.LocalFileSystem):
+            with files.open_output_stream(f"{root}/{name}") as stream:
+                stream.write(data)
+            return
+        # The draft's folder exists only in the true archive. So whenever that is unmounted, the write or the
+        # rename fails, and the file cannot land under the mount point.
+        draft, path = Path(root, "identity", identity, f".{uuid.uuid4().hex}.draft"), Path(root, name)
+        try:
+            draft.write_bytes(data)
+            sync(draft)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            draft.replace(path)
+        finally:
+            draft.unlink(missing_ok=True)
+        for folder in path.parents[:4]:  # up to the archive's parent: any of them may be new
+            sync(folder)

@@ -1,12 +1,13 @@
-"""Moving seals from etcd to the archive, and dropping files that are past their retention.
+"""Moving seals from etcd to the archive, checking the files that are there, and dropping those past their retention.
 
 Any number of archivers may run at once, and any may die or stall at any step:
 
 1. Agree in etcd, by compare-and-set, which seals the next file holds. Whoever writes it writes the same rows.
-2. Write the file, durably.
-3. Trim its seals from etcd, oldest first. That the first is trimmed shows that the file is written.
+2. Prove that this node's folder is the ledger's archive, write the file durably, and read it back.
+3. Trim its seals from etcd, oldest first. That the first is trimmed shows that the file was written.
 """
 
+import contextlib
 import random
 import threading
 import time
@@ -16,93 +17,147 @@ import structlog
 
 from hopsight.config import Config
 from hopsight.ledger import keys
-from hopsight.ledger.archive import Archive, Segment
+from hopsight.ledger.archive import Hole, Segment
+from hopsight.ledger.archive_index import ArchiveIndex, Expired, as_read
 from hopsight.ledger.backlog import Backlog, Trimmed
 from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.ledger.etcd import (
-    MAX_TXN_OPS,
-    delete,
-    get,
-    get_under,
-    holds_less_than,
-    put,
-    times_written,
-    written,
-)
+from hopsight.ledger.etcd import MAX_TXN_OPS, Message, delete, get, get_under, holds_less_than, put, times_written
 
 SEALS_PER_FILE = 8192
 SEALS_PER_TRIM = (MAX_TXN_OPS - 1) // 2
 SEGMENTS_PER_EXPIRY = 16
 CHECKS_PER_FILE = 6
-SECONDS_PER_DAY = 86_400
+FOUNDING_CHECK_S = 0.5
+STUCK_S = 60.0  # a call to a lost NFS server never returns
 
 log = structlog.get_logger()
 
 
-def start(config: Config, ledger: Ledger) -> "Archiver":
+def start(config: Config, ledger: Ledger, api: str | None = None) -> "Archiver":
     """Archives in a thread until `stop`."""
-    archiver = Archiver(config, ledger)
+    archiver = Archiver(config, ledger, api)
     threading.Thread(target=archiver.run, name="archiver", daemon=True).start()
     return archiver
 
 
 class Archiver:
-    def __init__(self, config: Config, ledger: Ledger) -> None:
-        self.trouble: str | None = None  # why the last attempt failed, as a sentence for the operator
-        self._etcd, self._settings = ledger.etcd, config.archive
-        self._archive = Archive(config.archive)
-        self._backlog = Backlog(ledger.etcd)
-        self._stopped = threading.Event()
+    def __init__(self, config: Config, ledger: Ledger, api: str | None = None) -> None:
+        """`api` is the node that it runs on: by default, the first."""
+        self.holes: list[str] = []  # a sentence for each file that is known to be lost
+        self._etcd, self._settings, self._api = ledger.etcd, config.archive, api or next(iter(config.apis))
+        self._index, self._backlog = ArchiveIndex(config, ledger.etcd), Backlog(ledger.etcd)
+        self._stopped, self._founded = threading.Event(), False
+        self._failure: str | None = None
+        self._pause_s, self._moved_at = self._settings.file_seconds / CHECKS_PER_FILE, time.monotonic()
         self._seen_segments, self._seen_at = -1, 0.0
+        self._checked: int | None = None  # the last position of the file that was last read for damage
+
+    @property
+    def trouble(self) -> str | None:
+        """Why this node is not archiving, as a sentence for the operator."""
+        still_s = time.monotonic() - self._moved_at
+        is_stuck = still_s > STUCK_S + 2 * self._pause_s
+        failure = f"the archiver has done nothing for {still_s:.0f} s" if is_stuck else self._failure
+        return failure and f"outcomes are not being archived: {failure}"
+
+    @property
+    def loss(self) -> str | None:
+        """The archive's holes, as a sentence for the operator."""
+        holes = self.holes
+        return holes[0] + f"; and so are {len(holes) - 1} more files" * (len(holes) > 1) if holes else None
 
     def stop(self) -> None:
         self._stopped.set()
 
     def run(self) -> None:
         # The jitter keeps archivers that started together from doing all their work twice.
-        while not self._stopped.wait(self._settings.file_seconds / CHECKS_PER_FILE * random.uniform(0.5, 1.5)):
-            trouble = None
+        while not self._stopped.wait(self._next_pause_s() * random.uniform(0.5, 1.5)):
+            failure, bug = None, None
             try:
-                is_due = self._is_due() or self.trouble is not None
-                while is_due and self.archive_next():
-                    self.expire(time.time())
-                    is_due = self._is_due()
+                self._work()
             except LedgerUnavailable as error:
-                trouble = f"outcomes are not being archived: {error}"
-            if bool(trouble) != bool(self.trouble) and not self._stopped.is_set():
-                log.warning(trouble or "outcomes are being archived again")
-            self.trouble = trouble
+                failure = str(error)
+            except Exception as error:  # the seals are safe in etcd, and the next attempt may go well
+                failure, bug = repr(error), error
+            if bool(failure) != bool(self._failure) and not self._stopped.is_set():
+                news = f"outcomes are not being archived: {failure}" if failure else "outcomes are being archived again"
+                log.warning(news, exc_info=bug)
+            self._failure, self._moved_at = failure, time.monotonic()
+
+    def _next_pause_s(self) -> float:
+        return self._pause_s if self._founded else min(self._pause_s, FOUNDING_CHECK_S)
+
+    def _work(self) -> None:
+        self._founded, is_due = self._index.found(self._api), self._is_due()
+        if not (self._founded or is_due):
+            return  # the other api nodes may still be starting
+        self._index.prove()  # also with nothing to write, or a node with the wrong folder would never say so
+        is_due |= self._failure is not None
+        while is_due and self.archive_next():
+            self.expire(time.time())
+            is_due, self._moved_at = self._is_due(), time.monotonic()
+        self.check_next()
 
     def archive_next(self) -> bool:
         """Finishes the file in hand, or makes the next one. False if there was nothing to do, or another did it."""
-        (last_segment,) = self._etcd.read(get(keys.LAST_SEGMENT))
+        self._index.found(self._api)
+        (newest,) = self._etcd.read(get(keys.LAST_SEGMENT))
         order = self._backlog.order()
-        segment = Segment.model_validate_json(last_segment[0].value) if last_segment else None
+        adopted = self._index.prove()
+        unchanged = [as_read(keys.LAST_SEGMENT, newest), as_read(keys.ARCHIVE, [adopted])]
+        segment = Segment.model_validate_json(newest[0].value) if newest else None
         if segment is None or segment.last <= order.trimmed:
             if not order.entries:
                 return False
             segment = Segment.of(order.trimmed + 1, order.batches_after(order.trimmed, SEALS_PER_FILE))
-            if not self._agree(segment, times_written(last_segment)):
-                return False
+            return self._agree(segment, order.trimmed, unchanged) and self.archive_next()
         left = segment.last - order.trimmed
-        if order.trimmed < segment.first:
-            try:
-                self._archive.write(segment, self._backlog.seals(order.batches_after(order.trimmed, left)))
-            except Trimmed:
-                return False
-        self._trim(order.trimmed, order.entries[:left])
+        try:
+            if order.trimmed < segment.first:
+                seals = self._backlog.seals(order.batches_after(order.trimmed, left))
+                self._index.archive.write(adopted.value.decode(), segment, seals)
+            else:  # its writer died while trimming, perhaps long ago
+                self._index.read(segment)
+        except Trimmed:
+            return False
+        except (Hole, Expired):
+            return self._cut_short(segment, order.trimmed, unchanged) and self.archive_next()
+        self._trim(order.trimmed, order.entries[:left], unchanged)
         return True
+
+    def check_next(self) -> None:
+        """Reads the next file in turn, so that damage shows before anyone needs it, and one that was lost before."""
+        if self._checked is None:  # a node that often restarts would otherwise never get past the oldest files
+            (floor,) = self._etcd.read(get(keys.TRIMMED))
+            oldest, trimmed = next(self._index.segments(per_read=1), None), keys.number_held(floor)
+            self._checked = random.randint(min(oldest.first - 1, trimmed), trimmed) if oldest else 0
+        segment = next(self._index.segments(self._checked + 1, per_read=1), None)
+        self._checked = segment.last if segment else 0
+        if segment:
+            with contextlib.suppress(Hole, Expired):
+                self._index.read(segment)
+        if holes := self._index.holes():
+            self._forget_if_restored(random.choice(holes))
+        self.holes = [hole.value.decode() for hole in holes]
 
     def expire(self, now: float) -> None:
         """Drops the oldest files, if they were past their retention at the Unix time `now`."""
         oldest, trimmed = self._etcd.read(get_under(keys.SEGMENT, limit=SEGMENTS_PER_EXPIRY), get(keys.TRIMMED))
         for entry in oldest:
             segment = Segment.model_validate_json(entry.value)
-            age_days = (now - segment.archived_at) / SECONDS_PER_DAY
-            if age_days < self._settings.retention_days or segment.last > keys.number_held(trimmed):
+            if not segment.is_older_than(self._settings.retention_days, now) or segment.last > keys.number_held(
+                trimmed
+            ):
                 return
-            self._archive.remove(segment)
-            self._etcd.write(delete(entry.key))
+            self._index.archive.remove(segment)
+            self._index.prove()  # or the file would stay for ever in an archive that is unmounted just now
+            self._etcd.txn([as_read(entry.key, [entry])], _unlisting(segment))
+
+    def _forget_if_restored(self, hole: Message) -> None:
+        with contextlib.suppress(Hole, Expired):
+            if segment := next(self._index.segments(keys.number_in(hole.key), per_read=1), None):
+                self._index.read(segment)
+            self._index.forget(hole)
 
     def _is_due(self) -> bool:
         """Whether a file's worth of seals is waiting, or no archiver has begun a file for `file_seconds`."""
@@ -114,16 +169,29 @@ class Archiver:
         waiting = times_written(counter) - keys.number_held(trimmed)
         return waiting >= SEALS_PER_FILE or time.monotonic() - self._seen_at >= self._settings.file_seconds
 
-    def _agree(self, segment: Segment, segments_before: int) -> bool:
-        value = segment.model_dump_json().encode()
-        record = [put(keys.LAST_SEGMENT, value), put(keys.numbered(keys.SEGMENT, segment.last), value)]
-        record.append(put(keys.TRIMMED, keys.digits(segment.first - 1)))  # as it is, but now sure to exist
-        return self._etcd.txn([written(keys.LAST_SEGMENT, segments_before)], record).succeeded
+    def _agree(self, segment: Segment, trimmed: int, unchanged: list[Message]) -> bool:
+        floor = put(keys.TRIMMED, keys.digits(trimmed))  # as it is, but now sure to exist
+        return self._etcd.txn(unchanged, [*_listing(segment), floor]).succeeded
 
-    def _trim(self, trimmed: int, entries: Sequence[bytes]) -> None:
+    def _cut_short(self, segment: Segment, trimmed: int, unchanged: list[Message]) -> bool:
+        """For a file that was lost while it was being trimmed. The seals that are still in etcd go in the next."""
+        lost = segment.model_copy(update={"last": trimmed})
+        no_further = holds_less_than(keys.TRIMMED, keys.digits(trimmed + 1))
+        return self._etcd.txn([*unchanged, no_further], [*_unlisting(segment), *_listing(lost)]).succeeded
+
+    def _trim(self, trimmed: int, entries: Sequence[bytes], unchanged: list[Message]) -> None:
         for offset in range(0, len(entries), SEALS_PER_TRIM):
             chunk = entries[offset : offset + SEALS_PER_TRIM]
             floor = keys.digits(trimmed + offset + len(chunk))
             seals = [keys.numbered(keys.SEAL, keys.number_in(entry)) for entry in chunk]
             drop = [delete(key) for key in (*chunk, *seals)]
-            self._etcd.txn([holds_less_than(keys.TRIMMED, floor)], [*drop, put(keys.TRIMMED, floor)])
+            self._etcd.txn([*unchanged, holds_less_than(keys.TRIMMED, floor)], [*drop, put(keys.TRIMMED, floor)])
+
+
+def _listing(segment: Segment) -> list[Message]:
+    value = segment.model_dump_json().encode()
+    return [put(keys.LAST_SEGMENT, value), put(keys.numbered(keys.SEGMENT, segment.last), value)]
+
+
+def _unlisting(segment: Segment) -> list[Message]:
+    return [delete(keys.numbered(prefix, segment.last)) for prefix in (keys.SEGMENT, keys.HOLE)]

@@ -4,6 +4,7 @@ A cursor is the position of the last thing read, and 0 is the start. Positions a
 gaps, so a cursor means the same on every api node, whatever has failed or been trimmed since.
 """
 
+import functools
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -12,12 +13,13 @@ from itertools import takewhile
 import pyarrow as pa
 
 from hopsight.config import Config
-from hopsight.ledger import codec, keys
-from hopsight.ledger.archive import Archive, Segment
+from hopsight.ledger import archive_format, codec, keys
+from hopsight.ledger.archive import Hole
+from hopsight.ledger.archive_index import ArchiveIndex, Expired
 from hopsight.ledger.backlog import Backlog, Order, Trimmed
 from hopsight.ledger.bell import Bell
 from hopsight.ledger.client import ALERTS_PER_READ, Ledger
-from hopsight.ledger.etcd import get, get_under, times_written
+from hopsight.ledger.etcd import get, times_written
 from hopsight.ledger.outcomes import Selection
 from hopsight.records import AlertEvent, Seal, batch_of
 
@@ -25,7 +27,7 @@ ALERT_RECHECK_S = 1.0  # in case no watch is working
 OUTCOME_POLL_S = 0.5
 PAGE_ROWS = 2_000_000
 PAGE_SEALS = 1024
-SEGMENTS_PER_READ = 2000
+CACHED_FILES = 2  # a feed that catches up reads one file over several pages
 EVERYTHING = Selection()
 
 
@@ -55,7 +57,8 @@ class History:
 
     def __init__(self, config: Config, ledger: Ledger) -> None:
         self._ledger, self._etcd = ledger, ledger.etcd
-        self._archive = Archive(config.archive)
+        self._index = ArchiveIndex(config, ledger.etcd)
+        self._file = functools.lru_cache(CACHED_FILES)(self._index.read)
         self._backlog = Backlog(ledger.etcd)
         self._bell = Bell(ledger.etcd, keys.ALERT)
 
@@ -100,7 +103,10 @@ class History:
                 return event
 
     def outcomes(self, cursor: int = 0, selection: Selection = EVERYTHING, wait_s: float = 0) -> OutcomePage:
-        """A page of the outcomes after the cursor. If nothing was sealed since, waits up to `wait_s`."""
+        """A page of the outcomes after the cursor. If nothing was sealed since, waits up to `wait_s`.
+
+        Raises Hole if what follows the cursor is lost. The feed goes on from the cursor `hole.last`.
+        """
         give_up_at = time.monotonic() + wait_s
         while True:
             order = self._backlog.order()
@@ -120,7 +126,7 @@ class History:
         return times_written(self._etcd.read(get(keys.SEAL_COUNTER))[0])
 
     def find_seal(self, probe_id: int) -> Seal | None:
-        """None if the probe was never planned, has no outcome yet, or is past its retention."""
+        """None if the probe was never planned, has no outcome yet, or is past its retention. Raises Hole."""
         batch = batch_of(probe_id)
         sealed, pending = self._etcd.read(
             get(keys.numbered(keys.SEAL, batch)), get(keys.numbered(keys.OPEN, batch), keys_only=True)
@@ -151,25 +157,41 @@ class History:
 
     def _archived(self, cursor: int, order: Order, selection: Selection) -> Iterator[tuple[int, Seal | None]]:
         """As `_recent`, to the end of one file."""
-        (stored,) = self._etcd.read(get_under(keys.SEGMENT, keys.numbered(keys.SEGMENT, cursor + 1), limit=1))
-        segment = Segment.model_validate_json(stored[0].value) if stored else None
+        segment = next(self._index.segments(cursor + 1, per_read=1), None)
         if segment is None or segment.first > cursor + 1:
-            if cursor:
-                raise BadCursor(f"what follows cursor {cursor} is past its retention; start again from 0")
-            yield (segment.first - 1 if segment else order.trimmed), None
+            oldest = next(self._index.segments(per_read=1), None)
+            last_gone = segment.first - 1 if segment else order.trimmed
+            if oldest and oldest.first <= cursor:
+                raise Hole(cursor + 1, last_gone, "the ledger lists no file for them")
+            yield _past_retention(cursor, last_gone), None
             return
-        for position, seal in enumerate(self._archive.seals(segment, cursor + 1), cursor + 1):
+        try:
+            seals = archive_format.seals_from(self._file(segment), cursor + 1 - segment.first)
+        except Expired:
+            yield _past_retention(cursor, min(segment.last, order.trimmed)), None
+            return
+        except Hole as hole:  # those of its seals that are not yet trimmed are not lost
+            raise Hole(cursor + 1, min(hole.last, order.trimmed), hole.cause) from hole
+        for position, seal in enumerate(seals, cursor + 1):
             yield position, seal if selection.wants(seal.intent.batch) else None
 
     def _find_archived(self, batch: int) -> Seal | None:
-        start = keys.SEGMENT
-        while True:
-            page = get_under(keys.SEGMENT, start, limit=SEGMENTS_PER_READ)
-            stored, trimmed = self._etcd.read(page, get(keys.TRIMMED))
-            for segment in (Segment.model_validate_json(entry.value) for entry in stored):
-                is_written = segment.first <= keys.number_held(trimmed)
-                if is_written and segment.may_hold(batch) and (seal := self._archive.find(segment, batch)):
+        holes = []
+        for segment in self._index.segments():
+            try:
+                if segment.may_hold(batch) and (seal := archive_format.find(self._file(segment), batch)):
                     return seal
-            if len(stored) < SEGMENTS_PER_READ:
-                return None
-            start = stored[-1].key + b"\0"
+            except Hole as hole:
+                holes.append(hole)
+            except Expired:
+                pass
+        if holes:
+            raise holes[0]
+        return None
+
+
+def _past_retention(cursor: int, last_gone: int) -> int:
+    """The position to go on from, for a reader that asked for whatever is kept."""
+    if cursor:
+        raise BadCursor(f"what follows cursor {cursor} is past its retention; start again from 0")
+    return last_gone

@@ -27,6 +27,18 @@ tests:
           - exp_labels: {severity: warning, role: prober, node: prober-1}
             exp_annotations: {summary: The prober on prober-1 is not reporting.}
 
+  - name: a hole that two api nodes report is one alert
+    interval: 1m
+    input_series:
+      - {series: 'hopsight_archive_holes{instance="a"}', values: 0 2 2 2}
+      - {series: 'hopsight_archive_holes{instance="b"}', values: 0 0 2 2}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: HopsightArchiveHasHoles
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 2 files of the archive are missing or damaged.}
+
   - name: silence is an alert
     alert_rule_test:
       - eval_time: 1m

@@ -99,7 +99,9 @@ async def alert_view(node: Node, views: Moment, story: Story) -> AlertView:
     return views.alert(story, node.tracker.curves)
 
 
-@router.get("/alert.pcapng", response_class=Response, responses={200: {"content": {PCAPNG: {}}}} | problems(404, 503))
+@router.get(
+    "/alert.pcapng", response_class=Response, responses={200: {"content": {PCAPNG: {}}}} | problems(404, 410, 503)
+)
 def alert_capture(node: Node, story: Story) -> Response:
     """The alert's probes at each mirror that saw them: rebuilt from the sealed plans, not captured."""
     from hopsight.console.web.evidence import capture_of  # loads the prober, which no other route needs

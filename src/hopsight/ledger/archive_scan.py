@@ -1,0 +1,82 @@
+"""The whole archive as one table, for SQL. Each file is checked as the scan comes to it."""
+
+import contextlib
+from collections.abc import Callable
+
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.fs
+import pyarrow.parquet as pq
+
+from hopsight.config import Config
+from hopsight.inputs import BadInput
+from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole, Segment
+from hopsight.ledger.archive_format import SCHEMA
+from hopsight.ledger.archive_index import ArchiveIndex, Expired
+from hopsight.ledger.client import Ledger, LedgerUnavailable
+
+
+class Scan:
+    """`table` leaves out what is lost. Once it has been read, `holes` says what that was."""
+
+    def __init__(self, config: Config, stack: contextlib.ExitStack) -> None:
+        self.holes: dict[int, Hole] = {}  # by first position
+        self.caveat: str | None = None  # what could not be checked, as a sentence
+        archive, indexed = Archive(config.archive), []
+        self._read = archive.read
+        try:
+            index = ArchiveIndex(config, stack.enter_context(contextlib.closing(Ledger(config))).etcd)
+            if indexed := list(index.segments()):
+                index.prove()
+            self._read = index.read
+        except ArchiveUnavailable:
+            raise
+        except (LedgerUnavailable, BadInput, OSError):  # it is down, or this machine has no certificate for it
+            self.caveat = "the ledger cannot be reached, so the loss of the oldest or newest files would not show"
+        # A ledger that was restored from a backup does not list the files that were written after it.
+        self._segments = {segment.file: segment for segment in (*archive.segments(), *indexed)}
+        ordered = sorted(self._segments.values(), key=lambda segment: segment.first)
+        self._find_gaps(ordered)
+        self.table = ds.FileSystemDataset.from_paths(
+            [segment.file for segment in ordered],
+            SCHEMA,
+            ds.ParquetFileFormat(),
+            pyarrow.fs.PyFileSystem(_Opener(self._open)),
+            partitions=[_its_second(segment) for segment in ordered],
+        )
+
+    def _find_gaps(self, ordered: list[Segment]) -> None:
+        reached = ordered[0].last if ordered else 0
+        for segment in ordered:
+            if segment.first > reached + 1:
+                self.holes[reached + 1] = Hole(reached + 1, segment.first - 1, "no file holds them")
+            reached = max(reached, segment.last)
+
+    def _open(self, file: str) -> pa.NativeFile:
+        try:
+            return pa.BufferReader(self._read(self._segments[file]))
+        except Hole as hole:
+            self.holes[hole.first] = hole
+        except Expired:
+            pass
+        no_rows = pa.BufferOutputStream()
+        pq.write_table(SCHEMA.empty_table(), no_rows)
+        return pa.BufferReader(no_rows.getvalue())
+
+
+def _its_second(segment: Segment) -> ds.Expression:
+    """Lets a query that bounds `archived_at` pass over the file without reading it."""
+    column, second = ds.field("archived_at"), int(segment.archived_at)
+    start, end = (pa.scalar(1000 * at, SCHEMA.field("archived_at").type) for at in (second, second + 1))
+    return (column >= start) & (column <= end)
+
+
+class _Opener(pyarrow.fs.FSSpecHandler):
+    """A file system that only opens files."""
+
+    def __init__(self, open_file: Callable[[str], pa.NativeFile]) -> None:
+        super().__init__(None)
+        self.open_input_file = open_file
+
+    def get_type_name(self) -> str:
+        return "checked archive"

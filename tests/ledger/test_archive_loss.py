@@ -1,0 +1,168 @@
+"""Nothing is trimmed that is not in the one shared archive, and what the archive loses is reported as a hole."""
+
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from hopsight.config import Config
+from hopsight.ledger import archiver
+from hopsight.ledger.archive import Archive, ArchiveUnavailable
+from hopsight.ledger.archiver import Archiver
+from hopsight.ledger.history import History
+
+pytestmark = pytest.mark.cluster
+
+
+def with_folder(config: Config, folder: Path, apis: int = 1) -> Config:
+    """The configuration, on a machine where its archive's path leads to that folder."""
+    archive = config.archive.model_copy(update={"path": folder})
+    nodes = {f"api-{number}": config.apis["api-0"] for number in range(apis)}
+    return config.model_copy(update={"archive": archive, "apis": nodes})
+
+
+def archive_files(stores, *sizes: int) -> tuple[list[int], list[Path]]:
+    sealed = []
+    for size in sizes:
+        sealed += stores.seal_batches(size)
+        assert Archiver(stores.config, stores.ledger).archive_next()
+    return sealed, sorted(stores.config.archive.path.rglob("*.parquet"), key=lambda file: int(file.stem.split("-")[1]))
+
+
+def hole_after(stores, cursor: int) -> tuple[int, int]:
+    with pytest.raises(Exception, match="lost from the archive") as raised:
+        stores.feed(cursor)
+    return raised.value.first, raised.value.last
+
+
+def test_nothing_is_trimmed_until_two_api_nodes_are_seen_to_share_the_folder(start_stores, tmp_path):
+    stores = start_stores(file_seconds=0.06)
+    folders = [tmp_path / "one", tmp_path / "another"]
+    configs = [with_folder(stores.config, folder, apis=2) for folder in folders]
+    # Each is first in its own configuration, and so takes that name.
+    configs[1].apis = dict(reversed(configs[1].apis.items()))
+    movers = [archiver.start(config, stores.connect()) for config in configs]
+    sealed = stores.seal_batches(20)
+    time.sleep(0.5)
+    assert stores.ledger.room().unarchived_seals == 20
+    assert all("share" in stores.eventually(lambda mover=mover: mover.trouble) for mover in movers)
+
+    (tmp_path / "link").symlink_to(folders[0])
+    folders[1].rename(tmp_path / "unused")
+    while True:  # the archiver makes its folder again whenever it finds none
+        try:
+            (tmp_path / "link").rename(folders[1])
+            break
+        except OSError:
+            shutil.rmtree(folders[1], ignore_errors=True)
+    stores.eventually(lambda: stores.ledger.room().unarchived_seals == 0 and not any(each.trouble for each in movers))
+    for mover, config in zip(movers, configs, strict=True):
+        mover.stop()
+        assert stores.feed(history=History(config, stores.ledger))[0] == sealed
+
+
+@pytest.mark.parametrize("wrong", ["unmounted", "an old copy"])
+def test_a_folder_that_is_not_the_archive_gets_no_file_and_shows_no_hole(stores, tmp_path, wrong):
+    folder, mover = stores.config.archive.path, Archiver(stores.config, stores.ledger)
+    sealed, _ = archive_files(stores, 5)
+    impostor = shutil.copytree(folder, tmp_path / "copy") if wrong == "an old copy" else tmp_path / "mount point"
+    impostor.mkdir(exist_ok=True)
+    sealed += archive_files(stores, 5)[0] + stores.seal_batches(5)
+    folder.rename(tmp_path / "away")
+    impostor.rename(folder)
+    with pytest.raises(ArchiveUnavailable):
+        mover.archive_next()
+    with pytest.raises(ArchiveUnavailable):
+        stores.feed()
+
+    folder.rename(impostor)
+    (tmp_path / "away").rename(folder)
+    assert mover.archive_next()
+    assert stores.feed()[0] == sealed
+
+
+def test_a_folder_that_is_unmounted_only_while_a_file_is_written_loses_nothing(stores, tmp_path, monkeypatch):
+    folder, write = stores.config.archive.path, Archive.write
+
+    def write_unmounted(*arguments) -> None:
+        folder.rename(tmp_path / "away")
+        folder.mkdir()
+        try:
+            write(*arguments)
+        finally:
+            shutil.rmtree(folder)
+            (tmp_path / "away").rename(folder)
+
+    sealed = archive_files(stores, 5)[0] + stores.seal_batches(5)
+    with monkeypatch.context() as patch, pytest.raises(ArchiveUnavailable):
+        patch.setattr(Archive, "write", write_unmounted)
+        Archiver(stores.config, stores.ledger).archive_next()
+    assert stores.feed()[0] == sealed
+
+
+def test_a_lost_file_is_a_hole_that_a_reader_can_pass_until_it_is_put_back(stores):
+    sealed, (_, missing, cut, swapped, last) = archive_files(stores, 5, 5, 5, 5, 5)
+    originals = {file: file.read_bytes() for file in (missing, cut, swapped)}
+    missing.unlink()
+    cut.write_bytes(originals[cut][:-100])
+    swapped.write_bytes(last.read_bytes())
+    assert [hole_after(stores, cursor) for cursor in (0, 7, 10, 15)] == [(6, 10), (8, 10), (11, 15), (16, 20)]
+    assert stores.feed(20)[0] == sealed[20:]
+    with pytest.raises(Exception, match="lost from the archive"):
+        stores.history().find_seal(sealed[7])
+
+    for file, content in originals.items():
+        file.write_bytes(content)
+    assert stores.feed()[0] == sealed
+
+
+def test_damage_is_found_with_no_reader_and_forgotten_once_mended(start_stores):
+    stores = start_stores(file_seconds=0.06)
+    _, (_, file, _) = archive_files(stores, 5, 5, 5)
+    content = file.read_bytes()
+    file.write_bytes(content[:-1])
+    mover = archiver.start(stores.config, stores.connect())
+    assert "positions 6 to 10 are lost" in stores.eventually(lambda: mover.loss)
+    file.write_bytes(content)
+    stores.eventually(lambda: mover.loss is None)
+    mover.stop()
+
+
+def test_a_file_that_is_lost_halfway_through_its_trimming_costs_only_what_was_trimmed(stores, monkeypatch):
+    sealed, trim = stores.seal_batches(10), Archiver._trim
+    with monkeypatch.context() as patch:
+        patch.setattr(Archiver, "_trim", lambda self, at, entries, *rest: trim(self, at, entries[:4], *rest))
+        Archiver(stores.config, stores.ledger).archive_next()
+    next(stores.config.archive.path.rglob("*.parquet")).unlink()
+    assert hole_after(stores, 0) == (1, 4)
+    assert Archiver(stores.config, stores.ledger).archive_next()
+    assert stores.ledger.room().unarchived_seals == 0
+    assert hole_after(stores, 0) == (1, 4)
+    assert stores.feed(4)[0] == sealed[4:]
+
+
+def test_an_archive_that_is_lost_for_good_is_replaced_only_on_an_operators_word(stores):
+    sealed = archive_files(stores, 5)[0] + stores.seal_batches(5)
+    shutil.rmtree(stores.config.archive.path)
+    with pytest.raises(ArchiveUnavailable):
+        Archiver(stores.config, stores.ledger).archive_next()
+    subprocess.run([sys.executable, "-m", "hopsight", "give-up-archive", "--config", stores.config_file], check=True)
+    assert Archiver(stores.config, stores.ledger).archive_next()
+    assert hole_after(stores, 0) == (1, 5)
+    assert stores.feed(5)[0] == sealed[5:]
+
+
+def test_an_archiver_that_meets_a_bug_or_hangs_says_so_and_carries_on(start_stores, monkeypatch):
+    stores = start_stores(file_seconds=0.06)
+    mover = archiver.start(stores.config, stores.connect())
+    for mishap, told in ((lambda *_: 1 / 0, "ZeroDivisionError"), (lambda *_: time.sleep(1) or 1 / 0, "done nothing")):
+        with monkeypatch.context() as patch:
+            patch.setattr(Archive, "write", mishap)
+            patch.setattr(archiver, "STUCK_S", 0.3, raising=False)
+            stores.seal_batches(3)
+            stores.eventually(lambda told=told: told in (mover.trouble or ""))
+        stores.eventually(lambda: stores.ledger.room().unarchived_seals == 0 and not mover.trouble)
+    mover.stop()
