@@ -32,6 +32,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [deadlines.md](deadlines.md) | when a batch is given up, and why its outcomes are then still in time |
 | [store-guard.md](store-guard.md) | a store that comes back with an old or empty disk |
 | [archive.md](archive.md) | Parquet, trimming and back-pressure |
+| [archive-loss.md](archive-loss.md) | proving that a folder is the archive, checking what is read, and holes |
 | [separate-machines.md](separate-machines.md) | power loss, partitions and 2 to 16 analyzers |
 | [security.md](security.md) | tokens, encryption and the fuzzer |
 

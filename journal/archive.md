@@ -5,7 +5,7 @@ etcd holds seals for about 30 s. Then they go to a Parquet file, and only then a
 ## A row for each batch
 
 A row for each probe would be 25 million rows a second. A row is a seal instead: first probe ID, count, usual outcome,
-and lists of the exceptions (`archive.SCHEMA`). DuckDB reads `outcomes/*/*.parquet` as it is. The feed expands a seal only as
+and lists of the exceptions (`archive_format.SCHEMA`). DuckDB reads `outcomes/*/*.parquet` as it is. The feed expands a seal only as
 far as its reader asks. For one of 1.7 million probes with 1% of exceptions:
 
 | the reader wants | time |
@@ -23,7 +23,7 @@ A partition is a set of whole batches, so in etcd a reader does not even fetch t
 - *Agree first* (chosen). A compare-and-set in etcd fixes the next file's name and positions. Whoever writes it writes the same
   rows, to a draft that is synced and renamed. Anyone can finish a file that another began.
 
-Those records are also the table of contents, so no read lists a folder. Seals are trimmed oldest first, together with a
+Those records are also the table of contents, so the feed never searches a folder. Seals are trimmed oldest first, together with a
 floor. A reader that loses a seal to trimming between two reads starts its page again, and finds it in the archive.
 In the test, a reader that alternates between two api nodes, while two archivers cut a file every 30 ms, sees each of 600
 seals once, in the archive's own order.

@@ -166,3 +166,9 @@ def test_an_archiver_that_meets_a_bug_or_hangs_says_so_and_carries_on(start_stor
             stores.eventually(lambda told=told: told in (mover.trouble or ""))
         stores.eventually(lambda: stores.ledger.room().unarchived_seals == 0 and not mover.trouble)
     mover.stop()
+
+
+def test_flipped_bits_give_no_wrong_answer_and_no_silent_loss():
+    script = Path(__file__).parents[2] / "benchmarks" / "archive_flips.py"
+    result = subprocess.run([sys.executable, script, "--flips", "30"], capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr

@@ -16,6 +16,7 @@ from hopsight.liveness import LIVE_S
 from hopsight.messages import ANALYZER, PROBER, Expect
 
 LETTER = Expect(7, b"a plan that nobody else should read" * 8)
+GREETING_BYTES = 64
 
 
 class Tap:
@@ -106,7 +107,12 @@ def test_heartbeats_replayed_from_the_wire_do_not_make_a_live_prober_look_dead(p
     with ExitStack() as connections:
 
         def replay() -> None:
-            connections.enter_context(socket.create_connection(pair.tap.inbox)).sendall(recording)
+            connection = connections.enter_context(socket.create_connection(pair.tap.inbox, timeout=1))
+            with suppress(OSError):
+                connection.sendall(recording[:GREETING_BYTES])
+                time.sleep(0.002)  # ZeroMQ takes nothing more until it has answered the greeting
+                connection.sendall(recording[GREETING_BYTES:])
+            time.sleep(0.002)
 
         assert_the_prober_stays_live(pair, replay)
 

@@ -16,6 +16,7 @@ from duckdb.func import PythonUDFType
 from hopsight.config import Config
 from hopsight.console.targets import SQL_TYPE, Targets
 from hopsight.inputs import BadInput
+from hopsight.ledger.archive import Hole
 from hopsight.ledger.archive_format import SCHEMA
 from hopsight.ledger.archive_scan import Scan
 from hopsight.ledger.client import LedgerUnavailable
@@ -27,7 +28,7 @@ _NAMES_OUTCOMES = re.compile(r"\b(batches|outcomes|unanswered|_seals|_listed|_un
 
 
 class Query:
-    """Once its rows have been read, `holes` has a sentence for each stretch of outcomes that they had to leave out."""
+    """Once its rows have been read, `holes` has each stretch of outcomes that they had to leave out."""
 
     def __init__(self, config: Config, sql: str, alert_feed: Iterable[AlertEvent]) -> None:
         """The feed is read only if the query names it, so outcomes can be read while the cluster is down."""
@@ -47,8 +48,8 @@ class Query:
             raise BadInput(f"query: {' '.join(str(error).partition('LINE ')[0].split())}") from error
 
     @property
-    def holes(self) -> list[str]:
-        return [str(hole) for _, hole in sorted(self._scan.holes.items())] if self._scan else []
+    def holes(self) -> list[Hole]:
+        return [hole for _, hole in sorted(self._scan.holes.items())] if self._scan else []
 
     @property
     def caveat(self) -> str | None:

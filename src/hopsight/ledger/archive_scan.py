@@ -1,6 +1,8 @@
 """The whole archive as one table, for SQL. Each file is checked as the scan comes to it."""
 
 import contextlib
+import threading
+import weakref
 from collections.abc import Callable
 
 import pyarrow as pa
@@ -14,6 +16,8 @@ from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive_format import SCHEMA
 from hopsight.ledger.archive_index import ArchiveIndex, Expired
 from hopsight.ledger.client import Ledger, LedgerUnavailable
+
+LET_GO_S = 5.0
 
 
 class Scan:
@@ -37,13 +41,21 @@ class Scan:
         self._segments = {segment.file: segment for segment in (*archive.segments(), *indexed)}
         ordered = sorted(self._segments.values(), key=lambda segment: segment.first)
         self._find_gaps(ordered)
+        opener, self._let_go = _Opener(self._open), threading.Event()
+        weakref.finalize(opener, self._let_go.set)
         self.table = ds.FileSystemDataset.from_paths(
             [segment.file for segment in ordered],
             SCHEMA,
             ds.ParquetFileFormat(),
-            pyarrow.fs.PyFileSystem(_Opener(self._open)),
+            pyarrow.fs.PyFileSystem(opener),
             partitions=[_its_second(segment) for segment in ordered],
         )
+        stack.callback(self._close)
+
+    def _close(self) -> None:
+        """Arrow's threads read ahead, and one that calls Python while the process exits hangs or aborts it."""
+        del self.table
+        self._let_go.wait(LET_GO_S)
 
     def _find_gaps(self, ordered: list[Segment]) -> None:
         reached = ordered[0].last if ordered else 0
@@ -53,15 +65,16 @@ class Scan:
             reached = max(reached, segment.last)
 
     def _open(self, file: str) -> pa.NativeFile:
+        content = pa.BufferOutputStream()  # Arrow's own memory, which its threads can free without Python
         try:
-            return pa.BufferReader(self._read(self._segments[file]))
+            content.write(self._read(self._segments[file]))
+            return pa.BufferReader(content.getvalue())
         except Hole as hole:
             self.holes[hole.first] = hole
         except Expired:
             pass
-        no_rows = pa.BufferOutputStream()
-        pq.write_table(SCHEMA.empty_table(), no_rows)
-        return pa.BufferReader(no_rows.getvalue())
+        pq.write_table(SCHEMA.empty_table(), content)
+        return pa.BufferReader(content.getvalue())
 
 
 def _its_second(segment: Segment) -> ds.Expression:
