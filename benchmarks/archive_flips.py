@@ -80,7 +80,7 @@ def outside(holes: list[Hole], seals: dict[int, Seal]) -> dict[int, Seal]:
 
 
 def read_feed(history: History, seals: dict[int, Seal]) -> str:
-    cursor, rows, holes = 0, [], []
+    cursor, rows, holes = 0, list[dict](), list[Hole]()
     while cursor < len(seals):
         try:
             page = history.outcomes(cursor, RUNS)
