@@ -14,7 +14,7 @@ TEST_WORKERS ?= $(shell expr $$(nproc) / 10)
 setup: runtime .venv/dev-installed
 	$(BIN)/hopsight compile
 
-runtime: .venv/installed $(BIN)/etcd
+runtime: .venv/installed $(BIN)/etcd $(BIN)/etcdctl
 
 demo: runtime
 	@$(BIN)/hopsight demo
@@ -56,6 +56,6 @@ fuzz: runtime
 	$(BYTECODE)
 	touch $@
 
-$(BIN)/etcd: | .venv/installed
-	sh scripts/toolchain.sh etcd
-	ln -sf ../../.tools/etcd $@
+$(BIN)/etcd $(BIN)/etcdctl: | .venv/installed
+	sh scripts/toolchain.sh $(@F)
+	ln -sf ../../.tools/$(@F) $@

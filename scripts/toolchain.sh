@@ -1,5 +1,5 @@
 #!/bin/sh
-# Gets what pip cannot install, without root. Usage: toolchain.sh venv PYTHON | toolchain.sh etcd
+# Gets what pip cannot install, without root. Usage: toolchain.sh venv PYTHON | toolchain.sh etcd | toolchain.sh etcdctl
 set -eu
 tools=$PWD/.tools
 
@@ -46,7 +46,15 @@ find_etcd() {
     ln -sf "$etcd" "$tools/etcd"
 }
 
+# It makes a store's disk from a backup.
+find_etcdctl() {
+    etcdctl=$(command -v etcdctl) || { unpack etcd-client; etcdctl=$tools/etcd-client/usr/bin/etcdctl; }
+    mkdir -p "$tools"
+    ln -sf "$etcdctl" "$tools/etcdctl"
+}
+
 case $1 in
     venv) make_venv "$2" ;;
     etcd) find_etcd ;;
+    etcdctl) find_etcdctl ;;
 esac

@@ -1,6 +1,7 @@
 """Three guarded stores, as real processes."""
 
 import shutil
+import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -18,6 +19,7 @@ from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.etcd import Member, Message, rpc
 from hopsight.ledger.history import History
 from hopsight.ledger.outcomes import Selection
+from hopsight.ledger.store.founding import allow_first_start
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.transport import CallFailed
 from hopsight.records import AlertEvent, Intent, Outcome, Seal, batch_id
@@ -64,12 +66,14 @@ class Stores:
         self.relay = stack.enter_context(closing(Relay(self.supervisor.process_groups)))
         for route in routes:
             self.relay.forward(*route)
+        allow_first_start(self.config, self.names[:1])
         self.supervisor.start(*self.names)
         self.await_serving()
         self.ledger = self.connect()
 
-    def connect(self) -> Ledger:
-        return self._stack.enter_context(closing(Ledger(self.config)))
+    def connect(self, only: str | None = None) -> Ledger:
+        config = self.config.model_copy(update={"stores": {only: self.config.stores[only]}} if only else {})
+        return self._stack.enter_context(closing(Ledger(config)))
 
     def history(self) -> History:
         """As a new api node would have it."""
@@ -109,6 +113,14 @@ class Stores:
         shutil.rmtree(self.config.state_dir / name)
         if copy:
             copy.rename(self.config.state_dir / name)
+
+    def command(self, *arguments: object) -> subprocess.CompletedProcess:
+        command = [sys.executable, "-m", "hopsight", *map(str, arguments), "--config", str(self.config_file)]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def await_complaint(self, words: str) -> None:
+        log = self.config_file.parent / "logs" / "store-0.log"
+        self.eventually(lambda: words in log.read_text())
 
     def open_batches(self, how_many: int, prober: str = "prober-0", probes: int = 50) -> list[Seal]:
         """Commits intents under a new epoch, and returns a seal for each."""

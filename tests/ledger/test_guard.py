@@ -7,7 +7,7 @@ import pytest
 
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.store.node import Node
-from hopsight.ledger.store.wal import log_end
+from hopsight.ledger.store.wal import read_log
 
 pytestmark = pytest.mark.cluster
 
@@ -143,4 +143,4 @@ def test_the_logs_end_is_read_from_disk_as_etcd_reports_it(stores):
     leader = stores.leader()
     status = stores.status(leader)
     stores.supervisor.kill()
-    assert log_end(Node(stores.config, leader).data_dir) == (status.raftTerm, status.raftIndex)
+    assert read_log(Node(stores.config, leader).data_dir).end == (status.raftTerm, status.raftIndex)

@@ -42,3 +42,34 @@ def test_a_round_is_void_once_a_store_has_stopped_again():
     reports["b"] = waiting((2, 1), stop="2")
     assert next_round(reports, "b") is None
     assert must_stop(reports, decided)
+
+
+def test_empty_disks_found_a_ledger_only_on_a_first_start():
+    reports = {name: waiting(None) for name in "abc"}
+    assert next_round(reports, "a") is None
+    reports["b"] = waiting(None, first_start=7)
+    assert next_round(reports, "a").kind == "found"
+    assert next_round(reports | {"c": waiting(None, damage="no header")}, "a") is None
+
+
+def test_a_damaged_disk_with_the_newest_writes_is_given_up_only_by_the_operator():
+    reports = {"a": waiting((2, 9), damage="at byte 8"), "b": waiting((2, 5)), "c": waiting((2, 4))}
+    assert next_round(reports, "b") is None
+    assert next_round(reports | {"c": waiting((2, 4), gone=["a"])}, "b").starters == ["b", "c"]
+    assert next_round(reports | {"c": waiting((2, 9))}, "b").starters == ["c", "b"]
+
+
+def test_stores_whose_contents_differ_are_not_started_together_again():
+    reports = {"a": waiting((3, 9), differs_from=["b"]), "b": waiting((3, 8)), "c": waiting((2, 4))}
+    assert next_round(reports, "a").starters == ["a", "c"]
+    reports["c"] = waiting((2, 4), differs_from=["a"])
+    assert next_round(reports, "a").starters == ["b", "c"]
+    reports["c"] = waiting((2, 4), differs_from=["a", "b"])
+    assert next_round(reports, "a") is None
+
+
+def test_the_newest_log_starts_alone_if_no_majority_can_form_around_it():
+    reports = {"a": waiting((2, 9), can_vote=False), "b": waiting((2, 5)), "c": waiting((2, 4))}
+    for change in ({}, {"a": waiting((2, 9), elected_nobody=True)}):
+        decided = next_round(reports | change, "a")
+        assert (decided.kind, decided.starters) == ("salvage", ["a"])

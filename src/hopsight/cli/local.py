@@ -37,12 +37,14 @@ def up(
     scenario_file: Annotated[
         Path | None, typer.Option("--scenario", help="Take the lab's fabric and noise from this, but not its events.")
     ] = None,
+    first_start: Annotated[bool, typer.Option("--first-start", help="With --config: found a new ledger.")] = False,
 ) -> None:
     """Start every node, by default beside a small lab, and print alerts as they happen."""
     from hopsight.cli import sandbox
     from hopsight.config import load_config
     from hopsight.console.client import Client
     from hopsight.lab.scenario import load_scenario
+    from hopsight.ledger.store.founding import allow_first_start
     from hopsight.supervisor import Supervisor
 
     if config_file and scenario_file:
@@ -53,6 +55,7 @@ def up(
         token = os.environ.get(TOKEN_VARIABLE)
         if config.security.tokens_file and not token:
             raise BadInput(f"${TOKEN_VARIABLE}: is needed to print the alerts, since the API asks for tokens")
+        allow_first_start(config, config.stores if first_start else ())
         with Supervisor(config_file, config.state_dir / "logs") as nodes, Client.of(config, token) as client:
             nodes.start()
             print(f"console: {config.api_urls[0]}/", flush=True)

@@ -20,7 +20,7 @@ ROLES = {
     "prober": ("probers", "hopsight.prober.process", "Send probes and hear their replies."),
     "analyzer": ("analyzers", "hopsight.analyzer.process", "Capture mirror copies and seal outcomes."),
     "localizer": ("analyzers", "hopsight.localizer.process", "Raise alerts and report coverage, beside an analyzer."),
-    "store": ("stores", "hopsight.ledger.store", "Run and guard one etcd node."),
+    "store": ("stores", "hopsight.ledger.store.guard", "Run and guard one etcd node."),
     "api": ("apis", "hopsight.console.process", "Serve the HTTP API and archive the ledger."),
 }
 

@@ -1,4 +1,4 @@
-"""The operator's command for the ledger's stores."""
+"""The operator's commands for the ledger's stores."""
 
 from pathlib import Path
 from typing import Annotated
@@ -9,11 +9,57 @@ from hopsight.config import load_config
 
 app = typer.Typer()
 
+PANEL = "The ledger"
+ConfigFile = Annotated[Path, typer.Option("--config", envvar="HOPSIGHT_CONFIG", help="The configuration.")]
+OwnStore = Annotated[str, typer.Argument(help="The store on this machine.")]
 
-@app.command(rich_help_panel="Roles")
+
+@app.command(rich_help_panel=PANEL)
+def found_ledger(name: OwnStore, config_file: ConfigFile) -> None:
+    """Let the stores start a new, empty ledger. Run it once, on one store's machine, when a cluster is first set up.
+
+    If the stores have lost their disks, use `restore-ledger` instead: a new ledger uses probe IDs again.
+    """
+    from hopsight.ledger.store.founding import allow_first_start
+
+    allow_first_start(load_config(config_file), [name])
+    typer.echo("the stores will found a ledger as soon as all of them are running, if all their disks are empty")
+
+
+@app.command(rich_help_panel=PANEL)
+def backup_ledger(file: Annotated[Path, typer.Argument(help="Where to write it.")], config_file: ConfigFile) -> None:
+    """Save every alert and acknowledgement, the archive's index, and the outcomes that are not archived yet."""
+    from hopsight.ledger.etcd import LedgerUnavailable
+    from hopsight.ledger.store.backup import back_up
+
+    try:
+        back_up(load_config(config_file), file)
+    except (LedgerUnavailable, OSError) as error:
+        typer.echo(f"no backup was made: {error}", err=True)
+        raise typer.Exit(1) from error
+    typer.echo(f"{file}: {file.stat().st_size:,} bytes")
+
+
+@app.command(rich_help_panel=PANEL)
+def restore_ledger(
+    name: OwnStore,
+    file: Annotated[Path, typer.Argument(help="From `backup-ledger`.", exists=True, dir_okay=False)],
+    config_file: ConfigFile,
+    after_probe: Annotated[int, typer.Option(min=0, help="The highest probe ID that you know to have been used.")] = 0,
+) -> None:
+    """Start the ledger again from a backup. Run it on one store's machine; the other stores copy from that one.
+
+    What the stores' disks still hold is kept, in folders named `former-*`. Restart the other nodes afterwards.
+    """
+    from hopsight.ledger.store.backup import restore
+
+    epoch = restore(load_config(config_file), name, file, after_probe)
+    typer.echo(f"{name} will serve the backup once all the stores are running; probe IDs go on from epoch {epoch}")
+
+
+@app.command(rich_help_panel=PANEL)
 def give_up_store(
-    name: Annotated[str, typer.Argument(help="The store whose disk is lost for good.")],
-    config_file: Annotated[Path, typer.Option("--config", envvar="HOPSIGHT_CONFIG", help="The configuration.")],
+    name: Annotated[str, typer.Argument(help="The store whose disk is lost for good.")], config_file: ConfigFile
 ) -> None:
     """Let the other stores form a quorum without waiting for this one. Run it on one of their machines.
 

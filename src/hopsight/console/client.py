@@ -35,6 +35,7 @@ ALERT_POLL_S, STOP_CHECK_S = 5.0, 0.25
 PATIENCE_S, BULK_PATIENCE_S = 0.5, 1.0
 MAX_PATIENCE_S = 8.0
 RETRY_PAUSE_S = 0.1
+NO_ALERT_SEQ = 2**62  # which leaves it to the API to say why nothing can be acknowledged
 # Seals never stop coming, so a follower that did not rest would cost the API a request for each.
 OUTCOME_REST_S = 0.4
 
@@ -114,6 +115,9 @@ class Client:
 
     def ack(self, switch: str, by: str, note: str = "", seq: int | None = None) -> AlertEvent:
         """Returns the durable `acknowledged` event. Safe to repeat. `seq` is that of the firing event."""
+        if seq is None:  # or a paused node would acknowledge whichever alert is open when it wakes
+            fired = (event.seq for event in self.alerts().events if (event.switch, event.state) == (switch, "firing"))
+            seq = max(fired, default=NO_ALERT_SEQ)
         body = Acknowledgement(by=by, note=note, seq=seq).model_dump()
         path = f"/alerts/{quote(switch, safe='')}/ack"
         return AlertEvent.model_validate(self._ask("POST", path, BULK_PATIENCE_S, json=body).json())

@@ -18,6 +18,7 @@ from hopsight.lab.network.control import Lab
 from hopsight.lab.ports import Ports
 from hopsight.lab.relay import Relay
 from hopsight.lab.scenario import Scenario
+from hopsight.ledger.store.founding import allow_first_start
 from hopsight.supervisor import Supervisor
 
 CONFIG, TOPOLOGY, SECRET = "hopsight.yaml", "topology.json", "secret"
@@ -85,6 +86,7 @@ class Cluster:
         self.lockdown = Lockdown(self.folder, self._ports.take) if secure else None
         self._write_files(controls)
         self.config = load_config(self.config_path)
+        allow_first_start(self.config, self.config.stores)
         self.addresses = [api.http.reach for api in self.config.apis.values()]
         self.lab = Lab(scenario, self.config, self.folder)
         token, environment = (self.lockdown.token, self.lockdown.objects.environment) if self.lockdown else (None, None)

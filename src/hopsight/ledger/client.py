@@ -68,8 +68,10 @@ class Ledger:
         """Never repeats, across all probers. The prober's previous epoch can commit no more intents."""
         prober_key, deadline = keys.named(keys.PROBER, prober), self.etcd.deadline()
         while True:
-            counter, previous = self.etcd.read(get(keys.EPOCH_COUNTER), get(prober_key))
-            epoch = times_written(counter) + 1
+            counter, skipped, previous = self.etcd.read(
+                get(keys.EPOCH_COUNTER), get(keys.EPOCHS_SKIPPED), get(prober_key)
+            )
+            epoch = times_written(counter) + keys.number_held(skipped) + 1
             take = [
                 put(keys.EPOCH_COUNTER),
                 put(prober_key, keys.digits(epoch)),
@@ -77,7 +79,7 @@ class Ledger:
                 delete(keys.numbered(keys.FENCE, keys.number_held(previous))),
                 deadline,
             ]
-            if self.etcd.txn([written(keys.EPOCH_COUNTER, epoch - 1)], take).succeeded:
+            if self.etcd.txn([written(keys.EPOCH_COUNTER, times_written(counter))], take).succeeded:
                 return epoch
 
     def commit_intent(self, intent: Intent) -> bool:

@@ -6,18 +6,31 @@ import msgpack
 import numpy as np
 import zstandard
 
+from hopsight.ledger.etcd import LedgerUnavailable
 from hopsight.records import AlertEvent, Coverage, Intent, Notice, Outcome, Seal, Suspect, Tally
 
 _ZSTD_LEVEL = 1
 
 
+def _compress(data: bytes) -> bytes:
+    """With a checksum, since etcd's database has none."""
+    return zstandard.ZstdCompressor(_ZSTD_LEVEL, write_checksum=True).compress(data)
+
+
+def _decompress(data: bytes) -> bytes:
+    try:
+        return zstandard.decompress(data)
+    except (zstandard.ZstdError, MemoryError) as error:
+        raise LedgerUnavailable(f"a store gave a damaged record: {error}") from error
+
+
 def _pack(*fields: object) -> bytes:
     # NumPy's scalars are the only values here that MessagePack does not know.
-    return zstandard.compress(msgpack.packb(fields, default=lambda scalar: scalar.item()), _ZSTD_LEVEL)
+    return _compress(msgpack.packb(fields, default=lambda scalar: scalar.item()))
 
 
 def _unpack(data: bytes) -> list[Any]:
-    return msgpack.unpackb(zstandard.decompress(data))
+    return msgpack.unpackb(_decompress(data))
 
 
 def encode_intent(intent: Intent) -> bytes:
@@ -44,11 +57,11 @@ def decode_seal(data: bytes) -> Seal:
 
 
 def encode_alert(event: AlertEvent) -> bytes:
-    return zstandard.compress(event.model_dump_json().encode(), _ZSTD_LEVEL)
+    return _compress(event.model_dump_json().encode())
 
 
 def decode_alert(data: bytes) -> AlertEvent:
-    return AlertEvent.model_validate_json(zstandard.decompress(data))
+    return AlertEvent.model_validate_json(_decompress(data))
 
 
 def encode_coverage(coverage: Coverage) -> bytes:

@@ -4,7 +4,7 @@ import contextlib
 import queue
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from aetcd.rpc import rpc_pb2
@@ -50,12 +50,22 @@ class Member:
             self.close()  # whatever broke this connection has likely broken the others
             raise
         self._idle.put(connection)
-        return getattr(rpc, type(request).__name__.replace("Request", "Response")).FromString(reply)
+        return _reply_type(request).FromString(reply)
+
+    def stream(self, method: str, request: Message, timeout_s: float) -> Iterator[Message]:
+        """For a method that answers with many messages."""
+        with contextlib.closing(Connection(self.address, self.tls)) as connection:
+            for reply in connection.replies(f"/etcdserverpb.{method}", request.SerializeToString(), timeout_s):
+                yield _reply_type(request).FromString(reply)
 
     def close(self) -> None:
         with contextlib.suppress(queue.Empty):
             while True:
                 self._idle.get_nowait().close()
+
+
+def _reply_type(request: Message) -> Any:
+    return getattr(rpc, type(request).__name__.replace("Request", "Response"))
 
 
 class Etcd:

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from hopsight.ledger.etcd import Message
 
 EPOCH_COUNTER = b"hopsight/epochs"
+EPOCHS_SKIPPED = b"hopsight/epochs-skipped"  # added to that count, since a restored ledger has forgotten some
 PROBER = b"hopsight/prober/"  # name -> its current epoch
 FENCE = b"hopsight/fence/"  # epoch -> its last committed batch; deleted when the prober takes a new epoch
 OPEN = b"hopsight/open/"  # batch -> Intent, until it is sealed
@@ -35,6 +36,7 @@ MEMBER = b"hopsight/member/"  # name -> mailbox address
 COVERAGE = b"hopsight/coverage"  # the newest Coverage
 DISK_FULL = b"hopsight/disk-full"  # a sentence, while a store is short of disk
 DISK_CHECKED = b"hopsight/disk-checked"  # put whenever DISK_FULL is set or cleared
+COMPARED = b"hopsight/compared"  # its revision is the one at which the stores compare their contents
 NOTHING = b"hopsight/nothing"  # never put: deleting it adds an entry to the log and changes no data
 
 

@@ -21,6 +21,7 @@ from hopsight.lab.fleet.plan import KILL_ALL_S, START_ALL_S, DrillClock, FleetPl
 from hopsight.lab.network.clos import topology_as_told
 from hopsight.lab.network.control import Lab, Recording
 from hopsight.lab.scenario import ProcessFailure
+from hopsight.ledger.store.founding import allow_first_start
 from hopsight.supervisor import Supervisor, cpu_seconds, peak_rss_mb
 
 PART = "part.json"
@@ -55,6 +56,9 @@ class Machine:
         self._clock, self._part = DrillClock(plan.zero), Part(address=address)
         config = plan.write_config(state, address)
         (state / TOPOLOGY).write_text(topology_as_told(plan.scenario).model_dump_json())
+        if self._clock.second() < 0:  # later, an empty disk is a lost one
+            empty = [name for name in config.stores if name in self._own and not (config.state_dir / name).exists()]
+            allow_first_start(config, empty)
         self._nodes = Supervisor(state / CONFIG, out / files.LOGS)
         config.probers = {name: prober for name, prober in config.probers.items() if name in self._own}
         config.analyzers = {name: analyzer for name, analyzer in config.analyzers.items() if name in self._own}

@@ -16,6 +16,7 @@ from hopsight.lab.cluster import CONFIG, SECRET
 from hopsight.lab.linux.clos import MANAGEMENT, LinuxClos
 from hopsight.lab.linux.namespaces import inside, isolate, shell
 from hopsight.lab.network.clos import mac_of
+from hopsight.ledger.store.founding import allow_first_start
 from hopsight.supervisor import ProcessGroup, Supervisor
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 
@@ -81,6 +82,7 @@ class LinuxSite:
             for close in (self.client.close, self._clos.close, self.nodes.kill):
                 started.callback(close)
             self._clos.build()
+            allow_first_start(self._config, self._config.stores)
             self.nodes.start()
             self._running = started.pop_all()
         return self

@@ -1,5 +1,1 @@
 """One etcd node that hopsight runs, and the guard that decides when and how it may start."""
-
-from hopsight.ledger.store.guard import run
-
-__all__ = ["run"]

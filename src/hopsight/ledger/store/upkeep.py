@@ -1,13 +1,34 @@
 """Looking after the disks of a cluster that is serving."""
 
+import secrets
+import time
+
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import Member, Message, delete, put, rpc, unchanged_since
+from hopsight.ledger.store import contents
 from hopsight.ledger.store.rules import Reports
 
 CALL_S = 1.0
 DEFRAGMENT_S = 30.0
 WASTE_BYTES = 256 * 2**20
 LIVE_BYTES = 128 * 2**20
+COMPARE_S = 60.0
+
+
+class Comparisons:
+    """From time to time the leader names a revision, and every store makes a digest of its contents at that one."""
+
+    def __init__(self) -> None:
+        self._revision, self._call_at = 0, time.monotonic() + COMPARE_S
+
+    def take_part(self, member: Member, status: Message) -> str | None:
+        """The digest, if a new one was called for. None is during a backlog, which would take too long to read."""
+        is_leader = status.leader == status.header.member_id
+        if is_leader and time.monotonic() > self._call_at and status.dbSizeInUse < LIVE_BYTES:
+            self._call_at = time.monotonic() + COMPARE_S
+            contents.call_comparison(member, secrets.token_hex(8))
+        seen, self._revision = self._revision, contents.revision_to_compare(member)
+        return contents.digest(member, self._revision) if self._revision not in (0, seen) else None
 
 
 def flag_full_disks(leader: Member, reports: Reports, min_free_mb: int) -> None:

@@ -1,69 +1,163 @@
-"""How far a stopped etcd's write-ahead log goes, read from its files."""
+"""A stopped etcd's write-ahead log, read from its files: how far it goes, and whether it is damaged.
 
+etcd would find most damage too, but it mends some by cutting the log short, and so must not be the first to look.
+A log is a row of frames: 8 bytes of length, then a Protocol Buffers record of a type, a running checksum and data.
+"""
+
+import json
 import mmap
+import re
 import struct
+from dataclasses import dataclass
 from pathlib import Path
+
+import google_crc32c
+
+from hopsight.ledger.disk import sync
 
 LogEnd = tuple[int, int]  # (term, index) of the last entry: Raft's own order of which log is newer
 
-_ENTRY, _SNAPSHOT = 2, 5  # types of record
-_LENGTH = struct.Struct("<Q")
+_METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 1, 2, 3, 4, 5  # types of record
+_CHANGE_OF_MEMBERS = 1  # a type of entry; the other is 0
+_FRAME, _PADDED, _SECTOR = struct.Struct("<Q"), 0x80, 512
+_NUMBER = rb"([\x80-\xff]{0,9}[\x00-\x7f])"
+_RECORD = re.compile(rb"\x08([\x01-\x05])\x10%b(?:\x1a%b)?" % (_NUMBER, _NUMBER))
+# The checksum does not cover a record's type, so the data must also have that type's shape.
+_SHAPES = {
+    _METADATA: re.compile(rb"\x08%b\x10%b\Z" % (_NUMBER, _NUMBER)),  # member, cluster
+    _ENTRY: re.compile(rb"\x08[\x00\x01]\x10%b\x18%b" % (_NUMBER, _NUMBER)),  # term, index
+    _STATE: re.compile(rb"\x08(?!\x00)%b\x10%b\x18%b\Z" % (_NUMBER, _NUMBER, _NUMBER)),  # term, vote, commit
+    _CHECKSUM: re.compile(rb"\Z"),
+    _SNAPSHOT: re.compile(rb"\x08%b\x10%b(?:\Z|\x1a)" % (_NUMBER, _NUMBER)),  # index, term
+}
 
 
-def log_end(data_dir: Path) -> LogEnd | None:
-    """None if the disk holds nothing that a leader ever wrote: term 1 is only the list of founding members."""
-    snapshot = (0, 0)
-    for path in sorted(data_dir.glob("member/wal/*.wal"), reverse=True):
-        entry, newest_snapshot = _last_records(path)
-        snapshot = max(snapshot, newest_snapshot)
-        if entry:
-            snapshot = max(snapshot, entry)
+@dataclass(frozen=True)
+class Log:
+    end: LogEnd | None  # None if it holds nothing that a leader ever wrote: term 1 is only the list of founders
+    damage: str | None  # where, if anywhere. `end` is then that of the records which can still be read
+
+
+def read_log(data_dir: Path) -> Log:
+    files, end, damage = _files(data_dir), (0, 0), None
+    if not files and any(data_dir.glob("member/snap/*")):
+        damage = f"{data_dir} has a database but no log"
+    for path in reversed(files):  # etcd itself refuses to start on damage in any but the last
+        file = _LogFile(path)
+        end, damage = max(end, file.end), damage or file.damage
+        if _ENTRY in file.last:
             break
-    return snapshot if snapshot[0] > 1 else None
+    return Log(end if end[0] > 1 else None, damage)
 
 
-def _last_records(path: Path) -> tuple[LogEnd | None, LogEnd]:
-    """A file's last entry, which overrules any before it, and its newest snapshot."""
-    entries, snapshots = [], []
-    if path.stat().st_size == 0:
-        return None, (0, 0)
-    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+def commit_whole_log(data_dir: Path) -> None:
+    """For a sound log that is to go on alone. etcd would drop the entries that it does not know to be committed,
+    and confirmed writes can be among them. It also needs the last member to be a voter, so a learner is promoted."""
+    path, end = _files(data_dir)[-1], read_log(data_dir).end or (1, 0)
+    file = _LogFile(path)
+    member, (term, vote, _) = file.numbers(_METADATA)[0], file.numbers(_STATE) or (1, 0, 0)
+    promotion = _message(0, 0, member, json.dumps({"id": member, "isPromote": True}).encode())
+    entry = _message(_CHANGE_OF_MEMBERS, end[0], end[1] + 1, promotion)
+    checksum, frames = file.checksum, b""
+    for kind, data in ((_ENTRY, entry), (_STATE, _message(max(term, end[0]), vote, end[1] + 1))):
+        checksum = google_crc32c.extend(checksum, data)
+        record = _message(kind, checksum, data)
+        padding = -len(record) % _FRAME.size
+        frames += _FRAME.pack(len(record) | (_PADDED | padding if padding else 0) << 56) + record + bytes(padding)
+    with path.open("r+b") as output:
+        output.truncate(file.length)
+        output.seek(file.length)
+        output.write(frames)
+    sync(path)
+
+
+def _files(data_dir: Path) -> list[Path]:
+    return sorted(data_dir.glob("member/wal/*.wal"))
+
+
+class _LogFile:
+    def __init__(self, path: Path) -> None:
+        self.last: dict[int, tuple[bytes, ...]] = {}  # the numbers in the last record of each type, still encoded
+        self.length = self.checksum = 0  # at the end of the last sound record
+        self.damage: str | None = None
+        if path.stat().st_size:
+            with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+                self._read(path, data)
+        if _METADATA not in self.last:
+            self.damage = f"{path} has no header"
+
+    @property
+    def end(self) -> LogEnd:
+        """The last entry overrules any before it. A snapshot from the leader can be newer."""
+        (term, index), snapshot = self.numbers(_ENTRY) or (0, 0), self.numbers(_SNAPSHOT) or (0, 0)
+        return max((term, index), (snapshot[1], snapshot[0]))
+
+    def numbers(self, kind: int) -> list[int]:
+        return [_decode(number) for number in self.last.get(kind, ())]
+
+    def _read(self, path: Path, data: mmap.mmap) -> None:
         offset = 0
-        while offset + _LENGTH.size < len(data):
-            (frame,) = _LENGTH.unpack_from(data, offset)
-            start, length, padding = offset + _LENGTH.size, frame & (1 << 56) - 1, frame >> 56 & 7
-            if length < 2 or start + length > len(data):  # the unused rest of the file, or a torn write
-                break
-            if data[start + 1] == _ENTRY:
-                entries.append(start)
-            elif data[start + 1] == _SNAPSHOT:
-                snapshots.append(start)
-            offset = start + length + padding
-        last = next(filter(None, (_position(data, start, 2, 3) for start in reversed(entries))), None)
-        return last, max(filter(None, (_position(data, start, 2, 1) for start in snapshots)), default=(0, 0))
+        while offset + _FRAME.size < len(data):
+            if self._take(data, offset):
+                offset = self.length
+            elif _is_unfinished(data, offset):
+                return
+            else:
+                self.damage = self.damage or f"{path} is damaged at byte {offset}"
+                following = _RECORD.search(data, offset + _FRAME.size + 1)
+                offset = following.start() - _FRAME.size if following else len(data)
+
+    def _take(self, data: mmap.mmap, offset: int) -> bool:
+        """Notes the record, if it is sound. Past damage the running checksum is lost, and the shape must do."""
+        if not (framed := _framed(data, offset)):
+            return False
+        record, end = framed
+        kind, checksum, body = record[1][0], _decode(record[2]), data[record.end() : end]
+        expected = google_crc32c.extend(self.checksum, body) if offset and not self.damage else checksum
+        shape = None if kind == _METADATA and kind in self.last else _SHAPES[kind].match(body)
+        if checksum != expected or not shape:
+            return False
+        self.last[kind], self.checksum, self.length = shape.groups(), checksum, end + -end % _FRAME.size
+        return True
 
 
-def _position(data: mmap.mmap, start: int, term_field: int, index_field: int) -> LogEnd | None:
-    """Reads the numbers at the front of the message that a record wraps. None if a torn write cut them off."""
-    head = data[start : start + 64]
-    _, offset = _leading_numbers(head, 0)  # the record's type and checksum
-    _, offset = _varint(head, offset + 1)  # the length of the message
-    fields, _ = _leading_numbers(head, offset)
-    return (fields[term_field], fields[index_field]) if fields.get(term_field) and fields.get(index_field) else None
+def _framed(data: mmap.mmap, offset: int) -> tuple[re.Match[bytes], int] | None:
+    """A record's head and where it ends, if the frame and the record agree on that."""
+    (frame,), start = _FRAME.unpack_from(data, offset), offset + _FRAME.size
+    end, record = start + (frame & (1 << 56) - 1), _RECORD.match(data, start)
+    padding = -end % _FRAME.size
+    if record is None or end != record.end() + _decode(record[3] or b"\0"):
+        return None
+    return (record, end) if frame >> 56 == (_PADDED | padding if padding else 0) else None
 
 
-def _leading_numbers(data: bytes, offset: int) -> tuple[dict[int, int], int]:
-    """Protocol Buffers fields, for as long as they are integers in rising order."""
-    fields: dict[int, int] = {}
-    while offset < len(data) and data[offset] & 7 == 0 and (field := data[offset] >> 3) > max(fields, default=0):
-        fields[field], offset = _varint(data, offset + 1)
-    return fields, offset
+def _is_unfinished(data: mmap.mmap, offset: int) -> bool:
+    """Whether the log ends here: in the file's unused rest, or in a write that a crash cut short at a sector."""
+    framed = _framed(data, offset)
+    end = framed[1] if framed else offset + 4 * _FRAME.size  # the longest frame and head
+    if not any(data[offset + _FRAME.size : offset + _SECTOR]):
+        return True
+    sectors = range(offset + -offset % _SECTOR, end, _SECTOR)  # one past the end of the file is empty too
+    return any(not any(data[start : start + _SECTOR]) for start in sectors)
 
 
-def _varint(data: bytes, offset: int) -> tuple[int, int]:
+def _decode(number: bytes) -> int:
     value = 0
-    for size, byte in enumerate(data[offset:]):
-        value |= (byte & 0x7F) << 7 * size
-        if byte < 0x80:
-            return value, offset + size + 1
-    return 0, len(data)
+    for byte in reversed(number):
+        value = value << 7 | byte & 0x7F
+    return value
+
+
+def _encode(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _encode(value >> 7)
+
+
+def _message(*fields: int | bytes) -> bytes:
+    """Protocol Buffers, with the fields numbered from 1."""
+    parts = []
+    for at, field in enumerate(fields, 1):
+        if isinstance(field, int):
+            parts += [_encode(at << 3), _encode(field)]
+        else:
+            parts += [_encode(at << 3 | 2), _encode(len(field)), field]
+    return b"".join(parts)

@@ -1,0 +1,49 @@
+"""Requests that a paused API node carries out late, and maintenance that nobody ends."""
+
+import time
+
+import pytest
+
+from hopsight.console.client import Refused
+
+pytestmark = pytest.mark.cluster
+
+
+@pytest.fixture
+def pauses_at_a_change(desk, client, monkeypatch) -> None:
+    """The first API node is paused just as the client sends it something other than a GET."""
+    request = client._http.request
+
+    def pause_first(method, *args, **options):
+        if method != "GET":
+            desk.supervisor.pause("api-0")
+        return request(method, *args, **options)
+
+    monkeypatch.setattr(client._http, "request", pause_first)
+
+
+def test_a_node_that_wakes_does_not_acknowledge_a_later_alert(desk, client, pauses_at_a_change):
+    desk.append("tor-0-3")
+    client.ack("tor-0-3", "ada")
+    desk.append("tor-0-3", "resolved")
+    later = desk.append("tor-0-3")
+    desk.supervisor.resume("api-0")
+    time.sleep(0.5)
+    assert desk.ledger.latest_alerts()["tor-0-3"] == later
+
+
+def test_a_node_that_wakes_does_not_start_maintenance_that_has_ended(desk, client, pauses_at_a_change):
+    client.start_maintenance("tor-0-1", "ada")
+    client.end_maintenance("tor-0-1")
+    desk.supervisor.resume("api-0")
+    time.sleep(0.5)
+    assert client.maintenance() == []
+
+
+def test_maintenance_expires_and_cannot_be_for_good(desk, client):
+    work = client.start_maintenance("tor-0-2", "ada", for_s=1)
+    assert client.maintenance() == [work]
+    desk.until(lambda: client.maintenance() == [])
+    assert time.time() >= work.until
+    with pytest.raises(Refused):
+        client.start_maintenance("tor-0-2", "ada", for_s=1e9)
