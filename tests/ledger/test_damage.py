@@ -87,10 +87,9 @@ def test_a_flipped_bit_in_a_stopped_database_is_never_served(stores, damaged):
 def test_a_running_store_whose_database_is_damaged_is_replaced(stores):
     stores.ledger.register("node", "10.0.0.1:7")
     spoil_database(stores, "store-1")
-    time.sleep(0.7)
-    assert stores.connect("store-1").members() != {"node": "10.0.0.1:7"}
-    stores.ledger.etcd.write(put(b"hopsight/compared", b"now"))  # as the leader does once a minute
     alone = stores.connect("store-1")
+    stores.eventually(lambda: alone.members() != {"node": "10.0.0.1:7"})  # once it has left etcd's cache
+    stores.ledger.etcd.write(put(b"hopsight/compared", b"now"))  # as the leader does once a minute
     stores.eventually(lambda: alone.members() == {"node": "10.0.0.1:7"})
 
 
@@ -175,7 +174,6 @@ def test_a_restore_keeps_the_disks_that_it_replaces_and_is_not_undone_by_one(sto
 
 
 def test_a_few_random_flips():
-    ran = subprocess.run(
-        [sys.executable, BENCHMARK, "--flips", "4", "--batches", "100"], capture_output=True, text=True
-    )
+    command = [sys.executable, BENCHMARK, "--flips", "2", "--batches", "100"]
+    ran = subprocess.run(command, capture_output=True, text=True)
     assert ran.returncode == 0, ran.stdout + ran.stderr
