@@ -14,6 +14,7 @@ from scapy.utils import rdpcap, wrpcap
 from typer.testing import CliRunner
 
 from hopsight.cli.main import app
+from hopsight.config import Probing
 from hopsight.inputs import BadInput
 from hopsight.topology.load import load_fabric
 
@@ -135,5 +136,8 @@ def test_the_mirror_configuration_copies_marked_packets_on_the_ports_that_the_to
         "ingress": ["eth1", "eth2"],
         "egress": ["eth2"],
     }
-    assert [rule["DSCP"] for rule in tables["ACL_RULE"].values()] == ["46", "46"]
+    prober = f"{yaml.safe_load(topology.read_text())['probers']['station']}/32"
+    matches = [(rule["DSCP"], rule.get("SRC_IP"), rule.get("DST_IP")) for rule in tables["ACL_RULE"].values()]
+    wanted = [(str(mark), *ends) for mark in sorted(Probing().marks) for ends in ((prober, None), (None, prober))]
+    assert matches == 2 * wanted, "a customer's packet may have the mark too"
     assert tables["MIRROR_SESSION"]["hopsight"]["dst_ip"] == "192.0.2.1"

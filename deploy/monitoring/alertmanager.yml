@@ -1,4 +1,4 @@
-# A complete Alertmanager configuration. To add hopsight to your own, copy the two routes and the receivers.
+# A complete Alertmanager configuration. To add hopsight to your own, copy the routes and the receivers.
 route:
   receiver: network-on-call
   group_by: [alertname] # for the health rules that Prometheus evaluates
@@ -9,6 +9,14 @@ route:
       group_wait: 0s # the default would hold a page back for 30 s
       group_interval: 1s # or a switch that fails again soon after it was clean would wait this long
       repeat_interval: 4h
+      routes:
+        # Quiet loss and congestion. If one becomes critical, it is resolved here and pages above.
+        - matchers: [severity="warning"]
+          receiver: network-tickets
+    # From hopsight itself, and 30 s later from Prometheus too: one group, so one incident.
+    - matchers: [alertname="HopsightBlind"]
+      group_wait: 0s
+      group_interval: 1s
     # Fires for as long as hopsight is watching. Send it to a service that pages when it stops.
     - matchers: [source="hopsight", alertname="HopsightHeartbeat"]
       receiver: dead-mans-switch
@@ -20,6 +28,9 @@ receivers:
   - name: network-on-call
     webhook_configs:
       - url: http://pager.example/network
+  - name: network-tickets
+    webhook_configs:
+      - url: http://pager.example/tickets
   - name: dead-mans-switch
     webhook_configs:
       - url: http://pager.example/heartbeat

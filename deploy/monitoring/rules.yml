@@ -20,7 +20,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "hopsight has no quorum or no fresh analysis, so no switch is watched."
+          summary: "hopsight has no quorum, no fresh analysis, or no replies or copies, so no switch is watched."
       - alert: HopsightApiCutOff
         expr: hopsight_ledger_up == 0 and on () max(hopsight_ledger_up) == 1
         for: 1m
@@ -124,3 +124,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Webhook {{ $labels.receiver }} is {{ $value }} events behind."
+      - alert: HopsightWebhookRejecting
+        expr: min by (receiver) (hopsight_webhook_rejected_events) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Webhook {{ $labels.receiver }} has rejected {{ $value }} events."

@@ -172,7 +172,7 @@ _REASONS = {
     Reason.hosts_not_answering: ("partial", "its hosts are overloaded or silent, so their ports are not tested"),
     Reason.last_hop_loss: ("partial", "probes vanish between it and its hosts, and either could be the cause"),
     Reason.loss_not_located: ("partial", "probes vanish near it, and the evidence names no switch"),
-    Reason.blind: ("unobserved", "hopsight cannot reach its ledger or has no fresh analysis"),
+    Reason.blind: ("unobserved", "hopsight cannot reach its ledger, has no fresh analysis, or hears nothing back"),
     Reason.maintenance: ("unobserved", "it is in maintenance, so its loss raises no alert"),
     Reason.out_of_service: ("unobserved", "all of its links are shut"),
     Reason.congested: ("partial", "its full queues drop enough to hide a fault"),

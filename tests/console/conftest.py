@@ -60,7 +60,7 @@ class Desk:
         nodes = {"prober-0": {"started_at": 1.0, "probes_sent": 1234.0}, "analyzer-0": {"started_at": 1.0}}
         return Coverage(np.zeros(len(self.fabric), np.uint8), np.full(len(self.fabric), 5e-4, np.float32), [], nodes)
 
-    def append(self, switch: str, state: str = "firing", loss: float = 0.001) -> AlertEvent:
+    def append(self, switch: str, state: str = "firing", loss: float = 0.001, **fields: object) -> AlertEvent:
         last = self.ledger.latest_alerts().get(switch)
         event = AlertEvent.model_validate(
             {
@@ -73,6 +73,7 @@ class Desk:
                 "loss": Loss(estimate=loss, low=loss / 2, high=loss * 2, lost=9, of=round(9 / loss)),
                 "evidence": [Evidence(probe_id=str(2**60 + 1), leg="probe", last_seen=switch, next=switch)],
             }
+            | fields
         )
         assert self.ledger.append_alert(event)
         return event

@@ -10,9 +10,13 @@ import pyarrow as pa
 import pytest
 
 from hopsight.console.client import ApiUnavailable, Client, Refused
-from hopsight.records import Intent, Notice, Outcome, Reason, Seal, batch_id
+from hopsight.records import Evidence, Intent, Notice, Outcome, Reason, Seal, batch_id
 
 pytestmark = pytest.mark.cluster
+
+
+def get(desk, path: str) -> httpx.Response:
+    return httpx.get(f"http://{desk.addresses[0]}{path}", trust_env=False)
 
 
 def test_a_waiting_poll_returns_at_the_commit(desk, client):
@@ -50,6 +54,31 @@ def test_an_alert_is_acknowledged_once_and_only_while_it_is_open(desk, client):
     with pytest.raises(Refused, match="not the open one"):
         client.ack("leaf-0-0", "ada", seq=fired.seq)
     assert client.alerts().events == [again]
+
+
+def test_an_acknowledgement_outlasts_updates_until_the_severity_rises(desk, client):
+    fired = desk.append("leaf-0-1", severity="warning")
+    desk.append("leaf-0-1", "updated", severity="warning", peer="tor-0-0")
+    first = client.ack("leaf-0-1", "ada", seq=fired.seq)
+    desk.append("leaf-0-1", "updated", severity="warning", loss=0.0005)
+    assert client.ack("leaf-0-1", "grace") == first
+    graver = desk.append("leaf-0-1", "updated", loss=0.3)
+    with pytest.raises(Refused, match="has become critical"):
+        client.ack("leaf-0-1", "ada", seq=fired.seq)
+    desk.until(lambda: 'open_alerts{severity="critical",state="firing"} 1.0' in get(desk, "/metrics").text)
+    second = client.ack("leaf-0-1", "grace", seq=graver.seq)
+    assert (second.seq, second.by, second.severity) == (graver.seq + 1, "grace", "critical")
+
+
+def test_a_probe_that_an_alert_lists_has_hops_even_if_no_seal_kept_them(desk, client):
+    batch = batch_id(desk.ledger.new_epoch("prober-0"), 0)
+    path = ["border-0", "spine-0-0", "leaf-0-0", "tor-0-6", "tor-0-6", None]
+    probe = Evidence(probe_id=str(batch), leg="reply", last_seen="tor-0-6", next=None, path=path, last_point=8)
+    desk.append("tor-0-6", evidence=[probe])
+    report = client.probe(batch)
+    assert [(hop.switch, hop.leg) for hop in report.hops] == list(zip(path, ["probe"] * 4 + ["reply"] * 2, strict=True))
+    assert [hop.ingress for hop in report.hops].index(True) == 4
+    assert (report.outcome, report.hops_from_alert) == (None, "tor-0-6")
 
 
 def test_open_alerts_come_worst_first(desk, client):
@@ -97,6 +126,49 @@ def test_without_a_ledger_it_is_blind_and_confirms_nothing(desk, client):
             client.ack("tor-0-4", "ada")
     finally:
         desk.etcd.send(signal.SIGCONT)
+
+
+def test_a_node_without_a_ledger_marks_every_view_stale_and_judges_no_cursor(desk, client):
+    fired = desk.append("tor-0-5")
+    views = ["/status", "/coverage", "/switches/tor-0-5", "/console/overview", "/console/switch?name=tor-0-5"]
+    views += [f"/console/alert?switch=tor-0-5&seq={fired.seq}", "/console/host?name=host-0-5-0"]
+
+    def marks() -> set[bool | None]:
+        return {view.get("stale") for view in (*get(desk, "/switches").json(), *(get(desk, v).json() for v in views))}
+
+    desk.until(lambda: marks() == {False})
+    end = int(client.alerts().cursor)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(get, desk, f"/feeds/alerts?cursor={end}&wait_s=0.5")
+        time.sleep(0.2)
+        desk.etcd.send(signal.SIGSTOP)
+        try:
+            ahead = pool.submit(get, desk, f"/feeds/alerts?cursor={end + 1}")
+            desk.until(lambda: marks() == {True}, 4)
+            assert (waiting.result().status_code, ahead.result().status_code) == (503, 503)
+        finally:
+            desk.etcd.send(signal.SIGCONT)
+
+
+def test_a_cursor_from_another_node_is_good_at_one_that_lags(desk):
+    desk.supervisor.pause("api-0")
+    with Client(desk.addresses[1:]) as other, ThreadPoolExecutor() as pool:
+        desk.append("tor-0-7")
+        cursor = other.alerts().cursor
+        asked = pool.submit(get, desk, f"/feeds/alerts?cursor={cursor}&wait_s=0")
+        time.sleep(0.2)
+        desk.supervisor.resume("api-0")
+        assert asked.result().json() == {"events": [], "cursor": cursor, "caught_up": True}
+
+
+def test_when_the_localizer_says_that_it_is_blind_nothing_is_ready_or_healthy(desk, client):
+    desk.view = replace(desk.healthy_view(), notices=[Notice(kind="blind", switch="", text="no reply is arriving")])
+    desk.until(lambda: not client.status().ready)
+    status = client.status()
+    assert (status.blind, status.stale, status.coverage["healthy"]) == (True, False, 0)
+    assert status.waiting_for == ["no reply is arriving"]
+    desk.until(lambda: "hopsight_blind 1.0" in get(desk, "/metrics").text)
+    assert "hopsight_prober_probes_sent" in get(desk, "/metrics").text
 
 
 def test_a_node_that_wakes_does_not_trust_what_was_published_while_it_slept(desk):
@@ -151,12 +223,16 @@ def test_the_outcome_feed_has_each_sealed_probe_once(desk, client, sample, parti
         ("/probes/-1", 422),
         ("/feeds/alerts?cursor=x", 422),
         ("/feeds/alerts?wait_s=nan", 422),
+        ("/feeds/alerts?cursor=999999", 410),
+        ("/feeds/alerts?cursor=999999&wait_s=1", 410),
+        ("/feeds/alerts?cursor=0&wait_s=11", 422),
         ("/feeds/outcomes?cursor=999999", 410),
+        ("/feeds/outcomes?cursor=999999&wait_s=5", 410),
         ("/feeds/outcomes?partition=2&partitions=2", 400),
     ],
 )
 def test_status_codes(desk, path, code):
-    assert httpx.get(f"http://{desk.addresses[0]}{path}", trust_env=False).status_code == code
+    assert get(desk, path).status_code == code
 
 
 def test_a_waiting_poll_does_not_hold_up_a_nodes_exit(desk):

@@ -1,8 +1,11 @@
 import json
 import subprocess
 import sys
+from dataclasses import replace
 
 import pytest
+
+from hopsight.records import Notice, Suspect
 
 pytestmark = pytest.mark.cluster
 
@@ -36,6 +39,36 @@ def test_following_prints_what_is_open_and_then_what_happens(desk):
             assert json.loads(follower.stdout.readline())["state"] == "resolved"
         finally:
             follower.terminate()
+
+
+def test_following_shows_updates_and_notices(desk):
+    command = [*HOPSIGHT, "alerts", "--follow", "--api", desk.addresses[0]]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as follower:
+        try:
+            assert "No open alerts" in follower.stdout.readline()
+            desk.append("leaf-0-0", severity="warning")
+            assert "warning: leaf-0-0 drops" in follower.stdout.readline()
+            desk.append("leaf-0-0", "updated", 0.3, peer="tor-0-1", interface="Ethernet4", servers_affected=2)
+            assert follower.stdout.readline().split(maxsplit=2)[1:] == [
+                "updated",
+                "critical: leaf-0-0 drops 30% of packets going down, towards the servers, "
+                "on its link with tor-0-1 (Ethernet4); 2 servers affected\n",
+            ]
+            desk.view = replace(desk.view, notices=[Notice(kind="link_shut", switch="tor-1-0", text="a link is shut")])
+            assert "notice        a link is shut" in follower.stdout.readline()
+            desk.view = desk.healthy_view()
+            assert "notice over   a link is shut" in follower.stdout.readline()
+        finally:
+            follower.terminate()
+
+
+def test_a_switch_says_why_it_has_no_alert_yet_and_what_was_not_tested(desk, client):
+    suspect = Suspect(switch="tor-1-4", waiting_for="evidence", text="leaf-1-0 fits as well")
+    desk.view = replace(desk.view, suspects=[suspect], untested=["traffic inside one rack"])
+    desk.until(lambda: client.coverage().suspects == [suspect])
+    page = hopsight("switch", "tor-1-4", "--config", desk.config_file).stdout
+    assert "No alert yet: leaf-1-0 fits as well" in page
+    assert "not tested: traffic inside one rack" in page
 
 
 def test_status_says_by_its_exit_code_whether_all_is_well(desk):

@@ -67,6 +67,22 @@ def test_alerts_have_a_row_each_with_their_events_and_evidence(desk, client):
     assert "[/optic]" in table
 
 
+def test_an_alerts_row_follows_its_updates(desk, client):
+    desk.append("leaf-0-0", loss=0.0002, severity="warning")
+    client.ack("leaf-0-0", "ada")
+    desk.append("leaf-0-0", "updated", 0.3, peer="tor-0-0", interface="Ethernet4")
+    desk.append("leaf-0-1")
+    client.ack("leaf-0-1", "grace")
+    desk.append("leaf-0-1", "updated", 0.0002, severity="warning")
+    columns = "state, severity, loss, worst_loss, interface, acknowledged_by, event_seq"
+    assert rows(
+        desk, f"SELECT {columns} FROM alerts JOIN evidence USING (switch, seq) WHERE switch < 'm' ORDER BY switch"
+    ) == [
+        ("firing", "critical", 0.3, 0.3, "Ethernet4", None, 1),
+        ("acknowledged", "warning", 0.0002, 0.001, None, "grace", 1),
+    ]
+
+
 def test_a_bad_query_gets_one_line(desk):
     for sql in ("SELEC 1", "FROM outcome", "SELECT 'x'::INT"):
         result = query(desk, sql)

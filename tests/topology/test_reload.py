@@ -82,7 +82,11 @@ def test_nodes_refuse_a_broken_topology_and_take_up_one_that_numbers_everything_
     until(lambda: client.switch(described.switches[0].name).tier == "renamed" and client.status().ready, 60)
     assert client.status().nodes["prober-0"]["started_at"] != started_at
     assert (cluster.nodes.process_groups(), cluster.nodes.crashed()) == (processes, [])
-    assert (client.probe(old_probe).target, client.probe(old_probe).hops) == (None, [])
+    report = client.probe(old_probe)  # its seal's numbers would now name other switches, but the alert has names
+    (listed, *_) = (
+        probe for event in client.read_alerts() for probe in event.evidence if probe.probe_id == report.probe_id
+    )
+    assert (report.target, [hop.switch for hop in report.hops]) == (None, listed.path)
 
     since = client.alerts().cursor
     break_switch(cluster, "spine-1-1")

@@ -1,6 +1,7 @@
 """The API's answers as text for a terminal."""
 
 import time
+from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from pydantic import BaseModel
@@ -8,8 +9,9 @@ from rich.console import Console
 from rich.status import Status as Spinner
 from rich.text import Text
 
-from hopsight.console.schema import CoverageReport, ProbeReport, Status, SwitchReport
-from hopsight.console.wording import describe_event
+from hopsight.console.schema import CoverageReport, Hop, ProbeReport, Status, SwitchReport
+from hopsight.console.wording import STALE, describe_congestion, describe_event, describe_servers
+from hopsight.ledger.alert_state import CLAIMS, Alert, AlertState
 from hopsight.records import AlertEvent, Maintenance, Notice
 
 if TYPE_CHECKING:
@@ -18,6 +20,9 @@ if TYPE_CHECKING:
 EVIDENCE_SHOWN = 5
 _STYLES = {
     "firing": "bold red",
+    "updated": "red",
+    "critical": "bold red",
+    "warning": "yellow",
     "acknowledged": "yellow",
     "resolved": "green",
     "healthy": "green",
@@ -25,6 +30,8 @@ _STYLES = {
     "unobserved": "magenta",
     "faulty": "bold red",
     "notice": "cyan",
+    "notice over": "green",
+    "suspect": "yellow",
     "in the lab": "bold",
     "ready": "green",
     "not ready": "bold red",
@@ -53,11 +60,41 @@ def show_json(answer: BaseModel) -> None:
 
 
 def show_event(event: AlertEvent) -> None:
-    say(_clock(event.at), _state(event.state, 14), describe_event(event))
+    is_claim, servers = event.state in CLAIMS, event.servers_affected
+    severity = Text.assemble(_state(event.severity), ": ") if is_claim else ""
+    affected = f"; {describe_servers(servers)}" if is_claim and servers is not None else ""
+    say(_clock(event.at), _state(event.state, 14), severity, describe_event(event), affected)
 
 
-def show_notice(notice: Notice) -> None:
-    say(_clock(time.time()), _state("notice", 14), notice.text)
+def show_open_alerts(events: list[AlertEvent]) -> None:
+    """Each as it is now, and who has it."""
+    for alert in AlertState().followed_by(events).worst_first():
+        for event in sorted(filter(None, (alert.claim, alert.acknowledgement)), key=lambda event: event.seq):
+            show_event(event)
+
+
+def show_notice(notice: Notice, word: str = "notice") -> None:
+    say(_clock(time.time()), _state(word, 14), notice.text)
+
+
+class NoticeChanges:
+    """Prints each notice when it begins and when it ends. Losing touch is one too, and ends no other."""
+
+    def __init__(self, shown: Iterable[Notice] = ()) -> None:
+        self._shown = {(notice.kind, notice.switch): notice for notice in shown}
+
+    def show(self, coverage: CoverageReport | None) -> None:
+        """None if no api node answers."""
+        if coverage and not coverage.stale:
+            now = {(notice.kind, notice.switch): notice for notice in coverage.notices}
+        else:
+            text = STALE if coverage else "No api node answers."
+            now = self._shown | {("blind", ""): Notice(kind="blind", switch="", text=text)}
+        for key in sorted(self._shown.keys() - now.keys()):
+            show_notice(self._shown[key], "notice over")
+        for key in sorted(now.keys() - self._shown.keys()):
+            show_notice(now[key])
+        self._shown = now
 
 
 def show_evidence(event: AlertEvent) -> None:
@@ -71,12 +108,16 @@ def show_evidence(event: AlertEvent) -> None:
         say(f"  and {len(event.evidence) - EVIDENCE_SHOWN} more probes")
     for cause in event.ruled_out:
         say(f"  ruled out: {cause}")
+    if congestion := describe_congestion(event):
+        say(f"  congestion {congestion}")
 
 
 def show_blind_spots(open_events: int, coverage: CoverageReport) -> None:
     """An empty list of alerts is good news only for the switches that are watched."""
     for notice in coverage.notices:
         show_notice(notice)
+    for suspect in coverage.suspects:
+        say(_clock(time.time()), _state("suspect", 14), f"{suspect.switch}: {suspect.text}")
     if not open_events:
         say("No open alerts.")
     if coverage.blind:
@@ -87,29 +128,36 @@ def show_blind_spots(open_events: int, coverage: CoverageReport) -> None:
 
 
 def show_switch(report: SwitchReport) -> None:
+    if report.stale:
+        say(Text(STALE, "bold red"))
     say(f"{report.switch} ({report.tier}) is ", _state(report.coverage), f": {report.why}.")
     if report.floor < 1:
-        say(f"One-way loss of {report.floor * 100:.2g}% or more would be alerted in time.")
+        say(f"Its one-way loss is measured to be under {report.floor * 100:.2g}%.")
+    if report.suspect:
+        say(f"Probes are being lost near it. No alert yet: {report.suspect.text}")
+    for sentence in report.untested if report.coverage == "healthy" else ():
+        say(f"  not tested: {sentence}")
     for notice in report.notices:
         show_notice(notice)
     for event in report.alerts:
         show_event(event)
-        if event.state == "firing":
+        if event is Alert(tuple(report.alerts)).evidenced:
             show_evidence(event)
 
 
 def show_probe(report: ProbeReport) -> None:
     kind = {True: "marked", False: "unmarked", None: "never sent, or planned under another topology"}[report.marked]
-    say(f"probe {report.probe_id} ({kind}): {report.outcome}")
+    say(f"probe {report.probe_id} ({kind}): {report.outcome or 'no outcome yet, or past its retention'}")
     if report.prober:
         target = f"{report.target} ({report.target_address})" if report.target else "itself"
         say(f"  from {report.prober}, port {report.source_port}, to {target}, with {report.payload_bytes} bytes")
     if report.route:
         say(f"  steered through {' > '.join(report.route)}")
+    if report.hops_from_alert:
+        say(f"  These hops are from the alert on {report.hops_from_alert}, which keeps only the last good copy.")
     for hop in report.hops:
-        copies = " and ".join(side for side, seen in (("entering", hop.ingress), ("leaving", hop.egress)) if seen)
-        sighting = (f"seen {copies}" if copies else "no copy") + (", payload changed" if hop.changed else "")
-        say(f"  {'out ' if hop.leg == 'probe' else 'back'}  {hop.switch or '?':<16} {sighting}")
+        sighting = _sighting(hop, bool(report.hops_from_alert))
+        say(f"  {'out ' if hop.leg == 'probe' else 'back'}  {hop.switch or '?':<16} {sighting}".rstrip())
     if not report.hops:
         say("  Its hops were not kept: only those of lost, marked probes are.")
 
@@ -149,6 +197,13 @@ def show_capture(copies: list["Copy"], paths: list["HopPath"], others: int) -> N
         )
         print(f"; back {' > '.join(path.back) or 'unseen'}" if path.prober != path.target else "")
     print(f"Copies: {len(copies)}. Probes: {len(paths)}. Packets that are not ERSPAN of Ethernet over IPv4: {others}.")
+
+
+def _sighting(hop: Hop, only_last: bool) -> str:
+    copies = " and ".join(side for side, seen in (("entering", hop.ingress), ("leaving", hop.egress)) if seen)
+    if only_last:
+        return copies and f"last seen well {copies}"
+    return (f"seen {copies}" if copies else "no copy") + (", payload changed" if hop.changed else "")
 
 
 def _state(word: str, width: int = 0) -> Text:

@@ -95,9 +95,12 @@ def mirror_config(
     if not switch.interfaces:
         print(f"{name} has no `interfaces` in the topology, so Ethernet0, Ethernet4, … are a guess.", file=sys.stderr)
         switch.interfaces = [f"Ethernet{4 * port}" for port in range(len(switch.ports))]
-    print(
-        json.dumps(sonic.mirror_config(switch, {*described.hosts, *described.probers}, str(to), probing.dscp), indent=2)
-    )
+    for label, traffic in probing.classes.items():
+        print(
+            f"DSCP {traffic.mark} must share a queue with DSCP {traffic.dscp} ({label}): this sets no QoS map.",
+            file=sys.stderr,
+        )
+    print(json.dumps(sonic.mirror_config(switch, described, str(to), probing.marks), indent=2))
 
 
 @app.command(rich_help_panel=PANEL)

@@ -3,6 +3,8 @@
 import getpass
 import os
 import sys
+import threading
+import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -15,7 +17,7 @@ from hopsight.inputs import BadInput
 
 if TYPE_CHECKING:
     from hopsight.console.client import Client
-    from hopsight.records import AlertEvent
+    from hopsight.records import AlertEvent, Notice
 
 app = typer.Typer()
 
@@ -23,6 +25,7 @@ PANEL = "On call"
 LOCAL_CONFIG = Path(".state/hopsight.yaml")  # where `up` and `demo` leave theirs
 # There is no option for the token, since everyone on a machine can read a command line.
 TOKEN_VARIABLE, AUTHORITY_VARIABLE = "HOPSIGHT_TOKEN", "HOPSIGHT_AUTHORITY"
+NOTICES_EVERY_S = 1.0
 
 Apis = Annotated[
     list[str] | None,
@@ -66,7 +69,9 @@ def connect(apis: list[str] | None, config_file: Path) -> Iterator["Client"]:
 
 @app.command(rich_help_panel=PANEL)
 def alerts(
-    follow: Annotated[bool, typer.Option("--follow", "-f", help="Go on to print each event as it happens.")] = False,
+    follow: Annotated[
+        bool, typer.Option("--follow", "-f", help="Go on to print each event and notice as it comes.")
+    ] = False,
     apis: Apis = None,
     config_file: ConfigFile = LOCAL_CONFIG,
     as_json: AsJson = False,
@@ -74,16 +79,32 @@ def alerts(
     """List the open alerts, worst first."""
     from hopsight.cli import display
 
-    show = display.show_json if as_json else display.show_event
     with connect(apis, config_file) as client:
         page = client.alerts()
-        for event in page.events:
-            show(event)
-        if not as_json:
-            display.show_blind_spots(len(page.events), client.coverage())
+        if as_json:
+            for event in page.events:
+                display.show_json(event)
+        else:
+            display.show_open_alerts(page.events)
+            display.show_blind_spots(len(page.events), coverage := client.coverage())
+            if follow:
+                threading.Thread(target=_follow_notices, args=(client, coverage.notices), daemon=True).start()
         if follow:
             for event in client.follow_alerts(page.cursor):
-                show(event)
+                (display.show_json if as_json else display.show_event)(event)
+
+
+def _follow_notices(client: "Client", shown: list["Notice"]) -> None:
+    from hopsight.cli import display
+    from hopsight.console.client import ApiUnavailable, Refused
+
+    changes = display.NoticeChanges(shown)
+    while True:
+        time.sleep(NOTICES_EVERY_S)
+        try:
+            changes.show(client.coverage())
+        except (ApiUnavailable, Refused):
+            changes.show(None)
 
 
 @app.command(rich_help_panel=PANEL)
@@ -107,7 +128,7 @@ def ack(
 def switch(
     name: SwitchName, apis: Apis = None, config_file: ConfigFile = LOCAL_CONFIG, as_json: AsJson = False
 ) -> None:
-    """Show how well a switch is watched, and its last alert with the evidence."""
+    """Show how well a switch is watched, and its last alert with the evidence, or why it has none yet."""
     from hopsight.cli import display
 
     with connect(apis, config_file) as client:

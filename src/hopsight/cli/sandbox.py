@@ -18,7 +18,6 @@ from hopsight.console.client import ApiUnavailable, Client
 from hopsight.lab.cluster import Cluster, NotReady
 from hopsight.lab.scenario import HostTrouble, Noise, Scenario, Shape, SwitchFault
 from hopsight.lab_socket import LabError
-from hopsight.records import Notice
 from hopsight.supervisor import Supervisor
 
 SMALL_FABRIC = Scenario(
@@ -85,8 +84,7 @@ def play_demo(cluster: Cluster) -> bool:
 def narrate(nodes: Supervisor, client: Client) -> None:
     """Prints each new alert event and notice for ever, and starts crashed processes again."""
     display.say("Ctrl-C stops everything.")
-    cursor = ""
-    noticed: set[tuple[str, str]] = set()
+    cursor, notices = "", display.NoticeChanges()
     while True:
         for log in nodes.revive():
             display.say(f"A process crashed and was started again: see {log}")
@@ -100,12 +98,7 @@ def narrate(nodes: Supervisor, client: Client) -> None:
         for event in page.events:
             display.show_event(event)
         with suppress(ApiUnavailable):
-            notices: dict[tuple[str, str], Notice] = {
-                (notice.kind, notice.switch): notice for notice in client.coverage().notices
-            }
-            for key in sorted(notices.keys() - noticed):
-                display.show_notice(notices[key])
-            noticed = set(notices)
+            notices.show(client.coverage())
 
 
 @contextmanager

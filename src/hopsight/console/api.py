@@ -1,15 +1,17 @@
 """The HTTP API. Any node gives the same answers, and a cursor from one is good at all.
 
-A route that reads the ledger is a plain function, which runs in a thread. One that reads only memory is async.
+A route that reads the ledger is a plain function, which runs in a thread. One that reads only memory is async, and
+its answer says whether it is `stale`. Every route that only reads takes a turn: see `readers/`.
 """
 
+import asyncio
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import Annotated, Any
 
-import anyio.to_thread
+from anyio.to_thread import run_sync
 from fastapi import APIRouter, Depends, FastAPI, HTTPException, Path, Query, Request, Response
 from fastapi.responses import JSONResponse, PlainTextResponse
 
@@ -17,6 +19,10 @@ from hopsight.config import Config
 from hopsight.console import arrow, metrics
 from hopsight.console.gate import DOCUMENTED, Caller, Gate
 from hopsight.console.notify.courier import Courier
+from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
+from hopsight.console.readers.followers import MAX_WAIT_S, MOST_EVENTS, Followers
+from hopsight.console.readers.turns import FROM_MEMORY, LISTS, LOOKUPS, PAGES
+from hopsight.console.readers.unsent import UnsentLimit
 from hopsight.console.schema import (
     AS_OF_HEADER,
     Acknowledgement,
@@ -30,25 +36,24 @@ from hopsight.console.schema import (
     SwitchCoverage,
     SwitchReport,
 )
+from hopsight.console.trace import trace
 from hopsight.console.tracker import Tracker
 from hopsight.ledger.archive import Hole
 from hopsight.ledger.archiver import Archiver
-from hopsight.ledger.client import ALERTS_PER_READ, Ledger, LedgerUnavailable, Overtaken
+from hopsight.ledger.client import Ledger, LedgerUnavailable, Overtaken
 from hopsight.ledger.history import BadCursor, History, NotOpen
-from hopsight.ledger.outcomes import Selection, outcome_of
+from hopsight.ledger.outcomes import Selection
 from hopsight.records import AlertEvent, Maintenance
 from hopsight.security.tokens import Roster
 from hopsight.topology.fabric import Fabric
 
-MAX_WAIT_S = 10
-MAX_THREADS = 256  # each long poll holds one
 _STATUS_CODES = {LedgerUnavailable: 503, NotOpen: 409, Overtaken: 409, BadCursor: 410, Hole: 410}
 _MEANINGS = {
     400: "The sample or the partition makes no sense.",
     401: "The token is missing, unknown or revoked.",
     403: "The token is a viewer's, and this needs an operator's.",
     404: "There is no such switch, or the probe has no outcome yet or is past its retention.",
-    409: "There is no such open alert, or the switch's maintenance was changed meanwhile.",
+    409: "There is no such open alert, or it became critical meanwhile; or the switch's maintenance was changed.",
     410: "The cursor is beyond the feed's end or past its retention; or the archive has a `hole` there.",
     503: "This node cannot reach the ledger or the archive. Try another; every request is safe to repeat.",
 }
@@ -64,6 +69,8 @@ class ApiNode:
     archiver: Archiver
     ledger: Ledger
     couriers: list[Courier]
+    alert_feed: AlertFeed
+    outcome_feed: OutcomeFeed
 
     def status(self) -> Status:
         reported = [
@@ -101,15 +108,18 @@ def create_app(node: ApiNode) -> FastAPI:
     )
     app.state.node = node
     app.include_router(router)
+    app.add_middleware(Followers, feed=node.alert_feed)
+    app.add_middleware(UnsentLimit)
     if tokens_file := node.config.security.tokens_file:
         app.add_middleware(Gate, roster=Roster(tokens_file))
     return app
 
 
 @asynccontextmanager
-async def _lifespan(_: FastAPI) -> AsyncIterator[None]:
-    anyio.to_thread.current_default_thread_limiter().total_tokens = MAX_THREADS
+async def _lifespan(app: FastAPI) -> AsyncIterator[None]:
+    following = asyncio.create_task(app.state.node.alert_feed.follow())
     yield
+    following.cancel()
 
 
 async def _explain(_: Request, error: Exception) -> Response:
@@ -130,58 +140,62 @@ def number_of(switch: str, fabric: Fabric) -> int:
     return fabric.number[switch]
 
 
-@router.get("/status")
+@router.get("/status", dependencies=FROM_MEMORY.for_route)
 async def status(node: Node) -> Status:
     """Whether hopsight itself is working."""
     return node.status()
 
 
-@router.get("/metrics", response_class=PlainTextResponse)
+@router.get("/metrics", response_class=PlainTextResponse, dependencies=LOOKUPS.for_route)
 def prometheus_metrics(node: Node) -> Response:
     """Every role's metrics, for Prometheus. Scrape each api node."""
     tracker = node.tracker
     scrape = metrics.Scrape(
-        node.config, node.ledger, node.status(), tracker.picture(), tracker.board, node.couriers, node.archiver
+        node.config, node.ledger, node.status(), tracker.picture(), tracker.alerts, node.couriers, node.archiver
     )
     return Response(scrape.render(), media_type=metrics.MEDIA_TYPE)
 
 
-@router.get("/coverage")
+@router.get("/coverage", dependencies=FROM_MEMORY.for_route)
 async def coverage(node: Node) -> CoverageReport:
     """The switches that are not healthy. Nothing is healthy on an analysis more than 3 s old."""
     return node.tracker.picture().report()
 
 
-@router.get("/switches")
+@router.get("/switches", dependencies=PAGES.for_route)
 def switches(node: Node) -> list[SwitchCoverage]:
     """Each switch's coverage, with its reason and floor."""
     picture = node.tracker.picture()
     return [picture.switch(number) for number in range(len(node.fabric))]
 
 
-@router.get("/switches/{switch:path}", responses=problems(404))
+@router.get("/switches/{switch:path}", responses=problems(404), dependencies=FROM_MEMORY.for_route)
 async def one_switch(node: Node, switch: str) -> SwitchReport:
-    """One switch's coverage, notices and last alert."""
-    picture = node.tracker.picture()
+    """One switch's coverage, notices and last alert; or if probes are being lost near it, why it has none yet."""
+    picture, alert = node.tracker.picture(), node.tracker.alerts.last.get(switch)
     return SwitchReport(
         **picture.switch(number_of(switch, node.fabric)).model_dump(),
-        alerts=node.tracker.board.last.get(switch, []),
-        notices=[notice for notice in picture.notices if notice.switch == switch],
+        alerts=list(alert.events) if alert else [],
+        notices=picture.notices_on(switch),
+        suspect=picture.suspect(switch),
+        untested=picture.untested,
     )
 
 
-@router.get("/alerts", responses=problems(503))
+@router.get("/alerts", responses=problems(503), dependencies=LISTS.for_route)
 def open_alerts(node: Node) -> AlertPage:
     """The events of the open alerts, worst first, and the cursor from which the feed continues them."""
-    board = node.tracker.current_board()
-    return AlertPage(events=board.worst_first(), cursor=str(board.cursor), caught_up=True)
+    alerts = node.tracker.confirmed_alerts()
+    events = [event for alert in alerts.worst_first() for event in alert.events]
+    return AlertPage(events=events, cursor=str(alerts.cursor), caught_up=True)
 
 
 @router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 503))
 def acknowledge(node: Node, switch: str, ack: Acknowledgement, caller: Caller) -> AlertEvent:
-    """Answers once the acknowledgement is durable. An alert is acknowledged once: a repeat returns the first."""
+    """Answers once the acknowledgement is durable. A repeat returns the first, unless the severity has risen."""
     number_of(switch, node.fabric)
-    return node.history.acknowledge(switch, caller.name if caller else ack.by, ack.note or None, ack.seq)
+    by = caller.name if caller else ack.by
+    return node.history.acknowledge(switch, by, ack.note or None, ack.seq, node.tracker.alerts)
 
 
 AsOf = Annotated[
@@ -190,7 +204,7 @@ AsOf = Annotated[
 ]
 
 
-@router.get("/maintenance", responses=problems(503))
+@router.get("/maintenance", responses=problems(503), dependencies=LISTS.for_route)
 def maintenance(node: Node, response: Response) -> list[Maintenance]:
     """The switches in maintenance. The header `Hopsight-As-Of` has the `as_of` for a change."""
     response.headers[AS_OF_HEADER] = str(node.ledger.revision())
@@ -216,23 +230,23 @@ def end_maintenance(node: Node, switch: str, as_of: AsOf = None) -> None:
     node.ledger.end_maintenance(switch, as_of)
 
 
-@router.get("/probes/{probe_id}", responses=problems(404, 410, 503))
+@router.get("/probes/{probe_id}", responses=problems(404, 410, 503), dependencies=LOOKUPS.for_route)
 def probe(node: Node, probe_id: Annotated[int, Path(ge=0, lt=2**64)]) -> ProbeReport:
     """One probe's outcome and path."""
-    seal = node.history.find_seal(probe_id)
-    if seal is None:
-        raise HTTPException(404, f"probe {probe_id} was never planned, has no outcome yet, or is past its retention")
-    from hopsight.analyzer.paths import describe_probe  # loads the planner, which no other route needs
-
-    outcome, details = outcome_of(seal, probe_id).name, describe_probe(node.fabric, seal, probe_id)
-    return ProbeReport.model_validate({"probe_id": str(probe_id), "outcome": outcome, **details})
+    if report := trace(probe_id, node.history.find_seal(probe_id), node.tracker.confirmed_alerts(), node.fabric):
+        return report
+    raise HTTPException(404, f"probe {probe_id} was never planned, has no outcome yet, or is past its retention")
 
 
-@router.get("/feeds/alerts", responses=problems(503))
-def alert_feed(node: Node, cursor: Cursor = "", wait_s: WaitS = 0) -> AlertPage:
+@router.get("/feeds/alerts", response_model=AlertPage, responses=problems(410, 503))
+async def alert_feed(node: Node, request: Request, cursor: Cursor = "", wait_s: WaitS = 0) -> Response:
     """Alert events in the order of their commits, each once. A waiting request returns at the next commit."""
-    page = node.history.alerts(int(cursor or 0), wait_s)
-    return AlertPage(events=page.events, cursor=str(page.cursor), caught_up=len(page.events) < ALERTS_PER_READ)
+    feed, position = node.alert_feed, int(cursor or 0)
+    await feed.await_events(position, wait_s)
+    if not (page := feed.recent_page(position, MOST_EVENTS)):
+        async with LOOKUPS.turn(request):
+            page = await feed.page(position)
+    return Response(page, media_type="application/json")
 
 
 @router.get(
@@ -240,8 +254,9 @@ def alert_feed(node: Node, cursor: Cursor = "", wait_s: WaitS = 0) -> AlertPage:
     response_class=Response,
     responses={200: {"content": {arrow.MEDIA_TYPE: {}}}} | problems(400, 410, 503),
 )
-def outcome_feed(
+async def outcome_feed(
     node: Node,
+    request: Request,
     cursor: Cursor = "",
     wait_s: WaitS = 0,
     sample: Annotated[int, Query(description="only probes whose ID is a multiple of this")] = 1,
@@ -258,6 +273,12 @@ def outcome_feed(
         selection = Selection(partition, partitions, sample, ranges)
     except ValueError as error:
         raise HTTPException(400, str(error)) from error
-    page = node.history.outcomes(int(cursor or 0), selection, wait_s)
+    await node.outcome_feed.await_outcomes(int(cursor or 0), wait_s)
+    async with PAGES.turn(request):
+        return await run_sync(_outcome_page, node.history, int(cursor or 0), selection)
+
+
+def _outcome_page(history: History, cursor: int, selection: Selection) -> Response:
+    page = history.outcomes(cursor, selection)
     headers = {arrow.CURSOR_HEADER: str(page.cursor), arrow.CAUGHT_UP_HEADER: "false" if page.more else "true"}
     return Response(arrow.encode(page.table), headers=headers, media_type=arrow.MEDIA_TYPE)

@@ -45,7 +45,7 @@ class ApiUnavailable(Exception):
 
 
 class Refused(Exception):
-    """The API said no: an unknown switch or probe, no alert to acknowledge, or the wrong token."""
+    """The API said no: an unknown switch or probe, no alert to acknowledge, a bad cursor, or the wrong token."""
 
 
 class Lost(Refused):
@@ -94,30 +94,30 @@ class Client:
         self._http.close()
 
     def status(self) -> Status:
-        """Blind only if no node that answers can see."""
-        return Status.model_validate(self._sighted("/status"))
+        """Like coverage, it is stale only if it is so at every node that answers."""
+        return Status.model_validate(self._freshest("/status"))
 
     def coverage(self) -> CoverageReport:
-        return CoverageReport.model_validate(self._sighted("/coverage"))
+        return CoverageReport.model_validate(self._freshest("/coverage"))
 
     def switches(self) -> list[SwitchCoverage]:
-        return [SwitchCoverage.model_validate(row) for row in self._ask("GET", "/switches").json()]
+        rows = self._ask("GET", "/switches", good=lambda reply: not reply.json()[0]["stale"]).json()
+        return [SwitchCoverage.model_validate(row) for row in rows]
 
     def switch(self, name: str) -> SwitchReport:
-        return SwitchReport.model_validate(self._ask("GET", f"/switches/{quote(name, safe='')}").json())
+        return SwitchReport.model_validate(self._freshest(f"/switches/{quote(name, safe='')}"))
 
     def probe(self, probe_id: int) -> ProbeReport:
         return ProbeReport.model_validate(self._ask("GET", f"/probes/{probe_id}", MAX_PATIENCE_S).json())
 
     def alerts(self) -> AlertPage:
-        """The open alerts as the events that fired and acknowledged them, and the feed's cursor at that moment."""
+        """The events of the open alerts, and the feed's cursor at that moment."""
         return AlertPage.model_validate(self._ask("GET", "/alerts").json())
 
     def ack(self, switch: str, by: str, note: str = "", seq: int | None = None) -> AlertEvent:
-        """Returns the durable `acknowledged` event. Safe to repeat. `seq` is that of the firing event."""
+        """Returns the durable `acknowledged` event. Safe to repeat. `seq` is that of the last event seen."""
         if seq is None:  # or a paused node would acknowledge whichever alert is open when it wakes
-            fired = (event.seq for event in self.alerts().events if (event.switch, event.state) == (switch, "firing"))
-            seq = max(fired, default=NO_ALERT_SEQ)
+            seq = max((event.seq for event in self.alerts().events if event.switch == switch), default=NO_ALERT_SEQ)
         body = Acknowledgement(by=by, note=note, seq=seq).model_dump()
         path = f"/alerts/{quote(switch, safe='')}/ack"
         return AlertEvent.model_validate(self._ask("POST", path, BULK_PATIENCE_S, json=body).json())
@@ -213,8 +213,8 @@ class Client:
         """Ends once it has caught up with the feed."""
         return _read(lambda at: self.outcome_page(at, 0, sample, partition, partitions, on_hole), cursor)
 
-    def _sighted(self, path: str) -> dict[str, Any]:
-        return self._ask("GET", path, good=lambda reply: not reply.json()["blind"]).json()
+    def _freshest(self, path: str) -> dict[str, Any]:
+        return self._ask("GET", path, good=lambda reply: not reply.json()["stale"]).json()
 
     def _ask(
         self,

@@ -8,11 +8,12 @@ from typing import cast, get_args
 import numpy as np
 
 from hopsight.console.schema import CoverageReport, State, Status, SwitchCoverage
-from hopsight.records import Coverage, Publication, Reason
+from hopsight.records import Coverage, Notice, Publication, Reason, Suspect
 from hopsight.topology.fabric import Fabric
 
 STALE_AFTER_S = 3.0
 READS_KEPT = 16
+NO_FRESH_VIEW = "hopsight cannot reach its ledger or has no fresh analysis"
 STATES: tuple[State, ...] = get_args(State)
 _STATE_OF_REASON = np.array([STATES.index(cast(State, reason.coverage)) for reason in Reason])
 
@@ -43,15 +44,21 @@ class Picture:
         fits = view is not None and len(view.reasons) == len(fabric) and view.topology in (0, fabric.fingerprint)
         if view is None or not fits or now - reading.made_after > STALE_AFTER_S:
             view = Coverage(np.full(len(fabric), Reason.blind, np.uint8), np.ones(len(fabric), np.float32))
-        self.blind = view is not reading.coverage
-        self.notices = view.notices
+        self.stale = view is not reading.coverage
+        said_blind = [notice.text for notice in view.notices if notice.kind == "blind"]
+        self.blindness = [NO_FRESH_VIEW] if self.stale else said_blind  # why it is blind
+        self.blind = bool(self.blindness)
+        self.notices, self.suspects, self.untested = view.notices, view.suspects, view.untested
         self._fabric, self._view = fabric, view
         self.reasons = view.reasons.copy()
+        if self.blind:
+            self.reasons[self.reasons == Reason.watched] = Reason.blind
         self.reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
         self._states = _STATE_OF_REASON[self.reasons]
 
     def report(self) -> CoverageReport:
         return CoverageReport(
+            stale=self.stale,
             blind=self.blind,
             switches=len(self._fabric),
             healthy=self._counts()["healthy"],
@@ -59,6 +66,8 @@ class Picture:
             unobserved=self._named("unobserved"),
             partial=self._named("partial"),
             notices=self.notices,
+            suspects=self.suspects,
+            untested=self.untested,
         )
 
     def switch(self, number: int) -> SwitchCoverage:
@@ -70,8 +79,15 @@ class Picture:
             coverage=STATES[self._states[number]],
             reason=reason.name,
             why=reason.sentence,
-            floor=float(f"{self._view.floors[number]:.3g}"),
+            floor=1 if self.blind else float(f"{self._view.floors[number]:.3g}"),
+            stale=self.stale,
         )
+
+    def notices_on(self, switch: str) -> list[Notice]:
+        return [notice for notice in self.notices if notice.switch == switch]
+
+    def suspect(self, switch: str) -> Suspect | None:
+        return next((suspect for suspect in self.suspects if suspect.switch == switch), None)
 
     def status(self, api: str, expected_nodes: Iterable[str], troubles: list[str]) -> Status:
         waiting_for = [f"{node} is not reporting" for node in expected_nodes if node not in self._view.nodes]
@@ -80,8 +96,9 @@ class Picture:
         return Status(
             api=api,
             ready=not self.blind and not waiting_for,
+            stale=self.stale,
             blind=self.blind,
-            waiting_for=[Reason.blind.sentence] if self.blind else waiting_for,
+            waiting_for=self.blindness + ([] if self.stale else waiting_for),
             troubles=troubles + self._inference_errors(),
             coverage=self._counts(),
             nodes=self._view.nodes,

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, product
 from typing import get_args
 
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
@@ -18,12 +18,12 @@ from hopsight.console.counters import COUNTERS, GAUGES
 from hopsight.console.coverage import Picture
 from hopsight.console.notify.courier import Courier
 from hopsight.console.schema import Status
-from hopsight.console.tracker import Board
+from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.deliveries import Deliveries
 from hopsight.ledger.store.reports import ask
-from hopsight.records import Notice
+from hopsight.records import Notice, Severity
 from hopsight.security import tls
 
 MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -35,7 +35,7 @@ class Scrape:
     ledger: Ledger
     status: Status
     picture: Picture
-    board: Board
+    alerts: AlertState
     couriers: Sequence[Courier]
     archiver: Archiver
 
@@ -52,19 +52,24 @@ class Scrape:
         yield _gauge(
             "ready", "Whether every prober and analyzer reports and every switch is probed.", self.status.ready
         )
-        yield _gauge("blind", "Whether this api node has no quorum or no fresh analysis.", self.status.blind)
+        yield _gauge("blind", "Whether this api node is stale, or no reply or no copy is arriving.", self.status.blind)
+        yield _gauge("stale", "Whether this api node has no quorum or no fresh analysis.", self.status.stale)
         reasons = {(reason.coverage, reason.name): count for reason, count in self.picture.reason_counts().items()}
         yield _gauges("switches", "Switches by coverage and its reason.", ("coverage", "reason"), reasons)
-        states = Counter(self.board.last[switch][-1].state for switch in self.board.open)
-        alerts = {(state,): states[state] for state in ("firing", "acknowledged")}
-        yield _gauges("open_alerts", "Open switch alerts.", ("state",), alerts)
-        yield _counters("alert_events", "Events in the alert feed.", (), {(): self.board.cursor})
+        if self.status.stale:
+            return
+        found = Counter((alert.state, alert.claim.severity) for alert in self.alerts.worst_first())
+        alerts = {key: found[key] for key in product(("firing", "acknowledged"), get_args(Severity))}
+        yield _gauges("open_alerts", "Open switch alerts.", ("state", "severity"), alerts)
+        yield _counters("alert_events", "Events in the alert feed.", (), {(): self.alerts.cursor})
+        suspects = Counter((suspect.waiting_for,) for suspect in self.picture.suspects)
+        yield _gauges("suspects", "Switches near lost probes, by why they have no alert.", ("waiting_for",), suspects)
         kinds = Counter(notice.kind for notice in self.picture.notices)
         notices = {(kind,): kinds[kind] for kind in get_args(Notice.model_fields["kind"].annotation)}
         yield _gauges("notices", "Trouble that is not a switch alert.", ("kind",), notices)
 
     def _nodes(self) -> Iterator[Metric]:
-        if self.status.blind:
+        if self.status.stale:
             return
         reported = self.status.nodes
         nodes = {
@@ -111,8 +116,12 @@ class Scrape:
         yield _gauge("ledger_unarchived_batches", "Sealed batches not yet in the archive.", room.unarchived_seals)
         yield _gauge("ledger_fullness_ratio", "How full the ledger is; probing stops at 1.", fullness)
         yield _gauge("probing_stopped", "Whether the ledger refuses new probes for want of room.", bool(room.refusal))
-        waiting = {(name,): backlogs[name] for name in self.config.notify.webhooks if name in backlogs}
-        yield _gauges("webhook_backlog_events", "Alert events that it has yet to accept.", ("receiver",), waiting)
+        hooks = {(name,): backlogs[name] for name in self.config.notify.webhooks if name in backlogs}
+        for name, meaning, counts in (
+            ("backlog", "that it has yet to be sent", {key: backlog.unsent for key, backlog in hooks.items()}),
+            ("rejected", "that it rejected", {key: backlog.rejected for key, backlog in hooks.items()}),
+        ):
+            yield _gauges(f"webhook_{name}_events", f"Alert events {meaning}.", ("receiver",), counts)
 
     def _deliveries(self) -> Iterator[Metric]:
         labels, couriers = ("kind", "receiver"), {(courier.kind, courier.name): courier for courier in self.couriers}

@@ -1,7 +1,9 @@
 """An api node: the HTTP API and an archiver, over one connection to the ledger."""
 
 import gc
+import resource
 import socket
+import sys
 from collections.abc import Callable
 from contextlib import ExitStack, closing
 
@@ -10,6 +12,8 @@ import uvicorn
 from hopsight.config import Config, split_address
 from hopsight.console.api import ApiNode, create_app
 from hopsight.console.notify.couriers import couriers_for
+from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
+from hopsight.console.readers.protocol import BoundedProtocol
 from hopsight.console.tracker import Tracker
 from hopsight.console.web.routes import with_console
 from hopsight.ledger import archiver
@@ -17,6 +21,10 @@ from hopsight.ledger.client import Ledger
 from hopsight.ledger.history import History
 from hopsight.security import tls
 from hopsight.topology.reload import TopologyWatch, start_over
+
+THREAD_SWITCH_S = 0.001  # a notification takes the interpreter back from busy readers some dozens of times
+UNREAD_MS = 30_000  # the kernel drops a connection whose reader takes nothing for this long
+LISTEN_BACKLOG = 4096
 
 
 class _Server(uvicorn.Server):
@@ -27,6 +35,12 @@ class _Server(uvicorn.Server):
     ) -> None:
         super().__init__(settings)
         self._leave_ledger, self._outdated = leave_ledger, outdated
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        await super().startup(sockets)
+        for server in self.servers:
+            for listener in server.sockets:
+                listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNREAD_MS)
 
     async def on_tick(self, counter: int) -> bool:
         return await super().on_tick(counter) or self._outdated()
@@ -42,12 +56,19 @@ def run(config: Config, name: str) -> None:
     fabric = topology.fabric
     host, port = split_address(str(config.apis[name].http.listen))
     https = config.security.https
+    sys.setswitchinterval(THREAD_SWITCH_S)
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]  # each reader takes one, and the soft limit is 1,024
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with ExitStack() as stack:
         ledger = stack.enter_context(closing(Ledger(config)))
         history = stack.enter_context(closing(History(config, ledger)))
         tracker = Tracker(fabric, ledger, history)
         couriers = couriers_for(config.notify, ledger, history, tracker)
-        node = ApiNode(name, config, fabric, history, tracker, archiver.start(config, ledger, name), ledger, couriers)
+        feeds = AlertFeed(history), OutcomeFeed(history)
+        node = ApiNode(
+            name, config, fabric, history, tracker, archiver.start(config, ledger, name), ledger, couriers, *feeds
+        )
+        stack.callback(node.alert_feed.close)
         stack.callback(node.archiver.stop)
         stack.callback(node.tracker.stop)
         node.tracker.start()
@@ -60,6 +81,10 @@ def run(config: Config, name: str) -> None:
             app,
             host=host,
             port=port,
+            loop="uvloop",
+            http=BoundedProtocol,
+            backlog=LISTEN_BACKLOG,
+            proxy_headers=False,
             log_level="warning",
             access_log=False,
             timeout_keep_alive=60,
@@ -67,7 +92,7 @@ def run(config: Config, name: str) -> None:
             ssl_context_factory=(lambda *_: tls.serving(https)) if https else None,
         )
         # It keeps to the old topology for as long as the localizers report on that.
-        server = _Server(settings, stack.close, lambda: topology.outdated and node.tracker.picture().blind)
+        server = _Server(settings, stack.close, lambda: topology.outdated and node.tracker.picture().stale)
         server.run()
     if not server.should_exit:
         start_over()

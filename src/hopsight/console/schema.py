@@ -1,14 +1,19 @@
 """What the HTTP API takes and gives. The server and the client share these, and OpenAPI is drawn from them."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 from pydantic import BaseModel, Field
 
 from hopsight.inputs import Strict
-from hopsight.records import LONGEST_MAINTENANCE_S, MAINTENANCE_S, AlertEvent, Notice
+from hopsight.records import LONGEST_MAINTENANCE_S, MAINTENANCE_S, AlertEvent, Notice, Suspect
 
 State = Literal["healthy", "partial", "unobserved", "faulty"]
 AS_OF_HEADER = "Hopsight-As-Of"
+Stale = Annotated[
+    bool,
+    Field(description="this node has no ledger or no fresh analysis: alerts are as last known, and nothing is healthy"),
+]
+Untested = Annotated[list[str], Field(description="what `healthy` says nothing about")]
 
 
 class AlertPage(BaseModel):
@@ -23,7 +28,7 @@ class Signature(Strict):
 
 
 class Acknowledgement(Signature):
-    seq: int | None = Field(None, ge=1, description="of the firing event; if given, no later alert is acknowledged")
+    seq: int | None = Field(None, ge=1, description="of the last event seen, so that no newer or graver alert is taken")
 
 
 class MaintenanceRequest(Signature):
@@ -33,13 +38,16 @@ class MaintenanceRequest(Signature):
 class CoverageReport(BaseModel):
     """A switch on none of the three lists is healthy."""
 
-    blind: bool = Field(description="there is no quorum or no fresh analysis, so nothing is healthy")
+    stale: Stale
+    blind: bool = Field(description="it is stale, or no reply or no copy is arriving, so nothing is healthy")
     switches: int
     healthy: int
     faulty: list[str]
     unobserved: list[str]
     partial: list[str]
     notices: list[Notice]
+    suspects: list[Suspect] = Field(description="switches near which probes are lost, and why each has no alert yet")
+    untested: Untested
 
 
 class SwitchCoverage(BaseModel):
@@ -49,17 +57,21 @@ class SwitchCoverage(BaseModel):
     coverage: State
     reason: str
     why: str
-    floor: float = Field(description="the least one-way loss that would be alerted in time; 1 if none would")
+    floor: float = Field(description="a measured upper bound on its one-way loss; 1 if there is none")
+    stale: Stale
 
 
 class SwitchReport(SwitchCoverage):
     alerts: list[AlertEvent] = Field(description="the events of its last alert, open or not")
     notices: list[Notice]
+    suspect: Suspect | None = Field(description="why it has no alert yet, if probes are being lost near it")
+    untested: Untested
 
 
 class Status(BaseModel):
     api: str = Field(description="the node that answered")
-    ready: bool = Field(description="coverage is fresh, every prober and analyzer reports, and every switch is probed")
+    ready: bool = Field(description="it is not blind, every prober and analyzer reports, and every switch is probed")
+    stale: Stale
     blind: bool
     waiting_for: list[str] = Field(description="why it is not ready")
     troubles: list[str] = Field(description="what is wrong with the ledger, the archive or a receiver of alerts")
@@ -77,15 +89,20 @@ class Hop(BaseModel):
 
 class ProbeReport(BaseModel):
     probe_id: str
-    outcome: Literal["answered", "host_timeout", "network_timeout", "insufficient_evidence"]
+    outcome: Literal["answered", "host_timeout", "network_timeout", "insufficient_evidence"] | None = Field(
+        description="null if only an alert knows of it: it has no outcome yet, or that is past its retention"
+    )
     marked: bool | None = Field(description="null if its plan is lost, or was made under another topology")
     prober: str | None = None
-    target: str | None = Field(None, description="the host; null for a tour, which visits none")
+    target: str | None = Field(None, description="the host; null for a loopback probe, which visits none")
     target_address: str | None = None
     source_port: int | None = None
     payload_bytes: int | None = None
     route: list[str] = Field([], description="the switches that it was steered through by IP-in-IP")
     hops: list[Hop] = Field(description="kept only for marked probes that were lost, up to a cap for each batch")
+    hops_from_alert: str | None = Field(
+        None, description="the switch whose alert gave `hops`; they then show only the last copy that was seen well"
+    )
 
 
 class HoleReport(BaseModel):

@@ -46,27 +46,50 @@ CREATE VIEW alert_events AS
 SELECT to_timestamp((event ->> 'at')::DOUBLE) AS "time", event ->> 'switch' AS switch, (event ->> 'seq')::INT AS seq,
     event ->> 'state' AS state, event ->> 'kind' AS kind, event ->> 'direction' AS direction,
     (event ->> 'chip')::INT AS chip, event ->> 'peer' AS peer, (event ->> '$.loss.estimate')::DOUBLE AS loss,
+    coalesce(event ->> 'severity', 'critical') AS severity, event ->> 'interface' AS interface,
+    (event ->> 'servers_affected')::INT AS servers_affected, event ->> 'traffic_class' AS traffic_class,
+    (event ->> 'large_packets')::BOOLEAN AS large_packets,
+    (event ->> 'congestion_ruled_out')::BOOLEAN AS congestion_ruled_out,
     event ->> 'by' AS acknowledged_by, event ->> 'note' AS note
 FROM _feed;
 
-CREATE VIEW alerts AS
-SELECT switch, min(seq) AS seq, arg_max(state, seq) AS state,
-    first(COLUMNS(['kind', 'direction', 'chip', 'peer', 'loss']) ORDER BY seq),
-    max("time") FILTER (state = 'firing') AS fired_at,
-    max("time") FILTER (state = 'acknowledged') AS acknowledged_at,
-    max("time") FILTER (state = 'resolved') AS resolved_at,
-    max(acknowledged_by) AS acknowledged_by, max(note) AS note
-FROM (
-    SELECT *, max(seq) FILTER (state = 'firing') OVER (PARTITION BY switch ORDER BY seq) AS firing_seq
-    FROM alert_events
-)
-GROUP BY switch, firing_seq;
+-- `alert_seq` is the alert's firing event. `raises` marks that, and each rise from warning to critical.
+CREATE VIEW _steps AS
+SELECT *, state IN ('firing', 'updated') AS claims,
+    max(seq) FILTER (state = 'firing') OVER in_order AS alert_seq,
+    state = 'firing' OR (state = 'updated' AND severity = 'critical' AND lag(severity) OVER in_order = 'warning') AS raises
+FROM alert_events
+WINDOW in_order AS (PARTITION BY switch ORDER BY seq);
 
+-- An alert is what it last claimed. An acknowledgement stands until the severity rises.
+CREATE VIEW alerts AS
+SELECT switch, alert_seq AS seq,
+    CASE WHEN bool_or(state = 'resolved') THEN 'resolved' WHEN bool_or(stands) THEN 'acknowledged' ELSE 'firing' END AS state,
+    last(COLUMNS([
+        'severity', 'kind', 'direction', 'chip', 'peer', 'interface', 'traffic_class', 'large_packets',
+        'congestion_ruled_out', 'servers_affected', 'loss'
+    ]) ORDER BY step.seq) FILTER (claims),
+    max(loss) FILTER (claims) AS worst_loss,
+    bool_or(claims AND severity = 'critical') AS was_critical,
+    count(*) FILTER (state = 'updated') AS updates,
+    max("time") FILTER (state = 'firing') AS fired_at,
+    max("time") FILTER (stands) AS acknowledged_at,
+    max("time") FILTER (state = 'resolved') AS resolved_at,
+    max(acknowledged_by) FILTER (stands) AS acknowledged_by, max(note) FILTER (stands) AS note
+FROM (
+    SELECT *, state = 'acknowledged' AND seq > max(seq) FILTER (raises) OVER (PARTITION BY switch, alert_seq) AS stands
+    FROM _steps
+) AS step
+GROUP BY switch, alert_seq;
+
+-- `seq` is the alert's, as in `alerts`. `event_seq` is the first of its events to list the probe.
 CREATE VIEW evidence AS
-SELECT switch, seq, (probe ->> 'probe_id')::UBIGINT AS probe_id, probe ->> 'leg' AS leg,
-    probe ->> 'last_seen' AS last_seen, probe ->> 'next' AS next
+SELECT switch, alert_seq AS seq, min(listed.seq) AS event_seq, (probe ->> 'probe_id')::UBIGINT AS probe_id,
+    probe ->> 'leg' AS leg, probe ->> 'last_seen' AS last_seen, probe ->> 'next' AS next
 FROM (
     SELECT event ->> 'switch' AS switch, (event ->> 'seq')::INT AS seq, unnest(event -> '$.evidence[*]') AS probe
     FROM _feed
-    WHERE (event ->> 'state') = 'firing'
-);
+) AS listed
+JOIN _steps USING (switch, seq)
+WHERE claims
+GROUP BY ALL;

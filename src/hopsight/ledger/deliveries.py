@@ -1,6 +1,7 @@
 """How far into the alert feed each webhook has got, and whether an api node is sending it the next event."""
 
 import secrets
+from typing import NamedTuple
 
 from pydantic import BaseModel, Field
 
@@ -8,8 +9,21 @@ from hopsight.ledger import keys
 from hopsight.ledger.etcd import Etcd, Message, found, get, get_under, put, times_written, written
 
 
+class Rejected(NamedTuple):
+    position: int
+    switch: str
+
+
+class Behind(NamedTuple):
+    """How many events a webhook has yet to accept."""
+
+    unsent: int
+    rejected: int
+
+
 class Progress(BaseModel, frozen=True):
-    position: int  # of the last event that the receiver accepted
+    position: int  # of the last event that the receiver accepted or rejected
+    rejected: tuple[Rejected, ...] = ()  # events up to there that are still to be tried again, the oldest first
     claimed: str | None = None  # drawn anew for each attempt, so that a node knows its own claim
     writes: int = Field(0, exclude=True)  # how often the key was put; each change is a compare-and-set on it
 
@@ -26,13 +40,13 @@ class Deliveries:
             return None
         return Progress.model_validate_json(stored[0].value).model_copy(update={"writes": times_written(stored)})
 
-    def backlogs(self) -> dict[str, int]:
-        """How many events each webhook has yet to accept."""
+    def backlogs(self) -> dict[str, Behind]:
         stored, counter = self._etcd.read(get_under(keys.DELIVERY), get(keys.ALERT_COUNTER))
         progress = {
             keys.name_in(keys.DELIVERY, entry.key): Progress.model_validate_json(entry.value) for entry in stored
         }
-        return {webhook: times_written(counter) - reached.position for webhook, reached in progress.items()}
+        end = times_written(counter)
+        return {webhook: Behind(end - done.position, len(done.rejected)) for webhook, done in progress.items()}
 
     def begin(self, webhook: str, position: int) -> None:
         """Does nothing if the webhook has begun already."""
@@ -40,12 +54,12 @@ class Deliveries:
 
     def claim(self, webhook: str, seen: Progress) -> Progress | None:
         """None if anything has changed since `seen`."""
-        claim = Progress(position=seen.position, claimed=secrets.token_hex(8), writes=seen.writes + 1)
+        claim = seen.model_copy(update={"claimed": secrets.token_hex(8), "writes": seen.writes + 1})
         return claim if self._write(webhook, claim, self._etcd.deadline()) else None
 
-    def release(self, webhook: str, claim: Progress, position: int) -> None:
+    def release(self, webhook: str, claim: Progress, position: int, rejected: tuple[Rejected, ...]) -> None:
         """Does nothing if the claim was taken over, so a position never goes back."""
-        self._write(webhook, Progress(position=position, writes=claim.writes + 1))
+        self._write(webhook, Progress(position=position, rejected=rejected, writes=claim.writes + 1))
 
     def _write(self, webhook: str, progress: Progress, *also: Message) -> bool:
         key, value = keys.named(keys.DELIVERY, webhook), progress.model_dump_json().encode()

@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from hopsight.config import Config
 from hopsight.ledger import archive_format, codec, keys
+from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.archive import Hole
 from hopsight.ledger.archive_index import ArchiveIndex, Expired
 from hopsight.ledger.backlog import Backlog, Order, Trimmed
@@ -24,11 +25,11 @@ from hopsight.ledger.outcomes import Selection
 from hopsight.records import AlertEvent, Seal, batch_of
 
 ALERT_RECHECK_S = 1.0  # in case no watch is working
-OUTCOME_POLL_S = 0.5
 PAGE_ROWS = 2_000_000
 PAGE_SEALS = 1024
 CACHED_FILES = 2  # a feed that catches up reads one file over several pages
 EVERYTHING = Selection()
+NO_ALERTS = AlertState()
 
 
 class NotOpen(Exception):
@@ -83,39 +84,50 @@ class History:
         events = [codec.decode_alert(heard[key]) for key in takewhile(heard.__contains__, wanted)]
         return events if events or not heard else self._ledger.alerts_after(cursor, limit)
 
-    def acknowledge(self, switch: str, by: str, note: str | None = None, seq: int | None = None) -> AlertEvent:
-        """The durable `acknowledged` event. An alert is acknowledged once: a repeat returns the first.
+    def alerts_end(self) -> int:
+        """The position of the last alert event."""
+        return times_written(self._etcd.read(get(keys.ALERT_COUNTER))[0])
 
-        With `seq`, that of the alert's `firing` event, a newer alert on the same switch is not taken for it.
+    def alert_state(self, known: AlertState = NO_ALERTS) -> AlertState:
+        """Has every event confirmed before the call. Only those after `known` are read."""
+        while True:
+            events = self._ledger.alerts_after(known.cursor)
+            known = known.followed_by(events)
+            if len(events) < ALERTS_PER_READ:
+                return known
+
+    def acknowledge(
+        self, switch: str, by: str, note: str | None = None, seq: int | None = None, known: AlertState = NO_ALERTS
+    ) -> AlertEvent:
+        """The durable `acknowledged` event. A repeat returns the first, unless the alert has since become critical.
+
+        `seq` is that of an event that the caller has seen. With it, nobody takes a newer or graver alert unseen.
         """
         while True:
-            (stored,) = self._etcd.read(get(keys.named(keys.LATEST_ALERT, switch)))
-            last = codec.decode_alert(stored[0].value) if stored else None
-            if last is None or last.state == "resolved":
+            known = self.alert_state(known)
+            if switch not in known.open:
                 raise NotOpen(f"{switch} has no open alert")
-            if seq is not None and seq not in (last.seq, last.seq - (last.state == "acknowledged")):
+            alert = known.last[switch]
+            if seq is not None and not alert.fired.seq <= seq <= alert.last.seq:
                 raise NotOpen(f"alert {seq} of {switch} is not the open one")
-            if last.state == "acknowledged":
-                return last
-            changes = {"seq": last.seq + 1, "state": "acknowledged", "at": time.time(), "by": by, "note": note}
-            event = last.model_copy(update=changes | {"evidence": []})
+            if seq is not None and seq < alert.raised.seq:
+                raise NotOpen(f"the alert on {switch} has become critical since event {seq}")
+            if alert.acknowledgement:
+                return alert.acknowledgement
+            changes = {"seq": alert.last.seq + 1, "state": "acknowledged", "at": time.time(), "by": by, "note": note}
+            event = alert.claim.model_copy(update=changes | {"evidence": []})
             if self._ledger.append_alert(event):
                 return event
 
-    def outcomes(self, cursor: int = 0, selection: Selection = EVERYTHING, wait_s: float = 0) -> OutcomePage:
-        """A page of the outcomes after the cursor. If nothing was sealed since, waits up to `wait_s`.
+    def outcomes(self, cursor: int = 0, selection: Selection = EVERYTHING) -> OutcomePage:
+        """A page of the outcomes after the cursor.
 
         Raises Hole if what follows the cursor is lost. The feed goes on from the cursor `hole.last`.
         """
-        give_up_at = time.monotonic() + wait_s
         while True:
             order = self._backlog.order()
-            left_s = give_up_at - time.monotonic()
             if not 0 <= cursor <= order.last:
                 raise BadCursor(f"cursor {cursor} is outside the feed, which ends at {order.last}")
-            if cursor == order.last and left_s > 0:
-                time.sleep(min(left_s, OUTCOME_POLL_S))
-                continue
             try:
                 return self._page(cursor, order, selection)
             except Trimmed:

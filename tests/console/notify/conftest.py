@@ -30,10 +30,11 @@ class Request:
 
 
 class Receiver:
-    """Keeps every request. It answers with `status`, and only while `answering` is set."""
+    """Keeps every request. While `answering` is set it answers with `status`, or 422 if the body has `rejects`."""
 
     def __init__(self, port: int, stack: ExitStack) -> None:
         self.url, self.status = f"http://127.0.0.1:{port}", 204
+        self.rejects: bytes | None = None
         self.requests: list[Request] = []
         self.answering = threading.Event()
         self.answering.set()
@@ -42,6 +43,7 @@ class Receiver:
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 body, status = self.rfile.read(int(self.headers["content-length"])), receiver.status
+                status = 422 if receiver.rejects and receiver.rejects in body else status
                 receiver.requests.append(Request(self.path, dict(self.headers), body, status, time.monotonic()))
                 receiver.answering.wait()
                 with suppress(OSError):  # its sender may have been killed meanwhile
@@ -56,9 +58,9 @@ class Receiver:
         stack.callback(server.shutdown)
         stack.callback(self.answering.set)
 
-    def pages(self, switch: str) -> list[str]:
-        """What Alertmanager has told the on-call engineer of a switch."""
-        bodies = [json.loads(request.body) for request in self.requests if request.path == "/network"]
+    def pages(self, switch: str | None, path: str = "/network") -> list[str]:
+        """What Alertmanager has told the on-call engineer of a switch, or with None of hopsight itself."""
+        bodies = [json.loads(request.body) for request in self.requests if request.path == path]
         return [body["status"] for body in bodies if body["groupLabels"].get("switch") == switch]
 
 

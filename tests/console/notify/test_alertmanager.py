@@ -1,11 +1,13 @@
 import signal
 import time
+from dataclasses import replace
 
 import httpx
 import pytest
 
 from hopsight.console.client import Client
 from hopsight.console.notify.alertmanager import REPEAT_S
+from hopsight.records import Notice
 
 pytestmark = pytest.mark.cluster
 
@@ -74,6 +76,51 @@ def test_a_late_firing_is_put_right_and_a_fast_clock_does_not_delay_a_resolution
     desk.until(lambda: not peer.alerts(), 2)
     httpx.post(f"{peer.url}/api/v2/alerts", json=[late]).raise_for_status()
     desk.until(lambda: not peer.alerts(), REPEAT_S + 2)
+
+
+def test_an_acknowledged_warning_pages_when_it_becomes_critical(desk, client, tools, notify):
+    pager = tools.receiver()
+    peer = tools.alertmanager(pager)
+    notify(alertmanagers={"a": {"url": peer.url}})
+    desk.append("leaf-0-0", severity="warning")
+    client.ack("leaf-0-0", "ada")
+    desk.append("leaf-0-0", "updated", severity="warning", peer="tor-0-0", interface="Ethernet4")
+    desk.until(lambda: "interface" in peer.alerts().get("leaf-0-0", {}).get("annotations", {}))
+    assert "ada" in peer.alerts()["leaf-0-0"]["annotations"]["acknowledged"]
+    assert pager.pages("leaf-0-0") == []
+
+    desk.append("leaf-0-0", "updated", loss=0.3)
+    desk.until(lambda: pager.pages("leaf-0-0") == ["firing"], 2)
+    desk.until(lambda: pager.pages("leaf-0-0", "/tickets") == ["firing", "resolved"], 3)
+    annotations = peer.alerts()["leaf-0-0"]["annotations"]
+    assert "drops 30%" in annotations["summary"]
+    assert not annotations.keys() & {"acknowledged", "interface"}
+
+
+def test_blindness_pages_but_not_while_another_node_sees(desk, tools, notify):
+    """A second peer hears a heartbeat as if from a node that sees."""
+    pager, unpaged = tools.receiver(), tools.receiver()
+    peer, other = tools.alertmanager(pager), tools.alertmanager(unpaged)
+    notify(alertmanagers={"a": {"url": peer.url}, "b": {"url": other.url}})
+    desk.until(lambda: other.alerts("HopsightHeartbeat"))
+    beat = {"labels": other.alerts("HopsightHeartbeat")[None]["labels"], "endsAt": "2999-01-01T00:00:00Z"}
+    httpx.post(f"{other.url}/api/v2/alerts", json=[beat]).raise_for_status()
+    desk.view = replace(desk.view, notices=[Notice(kind="blind", switch="", text="no copy is arriving")])
+    desk.until(lambda: pager.pages(None) == ["firing"], 20)
+    assert "no copy is arriving" in peer.alerts("HopsightBlind")[None]["annotations"]["summary"]
+    desk.view = desk.healthy_view()
+    desk.until(lambda: pager.pages(None) == ["firing", "resolved"])
+    assert unpaged.pages(None) == []
+
+
+def test_without_a_quorum_it_pages_too(desk, tools, notify):
+    pager = tools.receiver()
+    notify(alertmanagers={"a": {"url": tools.alertmanager(pager).url}})
+    desk.etcd.send(signal.SIGSTOP)
+    try:
+        desk.until(lambda: pager.pages(None) == ["firing"], 20)
+    finally:
+        desk.etcd.send(signal.SIGCONT)
 
 
 def test_the_heartbeat_stops_while_hopsight_is_blind(desk, tools, notify):

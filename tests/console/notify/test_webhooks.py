@@ -65,6 +65,21 @@ def test_a_failing_receiver_is_retried_across_our_restarts_and_holds_up_no_other
     desk.until(lambda: accepted(failing) == accepted(working) == named(*events), 30)
 
 
+def test_a_rejected_event_holds_up_no_later_one_and_never_overtakes_its_switchs_next(desk, tools, hooks):
+    receiver = tools.receiver()
+    receiver.rejects = b"corruption"
+    hooks(picky=receiver)
+    _, rejected = (desk.append(switch, kind="corruption") for switch in ("tor-0-4", "tor-0-5"))
+    later = [desk.append("tor-0-6"), desk.append("tor-0-4", "resolved")]
+    desk.until(lambda: accepted(receiver) == named(*later), 5)
+    counted = 'hopsight_webhook_rejected_events{receiver="picky"} 1.0'
+    desk.until(lambda: counted in httpx.get(f"http://{desk.addresses[0]}/metrics").text)
+
+    receiver.rejects = None
+    desk.supervisor.restart("api-0", "api-1")
+    desk.until(lambda: accepted(receiver) == named(*later, rejected), 30)
+
+
 def test_a_node_that_stalls_while_sending_is_taken_over_and_sends_nothing_old_when_it_wakes(desk, tools, hooks):
     receiver = tools.receiver()
     hooks(slow=receiver)

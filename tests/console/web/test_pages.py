@@ -8,7 +8,7 @@ from dataclasses import replace
 import pytest
 from playwright.sync_api import expect
 
-from hopsight.records import Notice, Reason
+from hopsight.records import Evidence, Notice, Reason, Suspect
 from hopsight.security.tokens import Holder, Role, grant
 
 pytestmark = pytest.mark.cluster
@@ -39,9 +39,36 @@ def test_an_alert_keeps_its_url_after_a_later_one_on_the_same_switch(page, desk)
     desk.append("tor-0-2", "resolved")
     desk.append("tor-0-2", loss=0.5)
     page.goto(f"http://{desk.addresses[0]}/#/alert/tor-0-2/{first.seq}")
-    expect(page.locator(".title")).to_contain_text("Resolvedtor-0-2 drops 25%")
+    expect(page.locator(".title")).to_contain_text("ResolvedCriticaltor-0-2 drops 25%")
     page.get_by_role("link", name="tor-0-2 drops 50%").click()
     expect(page.locator(".title")).to_contain_text("Firing")
+
+
+def test_an_acknowledged_warning_narrows_and_asks_again_when_it_becomes_critical(page, desk):
+    fired = desk.append("leaf-0-0", loss=0.0002, severity="warning")
+    page.goto(f"http://{desk.addresses[0]}/#/alert/leaf-0-0/{fired.seq}")
+    page.get_by_label("Your name").fill("ada")
+    page.get_by_role("button", name="Acknowledge").click()
+    expect(page.locator(".tags")).to_have_text("AcknowledgedWarning")
+    path = ["spine-0-0", "leaf-0-0"] * 20
+    probe = Evidence(probe_id="77", leg="probe", last_seen="leaf-0-0", next="spine-0-0", path=path, last_point=43)
+    desk.append("leaf-0-0", "updated", 0.3, peer="spine-0-0", interface="Ethernet8", evidence=[probe])
+    expect(page.locator(".tags")).to_have_text("FiringCritical")
+    expect(page.locator(".facts")).to_contain_text("Ethernet8")
+    expect(page.get_by_text("more hops")).to_have_text(["18 more hops", "15 more hops"])
+    page.get_by_role("button", name="Acknowledge").click()
+    expect(page.locator(".tags")).to_have_text("AcknowledgedCritical")
+    page.get_by_role("link", name="77", exact=True).click()
+    expect(page.locator(".ladder li")).to_have_count(len(path))
+
+
+def test_a_suspect_says_why_it_has_no_alert_yet(page, desk):
+    suspect = Suspect(switch="tor-1-4", waiting_for="evidence", text="leaf-1-0 fits as well")
+    desk.view = replace(desk.view, suspects=[suspect], untested=["traffic inside one rack"])
+    page.goto(f"http://{desk.addresses[0]}")
+    expect(page.get_by_text("Traffic inside one rack")).to_be_visible()
+    page.get_by_role("link", name="tor-1-4").click()
+    expect(page.get_by_text("No alert yet: leaf-1-0 fits as well")).to_be_visible()
 
 
 def test_gaps_say_why_and_host_trouble_stands_apart(page, desk):

@@ -4,9 +4,9 @@ from scipy.stats import chi2
 
 from hopsight.console.coverage import Picture, Reading
 from hopsight.console.curves import MOST_POINTS, Curves
-from hopsight.console.tracker import Board
 from hopsight.console.web.atlas import Atlas, dotted
 from hopsight.console.web.views import Views, ladders_of
+from hopsight.ledger.alert_state import AlertState
 from hopsight.records import AlertEvent, Coverage, Evidence, Loss, Notice, Reason, Tally
 
 NOTHING = np.zeros(0)
@@ -47,9 +47,20 @@ def test_is_it_the_network(site, alerting, silent, overloaded, age_s, verdict):
     notices = [Notice(kind="hosts_overloaded", switch=tor, text="") for tor in overloaded]
     view = Coverage(np.zeros(len(fabric), np.uint8), np.zeros(len(fabric), np.float32), notices)
     view.reasons[[fabric.number[name] for name in silent]] = Reason.mirror_silent
-    board = Board().followed_by([AlertEvent(switch=s, seq=1, state="firing", kind="loss", at=0) for s in alerting])
-    picture = Picture(fabric, Reading(view, 0), board.open, age_s)
-    assert Views(Atlas(fabric), picture, board, 0).host("host-0-0-0").verdict == verdict
+    alerts = AlertState().followed_by(
+        [AlertEvent(switch=s, seq=1, state="firing", kind="loss", at=0) for s in alerting]
+    )
+    picture = Picture(fabric, Reading(view, 0), alerts.open, age_s)
+    assert Views(Atlas(fabric), picture, alerts, 0).host("host-0-0-0").verdict == verdict
+
+
+def test_a_fault_on_one_servers_port_is_not_its_neighbours(site):
+    fabric = site.fabric
+    view = Coverage(np.zeros(len(fabric), np.uint8), np.zeros(len(fabric), np.float32))
+    fired = AlertEvent(switch="tor-0-0", seq=1, state="firing", kind="loss", at=0, peer="host-0-0-0")
+    alerts = AlertState().followed_by([fired])
+    views = Views(Atlas(fabric), Picture(fabric, Reading(view, 0), alerts.open, 0), alerts, 0)
+    assert [views.host(f"host-0-0-{n}").verdict for n in (0, 1)] == ["network", "unknown"]
 
 
 def test_a_ladder_turns_at_the_server_and_a_tour_never_does():

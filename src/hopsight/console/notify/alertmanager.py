@@ -1,7 +1,8 @@
 """Keeps one Alertmanager in step with the ledger.
 
 It is told each switch's present state, never history: it forgets everything when it restarts, and an old `firing`
-would reopen a resolved alert. Every api node does this at once, so the loss of one delays nothing.
+would reopen a resolved alert. Whatever else of ours it holds is resolved. Every api node does this at once, so the
+loss of one delays nothing.
 """
 
 import json
@@ -13,16 +14,21 @@ from urllib.parse import quote
 
 from hopsight.config import Alertmanager, Notify, read_secret
 from hopsight.console.notify.courier import Courier
-from hopsight.console.tracker import Board, Tracker
-from hopsight.console.wording import describe_event, describe_fault
+from hopsight.console.tracker import Tracker
+from hopsight.console.wording import describe_congestion, describe_event, describe_fault
+from hopsight.ledger.alert_state import Alert, AlertState
+from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.history import History
-from hopsight.records import AlertEvent
 
 REPEAT_S = 5.0  # so also how long a restarted Alertmanager may be without the open alerts
 FIRING_LIFE_S = 86_400.0  # long, or our being down would read as every switch being clean again
 HEARTBEAT_LIFE_S = 60.0
-RESOLVED_REPEATS = 12  # these put right a `firing` that another api node sent late, just before it died
+BLIND_FOR_S = 2 * REPEAT_S + 2  # two heartbeats missed; longer than a store's or a localizer's failover
+BLIND_REPEAT_S = 1.0
 PROBES_LISTED = 10
+FAULT, BLIND, HEARTBEAT = "SwitchFault", "HopsightBlind", "HopsightHeartbeat"
+
+Posted = dict[str, Any]  # an alert as Alertmanager's API has it
 
 
 class AlertmanagerCourier(Courier):
@@ -31,83 +37,118 @@ class AlertmanagerCourier(Courier):
 
     def __init__(self, name: str, peer: Alertmanager, settings: Notify, history: History, tracker: Tracker) -> None:
         super().__init__(name, peer)
-        self._url, self._settings = str(peer.url).rstrip("/"), settings
+        self._url, self._settings = f"{str(peer.url).rstrip('/')}/api/v2/alerts", settings
         self._history, self._tracker = history, tracker
         token = read_secret(peer.token_file, "token_file").decode() if peer.token_file else None
         self._headers = {"authorization": f"Bearer {token}"} if token else {}
-        self._times_told: dict[str, tuple[int, int]] = {}  # switch -> the seq that resolved it, and how often sent
+        self._saw_at = time.monotonic()  # when this node was last not blind
 
     def _step(self) -> None:
         # The ledger is read only once the peer has answered. So nothing stale piles up at a peer that is paused,
-        # and no time is spent connecting between the read and the write.
-        peer_now = self._peer_clock()
-        board = self._tracker.current_board()
-        resolved = self._resolved_to_tell(board, peer_now)
-        alerts = [self._switch_alert(board.last[switch], peer_now) for switch in (*board.open, *resolved)]
-        if not self._tracker.picture().blind:
-            alerts.append(self._heartbeat(peer_now))
-        self._post(f"{self._url}/api/v2/alerts", self._headers, json.dumps(alerts).encode())
-        self._times_told |= resolved
-        self._history.alerts(board.cursor, REPEAT_S, limit=1)
+        # and what the peer held but the ledger has not is surely over.
+        held, peer_now = self._read_peer()
+        try:
+            alerts = self._tracker.confirmed_alerts()
+        except LedgerUnavailable:
+            self._send(self._own_health(held, peer_now))
+            raise
+        self._send([*self._faults(alerts, held, peer_now), *self._own_health(held, peer_now)])
+        self._history.alerts(alerts.cursor, BLIND_REPEAT_S if self._tracker.picture().blind else REPEAT_S, limit=1)
 
-    def _peer_clock(self) -> float:
-        """Alertmanager ignores a resolution dated in its future, so ends go by its clock. This is never ahead of it."""
-        date = self._call("GET", f"{self._url}/-/ready", self._headers).headers.get("date")
-        return parsedate_to_datetime(date).timestamp() if date else time.time()
+    def _send(self, alerts: list[Posted]) -> None:
+        if alerts:
+            self._post(self._url, self._headers, json.dumps(alerts).encode())
 
-    def _resolved_to_tell(self, board: Board, peer_now: float) -> dict[str, tuple[int, int]]:
-        """The entries that `_times_told` will have once they are sent."""
-        due = {}
-        for switch in board.last.keys() - board.open:
-            event = board.last[switch][-1]
-            seq, times = self._times_told.get(switch, (0, 0))
-            times = times if seq == event.seq else 0
-            may_still_fire_there = peer_now - event.at < 2 * FIRING_LIFE_S
-            if times < RESOLVED_REPEATS and may_still_fire_there:
-                due[switch] = event.seq, times + 1
-        return due
+    def _read_peer(self) -> tuple[list[Posted], float]:
+        """Our open alerts there, and its clock, rounded down: it ignores a resolution that is dated in its future."""
+        reply = self._call("GET", f"{self._url}?filter={quote('source=hopsight')}", self._headers)
+        held = [alert for alert in reply.json() if self._is_ours(alert["labels"])]
+        date = reply.headers.get("date")
+        return held, parsedate_to_datetime(date).timestamp() if date else time.time()
 
-    def _switch_alert(self, story: list[AlertEvent], peer_now: float) -> dict[str, Any]:
-        """The labels are the same for every alert of a switch, so a later one replaces an earlier one."""
-        firing, last = story[0], story[-1]
-        ends_at = min(last.at, peer_now) if last.state == "resolved" else peer_now + FIRING_LIFE_S
-        alert = {
-            "labels": self._labels("SwitchFault", severity="critical", switch=firing.switch),
-            "annotations": _annotations(story),
-            "startsAt": _timestamp(min(firing.at, ends_at, peer_now)),
-            "endsAt": _timestamp(ends_at),
+    def _is_ours(self, labels: dict[str, str]) -> bool:
+        """Another hopsight, with other `notify.labels`, may share the peer."""
+        own = {name: labels[name] for name in ("severity", "switch") if name in labels}
+        return labels == self._labels(labels.get("alertname", ""), **own)
+
+    def _faults(self, alerts: AlertState, held: list[Posted], peer_now: float) -> list[Posted]:
+        """Severity is a label, so a warning that becomes critical is a new alert to the peer, and is routed afresh."""
+        firing = {switch: self._fault(alerts.last[switch], peer_now) for switch in alerts.open}
+        over = [
+            alert
+            for alert in _named(FAULT, held)
+            if (switch := alert["labels"].get("switch")) in alerts.last
+            and alert["labels"] != firing.get(switch, {}).get("labels")
+        ]
+        return [*firing.values(), *(_resolved(alert, peer_now) for alert in over)]
+
+    def _fault(self, alert: Alert, peer_now: float) -> Posted:
+        claim = alert.claim
+        posted = {
+            "labels": self._labels(FAULT, severity=claim.severity, switch=claim.switch),
+            "annotations": _annotations(alert),
+            "startsAt": _timestamp(min(alert.raised.at, peer_now)),
+            "endsAt": _timestamp(peer_now + FIRING_LIFE_S),
         }
         if console := self._settings.console_url:
-            alert["generatorURL"] = f"{str(console).rstrip('/')}/#/alert/{quote(firing.switch, safe='')}/{firing.seq}"
-        return alert
+            page = f"alert/{quote(claim.switch, safe='')}/{alert.fired.seq}"
+            posted["generatorURL"] = f"{str(console).rstrip('/')}/#/{page}"
+        return posted
 
-    def _heartbeat(self, peer_now: float) -> dict[str, Any]:
+    def _own_health(self, held: list[Posted], peer_now: float) -> list[Posted]:
+        """A node that is cut off cannot know whether another sees. The other's heartbeat at the peer tells it."""
+        blindness = self._tracker.picture().blindness
+        if not blindness:
+            self._saw_at = time.monotonic()
+            summary = "hopsight is watching. If this stops, the lack of alerts means nothing."
+            heartbeat = self._health_alert(HEARTBEAT, "none", summary, peer_now, HEARTBEAT_LIFE_S)
+            return [heartbeat, *(_resolved(alert, peer_now) for alert in _named(BLIND, held))]
+        beats = [_unix_s(alert["endsAt"]) - HEARTBEAT_LIFE_S for alert in _named(HEARTBEAT, held)]
+        if min([time.monotonic() - self._saw_at, *(peer_now - beat for beat in beats)]) < BLIND_FOR_S:
+            return []
+        summary = f"hopsight is blind, so no switch is watched: {'; '.join(blindness)}"
+        return [self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S)]
+
+    def _health_alert(self, alertname: str, severity: str, summary: str, peer_now: float, life_s: float) -> Posted:
         return {
-            "labels": self._labels("HopsightHeartbeat", severity="none"),
-            "annotations": {"summary": "hopsight is watching. If this stops, the lack of alerts means nothing."},
+            "labels": self._labels(alertname, severity=severity),
+            "annotations": {"summary": summary},
             "startsAt": _timestamp(peer_now),
-            "endsAt": _timestamp(peer_now + HEARTBEAT_LIFE_S),
+            "endsAt": _timestamp(peer_now + life_s),
         }
 
     def _labels(self, alertname: str, **own: str) -> dict[str, str]:
-        return self._settings.labels | own | {"alertname": alertname, "source": "hopsight"}
+        labels = self._settings.labels | own | {"alertname": alertname, "source": "hopsight"}
+        return {name: value for name, value in labels.items() if value}  # as the peer keeps them
 
 
-def _annotations(story: list[AlertEvent]) -> dict[str, str]:
-    firing = story[0]
-    acknowledged = next((event for event in story if event.state == "acknowledged"), None)
+def _named(alertname: str, alerts: list[Posted]) -> list[Posted]:
+    return [alert for alert in alerts if alert["labels"]["alertname"] == alertname]
+
+
+def _resolved(alert: Posted, peer_now: float) -> Posted:
+    kept = {field: alert[field] for field in ("labels", "annotations", "generatorURL") if field in alert}
+    return kept | {"startsAt": _timestamp(min(_unix_s(alert["startsAt"]), peer_now)), "endsAt": _timestamp(peer_now)}
+
+
+def _annotations(alert: Alert) -> dict[str, str]:
+    claim, acknowledgement = alert.claim, alert.acknowledgement
     values = {
-        "summary": describe_fault(firing),
-        "kind": firing.kind,
-        "direction": firing.direction,
-        "chip": firing.chip,
-        "peer": firing.peer,
-        "seq": story[-1].seq,
-        "probes": " ".join(evidence.probe_id for evidence in firing.evidence[:PROBES_LISTED]),
-        "acknowledged": describe_event(acknowledged) if acknowledged else None,
+        "summary": describe_fault(claim),
+        **claim.model_dump(
+            include={"kind", "direction", "chip", "peer", "interface", "servers_affected", "traffic_class"}
+        ),
+        "congestion": describe_congestion(claim),
+        "seq": alert.last.seq,
+        "probes": " ".join(evidence.probe_id for evidence in alert.evidenced.evidence[:PROBES_LISTED]),
+        "acknowledged": describe_event(acknowledgement) if acknowledgement else None,
     }
     return {name: str(value) for name, value in values.items() if value not in (None, "")}
 
 
 def _timestamp(unix_s: float) -> str:
     return datetime.fromtimestamp(unix_s, UTC).isoformat(timespec="milliseconds")
+
+
+def _unix_s(timestamp: str) -> float:
+    return datetime.fromisoformat(timestamp).timestamp()

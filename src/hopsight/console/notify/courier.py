@@ -21,6 +21,10 @@ log = structlog.get_logger()
 class Undelivered(Exception):
     """The receiver did not take it. The message has no URL, since a URL may hold a secret."""
 
+    def __init__(self, why: str, status: int | None = None) -> None:
+        super().__init__(why)
+        self.status = status  # of its answer, if it gave one
+
 
 class Courier(ABC):
     kind: str
@@ -53,7 +57,7 @@ class Courier(ABC):
         except httpx.HTTPError as error:
             raise Undelivered(str(error) or type(error).__name__) from error
         if not response.is_success:
-            raise Undelivered(f"it answers {response.status_code} {response.reason_phrase}")
+            raise Undelivered(f"it answers {response.status_code} {response.reason_phrase}", response.status_code)
         return response
 
     def _post(self, url: str, headers: dict[str, str], body: bytes) -> None:

@@ -1,7 +1,10 @@
 """Sends every alert event to one URL, in the ledger's order, signed as Standard Webhooks describes.
 
-An event is sent only once the one before it was accepted. Any api node may send it, after claiming it in the ledger.
-A node that dies or stalls between sending and saying so causes a repeat, with the same `webhook-id`.
+An event is sent only once the one before it was accepted or rejected. A rejected one is tried again on the side, until
+a later event of its switch is accepted, so each switch's events still come in order.
+
+Any api node may send, after claiming the attempt in the ledger. A node that dies or stalls between sending and saying
+so causes a repeat, with the same `webhook-id`.
 """
 
 import base64
@@ -9,22 +12,32 @@ import binascii
 import hashlib
 import hmac
 import json
+import math
 import time
 from datetime import UTC, datetime
 from pathlib import Path
 
+import structlog
+
 from hopsight.config import Webhook, read_secret
-from hopsight.console.notify.courier import REQUEST_S, Courier
+from hopsight.console.notify.courier import REQUEST_S, Courier, Undelivered
 from hopsight.console.wording import describe_event
 from hopsight.inputs import BadInput
-from hopsight.ledger.deliveries import Deliveries, Progress
+from hopsight.ledger.deliveries import Deliveries, Progress, Rejected
 from hopsight.ledger.history import History
 from hopsight.records import AlertEvent
 
-IDLE_S = 30.0
 CLAIM_S = REQUEST_S + 1.0  # a claim that has stood this long is taken over
 CLAIM_POLL_S = 0.2
 SHORTEST_KEY_BYTES = 24
+
+# Any other answer, such as 401, 404, 429 or 503, is about the receiver, and the next event would get it too.
+REJECTIONS = {400, 406, 409, 412, 413, 415, 417, 422, 424, 451}
+CRASH, CRASHING_FOR_S = 500, 30.0  # this may be about either, so the event first gets some time
+RETRY_REJECTED_S = 10.0
+MOST_REJECTED, REJECTED_KEPT_S = 100, 86_400.0
+
+log = structlog.get_logger()
 
 
 class WebhookCourier(Courier):
@@ -38,6 +51,8 @@ class WebhookCourier(Courier):
         self._seen: Progress | None = None
         self._seen_at = 0.0
         self._tried_after: int | None = None  # the position after which this node last tried
+        self._failing_since = 0.0  # when it first tried there
+        self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
 
     def _step(self) -> None:
         progress = self._deliveries.read(self.name)
@@ -50,19 +65,50 @@ class WebhookCourier(Courier):
             self._clear_trouble()  # another node got it through
         if progress.claimed and time.monotonic() - self._seen_at < CLAIM_S:
             self._stopped.wait(CLAIM_POLL_S)
-        elif (events := self._history.alerts(progress.position, IDLE_S, limit=1).events) and (
-            claim := self._deliveries.claim(self.name, progress)
-        ):
-            self._deliver(events[0], claim)
+        elif (due := self._next(progress)) and (claim := self._deliveries.claim(self.name, progress)):
+            self._deliver(*due, claim)
 
-    def _deliver(self, event: AlertEvent, claim: Progress) -> None:
-        body = _payload(event)
-        self._tried_after = position = claim.position
+    def _next(self, progress: Progress) -> tuple[int, AlertEvent] | None:
+        """New events come first, but each after the rejected ones of its own switch that are due for another try."""
+        self._rejected_at = {old.position: self._rejected_at.get(old.position, -math.inf) for old in progress.rejected}
+        due = [
+            old for old in progress.rejected if time.monotonic() - self._rejected_at[old.position] > RETRY_REJECTED_S
+        ]
+        new = self._history.alerts(progress.position, 0 if due else RETRY_REJECTED_S, limit=1).events
+        for old in due:
+            if not new or new[0].switch == old.switch:
+                return old.position, self._history.alerts(old.position - 1, limit=1).events[0]
+        return (progress.position + 1, new[0]) if new else None
+
+    def _deliver(self, position: int, event: AlertEvent, claim: Progress) -> None:
+        body, reached, rejected = _payload(event), claim.position, claim.rejected
+        if self._tried_after != reached:
+            self._tried_after, self._failing_since = reached, time.monotonic()
         try:
             self._post(self._url, _signed_headers(self._key, body, int(time.time())), body)
-            position += 1
+            reached = max(reached, position)
+            rejected = tuple(old for old in rejected if old.switch != event.switch or old.position > position)
+        except Undelivered as error:
+            is_retry = position <= reached
+            keeps_crashing = error.status == CRASH and (
+                is_retry or time.monotonic() - self._failing_since > CRASHING_FOR_S
+            )
+            if not (error.status in REJECTIONS or keeps_crashing):
+                raise
+            self.counters["failed"] += 1
+            if not is_retry:
+                log.warning(f"webhook {self.name} rejected event {event.seq} of {event.switch}: {error}")
+            reached, rejected = max(reached, position), self._set_aside(position, event, rejected)
         finally:  # released after a failure too: another node may be able to reach the receiver
-            self._deliveries.release(self.name, claim, position)
+            self._deliveries.release(self.name, claim, reached, rejected)
+
+    def _set_aside(self, position: int, event: AlertEvent, rejected: tuple[Rejected, ...]) -> tuple[Rejected, ...]:
+        self._rejected_at[position] = time.monotonic()
+        kept = sorted({*rejected, this := Rejected(position, event.switch)})
+        given_up = [this] if time.time() - event.at > REJECTED_KEPT_S else kept[:-MOST_REJECTED]
+        for old in given_up:
+            log.error(f"webhook {self.name} will not be sent the event at position {old.position} again")
+        return tuple(old for old in kept if old not in given_up)
 
     def _before_open_alerts(self) -> int:
         """Where a new webhook starts: it hears of every alert that is open, but not of all history."""
@@ -90,7 +136,7 @@ def _signed_headers(key: bytes, body: bytes, sent_at: int) -> dict[str, str]:
 
 
 def _payload(event: AlertEvent) -> bytes:
-    data = {"summary": describe_event(event), **event.model_dump(mode="json", exclude={"recheck"})}
+    data = {"summary": describe_event(event), **event.model_dump(mode="json")}
     timestamp = datetime.fromtimestamp(event.at, UTC).isoformat()
     return json.dumps({"type": f"alert.{event.state}", "timestamp": timestamp, "data": data}).encode()
 

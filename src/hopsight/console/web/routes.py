@@ -9,12 +9,15 @@ from fastapi.responses import FileResponse
 from fastapi.staticfiles import StaticFiles
 
 from hopsight.console.api import Node, number_of, problems, status
+from hopsight.console.readers.turns import FROM_MEMORY, LOOKUPS
 from hopsight.console.web.atlas import Atlas
 from hopsight.console.web.schema import AlertView, HostView, Injection, Layout, Match, Overview, SwitchView
 from hopsight.console.web.views import MEANINGS, Views
+from hopsight.console.wording import STALE
 from hopsight.inputs import BadInput
 from hopsight.lab_socket import LabError, ask_lab
-from hopsight.records import AlertEvent, batch_of
+from hopsight.ledger.alert_state import Alert
+from hopsight.records import batch_of
 from hopsight.wire.tokens import Tokens
 
 STATIC = Path(__file__).with_name("static")
@@ -26,6 +29,7 @@ PAGE_HEADERS = {
 }
 
 router = APIRouter(prefix="/console", tags=["console"])
+from_memory = APIRouter(prefix="/console", tags=["console"], dependencies=FROM_MEMORY.for_route)
 
 
 class _Assets(StaticFiles):
@@ -37,6 +41,7 @@ class _Assets(StaticFiles):
 
 def with_console(app: FastAPI) -> FastAPI:
     app.state.atlas = Atlas(app.state.node.fabric)
+    app.include_router(from_memory)
     app.include_router(router)
     app.add_route("/", lambda _: FileResponse(STATIC / "index.html", headers=PAGE_HEADERS), include_in_schema=False)
     app.mount("/static", _Assets(directory=STATIC))
@@ -44,23 +49,25 @@ def with_console(app: FastAPI) -> FastAPI:
 
 
 async def _views(request: Request, node: Node) -> Views:
-    return Views(request.app.state.atlas, node.tracker.picture(), node.tracker.board, time.time())
+    return Views(request.app.state.atlas, node.tracker.picture(), node.tracker.alerts, time.time())
 
 
 Moment = Annotated[Views, Depends(_views)]
 
 
-async def _story(views: Moment, switch: str, seq: int) -> list[AlertEvent]:
-    for story in views.board.stories(switch):
-        if story[0].seq == seq:
-            return story
+async def _alert(views: Moment, switch: str, seq: int) -> Alert:
+    for alert in views.alerts.alerts_of(switch):
+        if alert.fired.seq == seq:
+            return alert
+    if views.picture.stale:
+        raise HTTPException(503, STALE)
     raise HTTPException(404, f"alert {seq} is not among the latest of {switch}")
 
 
-Story = Annotated[list[AlertEvent], Depends(_story)]
+NamedAlert = Annotated[Alert, Depends(_alert)]
 
 
-@router.get("/layout")
+@from_memory.get("/layout")
 async def layout(node: Node, views: Moment) -> Layout:
     apis, lab = node.config.api_urls, node.config.lab is not None
     atlas = views.atlas
@@ -69,24 +76,24 @@ async def layout(node: Node, views: Moment) -> Layout:
     )
 
 
-@router.get("/overview")
+@from_memory.get("/overview")
 async def overview(node: Node, views: Moment) -> Overview:
     """All that the first page shows. Every open page asks for it a few times a second."""
     health = await status(node)
     return views.overview([*health.waiting_for, *health.troubles])
 
 
-@router.get("/search")
+@from_memory.get("/search")
 async def search(views: Moment, q: Annotated[str, Query(max_length=200)]) -> list[Match]:
     return views.atlas.search(q)
 
 
-@router.get("/switch", responses=problems(404))
+@from_memory.get("/switch", responses=problems(404))
 async def switch_view(views: Moment, name: str) -> SwitchView:
     return views.switch(number_of(name, views.atlas.fabric))
 
 
-@router.get("/host", responses=problems(404))
+@from_memory.get("/host", responses=problems(404))
 async def host_view(views: Moment, name: str) -> HostView:
     """Is it the network?"""
     if view := views.host(name):
@@ -94,21 +101,24 @@ async def host_view(views: Moment, name: str) -> HostView:
     raise HTTPException(404, f"the topology has no host {name}")
 
 
-@router.get("/alert", responses=problems(404))
-async def alert_view(node: Node, views: Moment, story: Story) -> AlertView:
-    return views.alert(story, node.tracker.curves)
+@from_memory.get("/alert", responses=problems(404, 503))
+async def alert_view(node: Node, views: Moment, alert: NamedAlert) -> AlertView:
+    return views.alert(alert, node.tracker.curves)
 
 
 @router.get(
-    "/alert.pcapng", response_class=Response, responses={200: {"content": {PCAPNG: {}}}} | problems(404, 410, 503)
+    "/alert.pcapng",
+    response_class=Response,
+    responses={200: {"content": {PCAPNG: {}}}} | problems(404, 410, 503),
+    dependencies=LOOKUPS.for_route,
 )
-def alert_capture(node: Node, story: Story) -> Response:
+def alert_capture(node: Node, alert: NamedAlert) -> Response:
     """The alert's probes at each mirror that saw them: rebuilt from the sealed plans, not captured."""
     from hopsight.console.web.evidence import capture_of  # loads the prober, which no other route needs
 
-    firing, config = story[0], node.config
-    seals = {batch: node.history.find_seal(batch) for batch in {batch_of(int(p.probe_id)) for p in firing.evidence}}
-    if capture := capture_of(firing, seals, node.fabric, config.probing, Tokens(config.secret())):
+    claim, config = alert.evidenced, node.config
+    seals = {batch: node.history.find_seal(batch) for batch in {batch_of(int(p.probe_id)) for p in claim.evidence}}
+    if capture := capture_of(claim, seals, node.fabric, config.probing, Tokens(config.secret())):
         return Response(capture, media_type=PCAPNG)
     raise HTTPException(404, "its probes have no outcome yet, which takes a few seconds, or are past their retention")
 
@@ -122,7 +132,7 @@ def _ask_lab(node: Node, verb: str, **arguments: object) -> Any:
         raise HTTPException(409, str(error)) from error
 
 
-@router.get("/lab/events", responses=problems(404, 409))
+@router.get("/lab/events", responses=problems(404, 409), dependencies=LOOKUPS.for_route)
 def lab_events(node: Node) -> dict[int, dict[str, Any]]:
     """The lab's events that are under way, by index."""
     return _ask_lab(node, "active")

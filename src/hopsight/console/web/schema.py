@@ -4,9 +4,9 @@ from typing import Literal
 
 from pydantic import BaseModel, Field
 
-from hopsight.console.schema import State, SwitchCoverage
+from hopsight.console.schema import Stale, State, SwitchCoverage, Untested
 from hopsight.inputs import Strict
-from hopsight.records import Loss, Notice
+from hopsight.records import Loss, Notice, Severity, Suspect
 
 
 class Row(BaseModel):
@@ -38,7 +38,9 @@ class Layout(BaseModel):
 class AlertLine(BaseModel):
     switch: str
     seq: int = Field(description="of the firing event")
+    last_seq: int = Field(description="to acknowledge it by")
     state: Literal["firing", "acknowledged", "resolved"]
+    severity: Severity
     fault: str
     fired_at: float
     open_s: int
@@ -49,11 +51,14 @@ class AlertLine(BaseModel):
 
 class Overview(BaseModel):
     layout: str = Field(description="the version of the layout that `reasons` follows")
+    stale: Stale
     blind: bool
     troubles: list[str] = Field(description="with hopsight itself")
     reasons: str = Field(description="a letter for each switch")
     alerts: list[AlertLine] = Field(description="the open ones, worst first")
     notices: list[Notice]
+    suspects: list[Suspect]
+    untested: Untested
 
 
 class CurvePoint(BaseModel):
@@ -67,7 +72,7 @@ class Ladder(BaseModel):
     """A path, and the probes that were harmed at one place on it."""
 
     forward: list[str | None]
-    back: list[str | None] = Field(description="empty for a tour, which visits no host")
+    back: list[str | None] = Field(description="empty for a loopback probe, which visits no host")
     leg: Literal["probe", "reply"]
     last_point: int = Field(description="2h if last seen well entering hop h of both legs together, 2h + 1 if leaving")
     last_seen: str | None
@@ -78,16 +83,24 @@ class Ladder(BaseModel):
 class Happening(BaseModel):
     at: float
     state: str
+    severity: Severity
     text: str
 
 
 class AlertView(BaseModel):
+    stale: Stale
     line: AlertLine
     kind: str
     direction: str
     chip: int | None
     peer: str | None
-    loss: Loss | None
+    peer_is_switch: bool
+    interface: str | None
+    traffic_class: str | None
+    large_packets: bool
+    congestion: str | None = Field(description="whether that was ruled out")
+    loss: Loss | None = Field(description="as it last said")
+    first_loss: Loss | None
     curve: list[CurvePoint]
     ladders: list[Ladder]
     ruled_out: list[str]
@@ -99,6 +112,8 @@ class SwitchView(SwitchCoverage):
     address: str
     alerts: list[AlertLine] = Field(description="its recent ones, the newest first")
     notices: list[Notice]
+    suspect: Suspect | None
+    untested: Untested
     above: list[str]
     below: list[str]
     hosts: list[str]
@@ -110,6 +125,7 @@ class Nic(BaseModel):
 
 
 class HostView(BaseModel):
+    stale: Stale
     host: str
     verdict: Literal["network", "maybe", "hosts", "unknown", "clear"]
     answer: str = Field(description="to the question: is it the network?")

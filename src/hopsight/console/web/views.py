@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from hopsight.console.coverage import Picture
 from hopsight.console.curves import Curves
-from hopsight.console.tracker import Board
+from hopsight.console.trace import outward_hops
 from hopsight.console.web.atlas import Atlas, dotted
 from hopsight.console.web.schema import (
     AlertLine,
@@ -17,9 +17,11 @@ from hopsight.console.web.schema import (
     Overview,
     SwitchView,
 )
-from hopsight.console.wording import describe_event, describe_fault
+from hopsight.console.wording import describe_congestion, describe_event, describe_fault, describe_servers
+from hopsight.ledger.alert_state import Alert, AlertState
 from hopsight.records import AlertEvent, Evidence, Loss, Reason
 
+CLAIMED = {"kind", "direction", "chip", "peer", "interface", "traffic_class", "large_packets", "loss", "ruled_out"}
 FIRST_LETTER, MOST_GAPS = ord("a"), 20
 MEANINGS = {
     chr(FIRST_LETTER + reason): Meaning.model_validate({"coverage": reason.coverage, "why": reason.sentence})
@@ -28,7 +30,7 @@ MEANINGS = {
 ANSWERS = {
     "network": "Very likely. The switch that it is plugged into has an open alert.",
     "maybe": "It may be. Some of its traffic crosses a switch that has an open alert.",
-    "hosts": "No switch on its paths has an alert, but the servers in its rack are not answering promptly.",
+    "hosts": "No switch on its paths has an alert, but the servers in its rack are off, or are not answering promptly.",
     "unknown": "hopsight cannot say. It has found no fault, but does not see all of this server's paths well.",
     "clear": "No. Every switch above it is watched, and none has an alert.",
 }
@@ -38,25 +40,31 @@ ANSWERS = {
 class Views:
     atlas: Atlas
     picture: Picture
-    board: Board
+    alerts: AlertState
     now: float  # the wall clock, only to say how long an alert has been open
 
     def overview(self, troubles: list[str]) -> Overview:
-        firings = [event for event in self.board.worst_first() if event.state == "firing"]
         return Overview(
             layout=self.atlas.version,
+            stale=self.picture.stale,
             blind=self.picture.blind,
             troubles=troubles,
             reasons=(self.picture.reasons + FIRST_LETTER).tobytes().decode(),
-            alerts=[self._line(self.board.last[event.switch]) for event in firings],
+            alerts=[self._line(alert) for alert in self.alerts.worst_first()],
             notices=self.picture.notices,
+            suspects=self.picture.suspects,
+            untested=self.picture.untested,
         )
 
-    def alert(self, story: list[AlertEvent], curves: Curves) -> AlertView:
-        firing = story[0]
+    def alert(self, alert: Alert, curves: Curves) -> AlertView:
+        fired, claim = alert.fired, alert.claim
         return AlertView(
-            line=self._line(story),
-            **firing.model_dump(include={"kind", "direction", "chip", "peer", "loss", "ruled_out"}),
+            stale=self.picture.stale,
+            line=self._line(alert),
+            **claim.model_dump(include=CLAIMED),
+            peer_is_switch=claim.peer in self.atlas.fabric.number,
+            congestion=describe_congestion(claim),
+            first_loss=fired.loss,
             curve=[
                 CurvePoint(
                     start=point.start,
@@ -64,11 +72,14 @@ class Views:
                     own=Loss.measured(*point.own),
                     peers=Loss.measured(*point.peers) if point.peers.of >= 1 else None,
                 )
-                for point in curves.points(firing.switch, firing.seq)
+                for point in curves.points(fired.switch, fired.seq)
             ],
-            ladders=ladders_of(firing.evidence),
-            history=[Happening(at=event.at, state=event.state, text=describe_event(event)) for event in story],
-            others=[self._line(other) for other in self.board.stories(firing.switch) if other is not story],
+            ladders=ladders_of(alert.evidenced.evidence),
+            history=[
+                Happening(at=event.at, state=event.state, severity=event.severity, text=describe_event(event))
+                for event in alert.events
+            ],
+            others=[self._line(other) for other in self.alerts.alerts_of(fired.switch) if other is not alert],
         )
 
     def switch(self, number: int) -> SwitchView:
@@ -77,8 +88,10 @@ class Views:
         return SwitchView(
             **self.picture.switch(number).model_dump(),
             address=dotted(fabric.address[number]),
-            alerts=[self._line(story) for story in self.board.stories(name)],
-            notices=[notice for notice in self.picture.notices if notice.switch == name],
+            alerts=[self._line(alert) for alert in self.alerts.alerts_of(name)],
+            notices=self.picture.notices_on(name),
+            suspect=self.picture.suspect(name),
+            untested=self.picture.untested,
             above=[fabric.names[switch] for switch in fabric.above[number]],
             below=[fabric.names[switch] for switch in fabric.below[number]],
             hosts=self.atlas.hosts_on(number),
@@ -87,55 +100,59 @@ class Views:
     def host(self, host: str) -> HostView | None:
         if not (nics := self.atlas.nics_of(host)):
             return None
-        names, tors = self.atlas.fabric.names, {nic.switch for nic in nics}
+        names, numbers, tors = self.atlas.fabric.names, self.atlas.fabric.number, {nic.switch for nic in nics}
         over = self.atlas.switches_over(tors)
-        alerts = [self._line(self.board.last[names[switch]]) for switch in over if names[switch] in self.board.open]
+        above = [self.alerts.last[names[switch]] for switch in over if names[switch] in self.alerts.open]
+        # A fault on another server's port is not this one's.
+        alerts = [alert for alert in above if alert.claim.peer in (None, host) or alert.claim.peer in numbers]
         notices = [notice for notice in self.picture.notices if notice.switch in tors]
         gaps = [switch for switch in over if self.picture.reasons[switch] not in (Reason.watched, Reason.alert_open)]
         applies = {
-            "network": tors & self.board.open,
+            "unknown": self.picture.stale,
+            "network": any(alert.claim.switch in tors for alert in alerts),
             "maybe": alerts,
-            "hosts": any(notice.kind in ("hosts_overloaded", "hosts_silent") for notice in notices),
-            "unknown": gaps or notices,
+            "hosts": any(notice.kind.startswith("hosts_") for notice in notices),
         }
-        verdict = next((verdict for verdict, holds in applies.items() if holds), "clear")
+        otherwise = "unknown" if gaps or notices or len(alerts) < len(above) else "clear"
+        verdict = next((verdict for verdict, holds in applies.items() if holds), otherwise)
         shown = [self.picture.switch(switch) for switch in gaps[:MOST_GAPS]]
-        parts = {"nics": nics, "alerts": alerts, "notices": notices, "gaps": shown}
-        return HostView.model_validate({"host": host, "verdict": verdict, "answer": ANSWERS[verdict], **parts})
+        parts = {"nics": nics, "alerts": [self._line(alert) for alert in alerts], "notices": notices, "gaps": shown}
+        answer = {"stale": self.picture.stale, "host": host, "verdict": verdict, "answer": ANSWERS[verdict]}
+        return HostView.model_validate(answer | parts)
 
-    def _line(self, story: list[AlertEvent]) -> AlertLine:
-        firing, last = story[0], story[-1]
-        taken = next((event for event in story if event.state == "acknowledged"), firing)
+    def _line(self, alert: Alert) -> AlertLine:
+        fired, claim, taken = alert.fired, alert.claim, alert.acknowledgement
         return AlertLine(
-            switch=firing.switch,
-            seq=firing.seq,
-            state=last.state,
-            fault=describe_fault(firing),
-            fired_at=firing.at,
-            open_s=max(0, int((last.at if last.state == "resolved" else self.now) - firing.at)),
-            affected=self._affected(firing),
-            by=taken.by,
-            note=taken.note,
+            switch=fired.switch,
+            seq=fired.seq,
+            last_seq=alert.last.seq,
+            state=alert.state,
+            severity=claim.severity,
+            fault=describe_fault(claim),
+            fired_at=fired.at,
+            open_s=max(0, int((alert.last.at if alert.state == "resolved" else self.now) - fired.at)),
+            affected=self._affected(claim),
+            by=taken.by if taken else None,
+            note=taken.note if taken else None,
         )
 
-    def _affected(self, firing: AlertEvent) -> str:
-        """Above the ToRs traffic has other ways, so the servers underneath are only an upper bound."""
+    def _affected(self, claim: AlertEvent) -> str:
+        """If the alert does not say: those underneath, which above the ToRs is only an upper bound."""
+        if claim.servers_affected is not None:
+            return describe_servers(claim.servers_affected)
         fabric = self.atlas.fabric
-        if firing.switch not in fabric.number:
+        if claim.switch not in fabric.number:
             return "no longer in the topology"
-        lower_end = max(fabric.number[firing.switch], fabric.number.get(firing.peer or "", 0))
-        servers = self.atlas.servers_under(lower_end)
+        lower_end = max(fabric.number[claim.switch], fabric.number.get(claim.peer or "", 0))
         bound = "" if lower_end >= fabric.first_tor else "up to "
-        return f"{bound}{servers:,} server{'s' * (servers != 1)} affected"
+        return bound + describe_servers(self.atlas.servers_under(lower_end))
 
 
 def ladders_of(evidence: list[Evidence]) -> list[Ladder]:
     """One for each path and boundary, the one with most probes first."""
     ladders: dict[tuple, Ladder] = {}
     for probe in evidence:
-        path = probe.path
-        # A reply enters the ToR that its probe left. Nowhere else does a switch follow itself.
-        turn = next((hop for hop in range(1, len(path)) if path[hop] and path[hop] == path[hop - 1]), len(path))
+        path, turn = probe.path, outward_hops(probe)
         boundary = probe.model_dump(include={"leg", "last_point", "last_seen", "next"})
         ladder = Ladder(forward=path[:turn], back=path[turn:], probe_ids=[], **boundary)
         ladders.setdefault((*path, *boundary.values()), ladder).probe_ids.append(probe.probe_id)

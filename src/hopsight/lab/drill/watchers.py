@@ -92,7 +92,7 @@ def _watch_alerts(client: Client, folder: Path, _sample: int, stop: threading.Ev
     with (folder / files.ALERTS).open("w") as log:
         for event in client.follow_alerts(stop=stop):
             _append(log, {"seen_at": time.time()} | _alert_row(event))
-            if event.state == "firing":
+            if event.state in ("firing", "updated"):  # one that became critical needs acknowledging again
                 firing.put(event)
     firing.put(None)
     engineer.join()
@@ -109,7 +109,7 @@ def _acknowledge(
                 if not stop.wait(RETRY_PAUSE_S):
                     firing.put(event)
             except Refused:
-                continue  # it resolved first
+                continue  # it resolved or became critical first
             else:
                 _append(log, {"switch": confirmed.switch, "seq": confirmed.seq, "confirmed_at": time.time()})
 

@@ -14,6 +14,7 @@ from hopsight.lab.linux.unwrap import pin_unwrapper
 from hopsight.supervisor import ProcessGroup
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import Switch, TopologyFile
+from hopsight.topology.sonic import mirror_matches
 
 PROGRAMS = (
     "tc",
@@ -36,8 +37,9 @@ MIRROR_QUEUE = 30_000  # packets. Open vSwitch copies in user space, far more sl
 class LinuxClos:
     """Call `namespaces.isolate` first. Hosts have one NIC, and there is one prober."""
 
-    def __init__(self, described: TopologyFile, dscp: int, folder: Path) -> None:
-        self._described, self._fabric, self._dscp, self._folder = described, build_fabric(described), dscp, folder
+    def __init__(self, described: TopologyFile, marks: list[int], folder: Path) -> None:
+        self._described, self._fabric, self._folder = described, build_fabric(described), folder
+        self._mirrored = mirror_matches(marks, described.probers.values())
         self._switches = {switch.name: switch for switch in described.switches}
         self._addresses = {name: switch.address for name, switch in self._switches.items()}
         self._addresses |= {host: nics[0] for host, nics in described.hosts.items()} | described.probers
@@ -156,15 +158,17 @@ class LinuxClos:
         )
 
     def _port_filters(self, switch: Switch, peer: str) -> list[str]:
-        copy = (
-            f"protocol ip prio 1 u32 match ip dsfield {self._dscp << 2:#x} 0xfc action mirred egress mirror dev copies"
-        )
+        copies = [
+            f"protocol ip prio 1 u32 match ip dsfield {mark << 2:#x} 0xfc match ip {end} {prober}/32"
+            " action mirred egress mirror dev copies"
+            for mark, end, prober in self._mirrored
+        ]
         lines = [
             f"tc qdisc add dev {peer} clsact",
-            f"tc filter add dev {peer} ingress {copy} continue",
+            *(f"tc filter add dev {peer} ingress {copy} continue" for copy in copies),
             f"tc filter add dev {peer} ingress protocol ip prio 2 bpf direct-action pinned {FILTERS / switch.name}",
         ]
         egress = switch.mirror.egress if switch.mirror else "none"
         if egress == "all" or (egress == "edge" and peer not in self._switches):
-            lines.append(f"tc filter add dev {peer} egress {copy}")
+            lines += [f"tc filter add dev {peer} egress {copy}" for copy in copies]
         return lines

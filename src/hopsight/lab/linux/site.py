@@ -72,7 +72,7 @@ class LinuxSite:
         (folder / SECRET).write_text(secrets.token_hex(32))
         (folder / CONFIG).write_text(yaml.safe_dump(_configuration(), sort_keys=False))
         self._config = load_config(folder / CONFIG)
-        self._clos = LinuxClos(described, self._config.probing.dscp, self._folder / "switches")
+        self._clos = LinuxClos(described, self._config.probing.marks, self._folder / "switches")
         self.nodes = Supervisor(folder / CONFIG, self._folder / "logs")
         self.client = Client(api.http.reach for api in self._config.apis.values())
 

@@ -23,7 +23,7 @@ class Result(BaseModel):
 
     @property
     def passed(self) -> bool:
-        named = [alert.switch for alert in self.alerts_for_loss]
+        named = [alert.switch for alert in self.alerts_for_loss if alert.state == "firing"]
         in_time = self.seconds_to_alert is not None and self.seconds_to_alert <= PROMISE_S
         return not self.alerts_for_hosts and named == [self.broken] and in_time
 

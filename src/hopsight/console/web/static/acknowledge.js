@@ -12,7 +12,8 @@ export function nameField() {
 }
 
 /** A form until the alert is acknowledged, and then who did it. The page must also hold a `nameField`. */
-export function acknowledger(name, seq) {
+export function acknowledger(name) {
+  let seq; // of the last event drawn, so that nobody takes an alert that has since become critical
   const note = h("input", { placeholder: "Note (optional)", "aria-label": `Note on ${name}`, maxlength: 2000 });
   const [button, problem, taken] = [h("button", "Acknowledge"), h("span.problem", { role: "status" }), h("p.taken")];
   const form = h("form.acknowledge", { onsubmit: send }, note, button, problem);
@@ -28,11 +29,12 @@ export function acknowledger(name, seq) {
       await request(`alerts/${encodeURIComponent(name)}/ack`, { method: "POST", body });
     } catch (error) {
       fill(problem, `Not confirmed: ${explain(error)}.`);
-      button.disabled = false;
     }
+    button.disabled = false; // the form returns if the severity rises
   }
 
   function draw(line) {
+    seq = line.last_seq;
     form.hidden = line.state !== "firing";
     fill(taken, line.by && ["Acknowledged by ", h("strong", line.by), line.note && `: ${line.note}`]);
   }

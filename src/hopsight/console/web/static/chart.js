@@ -10,7 +10,7 @@ const SHORTEST_S = 60, TIME_TICKS = 4;
 const describe = (who, loss) =>
   `${who}: ${loss.lost} of ${loss.of.toLocaleString("en")} probes, ${percent(loss.low)} to ${percent(loss.high)}`;
 
-export function lossChart({ curve, loss, line }) {
+export function lossChart({ curve, first_loss: loss, line }) {
   const all = [loss, ...curve.flatMap((point) => [point.own, point.peers])].filter(Boolean);
   const highest = Math.ceil(Math.log10(Math.max(...all.map((one) => one.high))));
   const lowest = Math.min(highest - 3, Math.floor(Math.log10(Math.min(...all.map((one) => one.estimate || one.high)))));

@@ -2,6 +2,9 @@
 
 import { h } from "./dom.js";
 import { link } from "./parts.js";
+import { count } from "./words.js";
+
+const NEAR_HOPS = 3, LONG_HOPS = 12;
 
 export const rung = (state, who, remark) => h(`li.${state}`, h("span", who), remark && h("small", remark));
 
@@ -9,7 +12,7 @@ export const hopName = (name) => (name ? link("switch", name) : h("span.quiet", 
 
 export const legs = (forward, back) => h("div.ladders",
   h("div", h("h3", "Forward: the probe"), h("ol.ladder", forward)),
-  h("div", h("h3", "Return: its reply"), back.length ? h("ol.ladder", back) : h("p.quiet", "None. A tour visits no server.")));
+  h("div", h("h3", "Return: its reply"), back.length ? h("ol.ladder", back) : h("p.quiet", "None seen. A loopback probe visits no server, and has none.")));
 
 export function boundaryWords({ last_point: point, last_seen: last, next }, kind) {
   const [seen, after] = kind === "corruption" ? ["intact", "changed"] : ["seen", "not seen"];
@@ -23,10 +26,14 @@ export function evidenceLadder(ladder, { kind, line }) {
   const lastHop = Math.floor(point / 2);
   const boundary = rung("boundary", kind === "corruption" ? "Corrupted here" : "Lost here", boundaryWords(ladder, kind));
   const state = (hop) => (hop <= lastHop ? "passed" : "beyond");
-  const hops = (names, first) => names.map((name, at) => [
-    rung(state(first + at), hopName(name), name === line.switch && "named in this alert"),
-    first + at === lastHop && boundary,
-  ]);
+  const isShown = (hop) => forward.length + back.length <= LONG_HOPS || Math.abs(hop - lastHop) <= NEAR_HOPS;
+  const hops = (names, first) => names.map((name, at) => {
+    const hop = first + at;
+    if (isShown(hop)) return [rung(state(hop), hopName(name), name === line.switch && "named in this alert"), hop === lastHop && boundary];
+    if (at > 0 && !isShown(hop - 1)) return null;
+    const run = names.slice(at).findIndex((_, later) => isShown(hop + later));
+    return rung(`end.${state(hop)}`, count(run < 0 ? names.length - at : run, "more hop"));
+  });
   const server = rung(`end.${state(forward.length)}`, "server");
   const home = rung("end.beyond", "prober");
   return legs(

@@ -1,7 +1,7 @@
 // Picks the view that the URL names, keeps its data coming, and says so when it stops coming.
 //
 // A view is {title, element, draw(world, data)}. `source` is where its data comes from, if it has any of its own;
-// with `once`, that is asked only until it has answered.
+// with `isFinal`, that is asked only until it gives data that cannot change.
 
 import { explain, read } from "./api.js";
 import { fill, h } from "./dom.js";
@@ -35,15 +35,15 @@ function named(hash) {
 
 async function open() {
   const mine = (page = { view: named(location.hash) });
-  const { source, once } = mine.view;
+  const { source, isFinal } = mine.view;
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.hash === (location.hash || "#/") ? "page" : null;
   }
   scrollTo(0, 0);
   draw();
-  while (source && page === mine && !(once && mine.data)) {
+  while (source && page === mine && !(mine.data && isFinal?.(mine.data))) {
     try {
-      [mine.data, mine.problem] = [await read(source, { patienceMs: once ? 30_000 : 2000 }), null];
+      [mine.data, mine.problem] = [await read(source, { patienceMs: isFinal ? 30_000 : 2000 }), null];
     } catch (error) {
       mine.problem = explain(error);
     }
@@ -83,7 +83,8 @@ function staleWarning() {
 }
 
 const blindWarning = () => h("p",
-  h("strong", "hopsight is blind. "), "Nothing is known to be healthy: ", world.overview.troubles.join("; "), ".");
+  h("strong", "hopsight is blind. "), "Nothing is known to be healthy",
+  world.overview.stale && ", and the alerts are as last known", ": ", world.overview.troubles.join("; "), ".");
 
 const troubleWarning = () => world.overview.troubles.length > 0 && h("p",
   h("strong", "hopsight itself needs attention: "), world.overview.troubles.join("; "), ".");

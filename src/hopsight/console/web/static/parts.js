@@ -24,12 +24,19 @@ export function links(names, toLink, most = 60) {
 
 export const stateTag = (line) => h(`span.tag.${line.state}`, capital(line.state));
 
+export const severityTag = ({ severity }) => h(`span.tag.${severity}`, capital(severity));
+
 export const alertLink = (line) => h("a.sentence", { href: href("alert", line.switch, line.seq) }, sentence(line));
 
 export const alertRows = (lines) =>
   h("ul.rows", lines.map((line) => h("li", stateTag(line), h("div", alertLink(line), quiet(moment(line.fired_at))))));
 
-export const noticeRows = (notices) =>
-  h("ul.rows", notices.map((notice) => h("li", link("switch", notice.switch), h("span", capital(notice.text)))));
+const subject = ({ kind, switch: name }) => name && (kind === "prober_loss" ? h("span.name", name) : link("switch", name));
 
-export const isAboutHosts = (notice) => notice.kind.startsWith("hosts_");
+export const noticeRows = (notices) =>
+  h("ul.rows", notices.map((notice) => h("li", subject(notice), h("span", notice.text))));
+
+export const untestedRows = (untested) => untested.length > 0 && [
+  h("h3", "Healthy says nothing of"), h("ul.rows", untested.map((text) => h("li", capital(text))))];
+
+export const isAboutHosts = (notice) => notice.kind.startsWith("host");

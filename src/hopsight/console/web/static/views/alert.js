@@ -5,31 +5,36 @@ import { explain, request, withQuery } from "../api.js";
 import { lossChart } from "../chart.js";
 import { fill, h } from "../dom.js";
 import { boundaryWords, evidenceLadder } from "../ladder.js";
-import { alertRows, card, facts, link, links, quiet, stateTag } from "../parts.js";
+import { alertRows, card, facts, link, links, quiet, severityTag, stateTag } from "../parts.js";
 import { capital, count, moment, percent, sentence } from "../words.js";
 
 const DIRECTIONS = { down: "Down, towards the servers", up: "Up, away from the servers", across: "East-west", any: "Not narrowed down" };
 const MOST_LADDERS = 2;
 
-function summary({ line, loss, kind, chip, peer, direction }) {
+function summary({ line, loss, kind, chip, peer, direction, ...alert }) {
   return facts({
     Switch: link("switch", line.switch),
     "Chip or link": [
-      chip !== null && `Chip ${chip}${peer ? ", link" : ""}`, peer && [chip === null ? "Link" : "", " to ", link("switch", peer)],
+      chip !== null && `Chip ${chip}${peer ? ", link" : ""}`,
+      peer && [chip === null ? "Link" : "", " to ", link(alert.peer_is_switch ? "switch" : "host", peer)],
       chip === null && !peer && "Not narrowed down",
     ],
+    Interface: alert.interface,
     Direction: DIRECTIONS[direction],
-    "When it fired": loss && `${percent(loss.estimate)} (${loss.lost} of ${count(loss.of, ["loss", "corruption"].includes(kind) ? "probe" : "flow")})`,
+    Class: alert.traffic_class,
+    Packets: alert.large_packets && "Mainly large",
+    Congestion: alert.congestion && capital(alert.congestion),
+    Loss: loss && `${percent(loss.estimate)} (${loss.lost} of ${count(loss.of, ["blackhole", "down"].includes(kind) ? "flow" : "probe")})`,
     "95% interval": loss && `${percent(loss.low)} to ${percent(loss.high)}`,
   });
 }
 
 function lossCard(alert) {
   return card("Loss over time",
-    alert.loss && lossChart(alert),
+    alert.first_loss && lossChart(alert),
     quiet(alert.curve.length
-      ? "The first, narrow band raised the alert. The rest are rechecks of the flows that showed the fault. Some of those cross the switch more than once, and so read higher."
-      : "This API node has seen no recheck of it. Curves are kept in memory, for each switch's last alert."));
+      ? "The first, narrow band raised the alert. The rest are the probes that have crossed the named part since."
+      : "This API node has no later measurement of it. Curves are kept in memory, for each switch's last alert."));
 }
 
 function laddersCard(alert) {
@@ -47,7 +52,8 @@ const probeRows = (alert) => h("ul.rows", alert.ladders.map((ladder, at) => h("l
   links(ladder.probe_ids, (id) => link("probe", id))))));
 
 const historyCard = ({ history, others }) => card("History",
-  h("ul.rows", history.map((event) => h("li", stateTag(event), h("div", event.text, quiet(moment(event.at)))))),
+  h("ul.rows", history.map((event) => h("li", stateTag(event), h("div", event.text,
+    quiet(["firing", "updated"].includes(event.state) && `${capital(event.severity)} · `, moment(event.at)))))),
   others.length > 0 && [h("h3", "Other alerts on this switch"), alertRows(others)]);
 
 function captureButton(name, seq) {
@@ -70,15 +76,15 @@ function captureButton(name, seq) {
 
 export function alertView(name, seq) {
   const [title, about, left, ruledOut, probes, history] = ["div.title", "div", "div.stack", "div", "div", "div"].map((tag) => h(tag));
-  const [hand, by] = [acknowledger(name, Number(seq)), nameField()];
+  const [hand, by] = [acknowledger(name), nameField()];
 
   function draw(_, alert) {
-    fill(title, stateTag(alert.line), h("h1", sentence(alert.line)));
+    fill(title, h("p.tags", stateTag(alert.line), severityTag(alert.line)), h("h1", sentence(alert.line)));
     fill(about, summary(alert));
     hand.draw(alert.line);
     by.hidden = alert.line.state !== "firing";
     fill(left, lossCard(alert), laddersCard(alert));
-    fill(ruledOut, card("Ruled out", h("ul.rows", alert.ruled_out.map((text) => {
+    fill(ruledOut, alert.ruled_out.length > 0 && card("Ruled out", h("ul.rows", alert.ruled_out.map((text) => {
       const [what, ...why] = text.split(": ");
       return h("li", h("div", h("strong", capital(what)), quiet(capital(why.join(": ")))));
     }))));

@@ -3,7 +3,7 @@
 import { withQuery } from "../api.js";
 import { fill, h } from "../dom.js";
 import { hopName, legs, rung } from "../ladder.js";
-import { alertRows, card, facts, href, link, links, mark, noticeRows, quiet } from "../parts.js";
+import { alertRows, card, facts, href, link, links, mark, noticeRows, quiet, untestedRows } from "../parts.js";
 import { capital, percent } from "../words.js";
 
 const OUTCOMES = {
@@ -16,9 +16,9 @@ const BY_NUMBER = new Intl.Collator("en", { numeric: true }).compare;
 const VERDICT_MARKS = { network: "faulty", maybe: "faulty", hosts: "partial", unknown: "unobserved", clear: "healthy" };
 
 /** A view with no form in it, so it can be worked out afresh at each draw. */
-function plainView(title, source, content, once = false) {
+function plainView(title, source, content, isFinal) {
   const element = h("div.narrow.stack");
-  return { title, source, once, element, draw: (world, data) => fill(element, content(world, data)) };
+  return { title, source, isFinal, element, draw: (world, data) => fill(element, content(world, data)) };
 }
 
 const heading = (kind, name) => h("div.title", quiet(kind), h("h1", name));
@@ -34,17 +34,19 @@ export const searchView = (text) => plainView("Search", withQuery("console/searc
       h("ul.rows", matches.map(({ kind, name }) => h("li", h("span.tag", capital(kind)), link(kind, name)))),
       !matches.length && quiet("No switch or host has that in its name, or has that address.")),
   ];
-}, true);
+}, () => true);
 
 export const switchView = (name) => plainView(name, withQuery("console/switch", { name }), (world, found) => {
   const { coverage, why } = world.meaningOf(name);
-  const floor = world.sighted && found.floor < 1 ? percent(found.floor) : "None, at present";
+  const floor = world.sighted && found.floor < 1 ? `Under ${percent(found.floor)}` : "No bound, at present";
   return [
     heading("Switch", name),
     h("section.card",
       h("p.answer", mark(coverage), h("span", h("strong", `${capital(coverage)}: `), `${why}.`)),
-      facts({ Tier: found.tier, Pod: found.pod, Address: found.address, "Least loss alerted in time": floor }),
-      noticeRows(found.notices)),
+      facts({ Tier: found.tier, Pod: found.pod, Address: found.address, "Measured one-way loss": floor }),
+      found.suspect && h("p", h("strong", "Probes are being lost near it. No alert yet: "), found.suspect.text),
+      noticeRows(found.notices),
+      coverage === "healthy" && untestedRows(found.untested)),
     card("Recent alerts", found.alerts.length ? alertRows(found.alerts) : quiet("None.")),
     card("Wiring",
       found.above.length > 0 && [h("h3", "Above"), links(found.above, markedSwitch(world))],
@@ -62,7 +64,7 @@ export const hostView = (name) => plainView(name, withQuery("console/host", { na
       h("ul.rows", host.gaps.map((gap) => h("li", markedSwitch(world)(gap.switch), capital(gap.why))))),
     card("Its ports",
       h("ul.rows", host.nics.map((nic) => h("li", h("span.name", nic.address), "on", markedSwitch(world)(nic.switch)))),
-      quiet("Host trouble is reported by the rack. One server that is down, or its own cable, raises nothing here.")),
+      quiet("Host trouble is reported by the rack. A port that drops everything looks like a server that is off.")),
   ];
 });
 
@@ -72,17 +74,33 @@ function probeRung({ switch: name, ingress, egress, changed }) {
   return rung(changed ? "boundary" : seen ? "passed" : "beyond", hopName(name), remark);
 }
 
+/** An alert keeps a probe's path, but of its copies only the last good one. */
+function listedRungs(hops) {
+  const last = hops.findIndex((hop) => hop.ingress || hop.egress);
+  return hops.map((hop, at) => rung(at <= last ? "passed" : "beyond", hopName(hop.switch),
+    at === last && `last seen well ${hop.ingress ? "entering" : "leaving"}`));
+}
+
+function pathOf({ hops, hops_from_alert: alerted }) {
+  const rungs = alerted ? listedRungs(hops) : hops.map(probeRung);
+  return [
+    alerted && quiet("From the alert on ", link("switch", alerted), ", which keeps only the last good copy."),
+    legs(...["probe", "reply"].map((leg) => rungs.filter((_, at) => hops[at].leg === leg))),
+  ];
+}
+
 export const probeView = (id) => plainView(`Probe ${id}`, `probes/${encodeURIComponent(id)}`, (_, probe) => [
   heading("Probe", id),
   h("section.card",
-    h("p.answer", h("span.tag", probe.outcome), OUTCOMES[probe.outcome]),
+    h("p.answer", probe.outcome && h("span.tag", probe.outcome),
+      OUTCOMES[probe.outcome] ?? "It has no outcome yet, which takes a few seconds, or that is past its retention."),
     facts({
       From: probe.prober && `${probe.prober}, port ${probe.source_port}`,
-      To: probe.target ? link("host", probe.target) : probe.prober && "Itself, on a tour",
+      To: probe.target ? link("host", probe.target) : probe.prober && "Itself: a loopback probe",
       Payload: probe.payload_bytes && `${probe.payload_bytes} bytes`,
       Mirrored: probe.marked !== null && (probe.marked ? "Yes" : "No"),
     })),
   card("Its path", probe.hops.length
-    ? legs(...["probe", "reply"].map((leg) => probe.hops.filter((hop) => hop.leg === leg).map(probeRung)))
+    ? pathOf(probe)
     : [quiet("Hops are kept only for mirrored probes that were lost."), links(probe.route, (name) => link("switch", name))]),
-], true);
+], (probe) => probe.outcome);

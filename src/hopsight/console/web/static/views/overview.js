@@ -3,7 +3,7 @@
 import { acknowledger, nameField } from "../acknowledge.js";
 import { fill, h } from "../dom.js";
 import { fabricGrid } from "../grid.js";
-import { alertLink, card, isAboutHosts, link, links, mark, noticeRows, quiet } from "../parts.js";
+import { alertLink, card, isAboutHosts, link, links, mark, noticeRows, quiet, severityTag, untestedRows } from "../parts.js";
 import { count } from "../words.js";
 
 const STATES = ["faulty", "unobserved", "partial", "healthy"];
@@ -35,12 +35,12 @@ function alertList() {
     for (const [key, row] of rows) if (!keys.includes(key) && rows.delete(key)) row.element.remove();
     lines.forEach((line, at) => {
       if (!rows.has(keys[at])) {
-        const [words, hand] = [h("p"), acknowledger(line.switch, line.seq)];
+        const [words, hand] = [h("p"), acknowledger(line.switch)];
         rows.set(keys[at], { words, hand, element: h("li", mark("faulty"), h("div", words, hand.element)) });
       }
       const row = rows.get(keys[at]);
       row.element.className = line.state;
-      fill(row.words, alertLink(line));
+      fill(row.words, severityTag(line), " ", alertLink(line));
       row.hand.draw(line);
       if (element.children[at] !== row.element) element.insertBefore(row.element, element.children[at]);
     });
@@ -65,20 +65,24 @@ function blindSpots(world, groups, most) {
     h("ul.rows", gaps.map(({ coverage, why, names }) => h("li", mark(coverage), h("div",
       h("p", h("strong", `${names.length.toLocaleString("en")} ${coverage}: `), why),
       links(names, (name) => link("switch", name), most))))),
-    noticeRows(notices),
-    !gaps.length && !notices.length && quiet("Nothing. Every switch is mirrored, and probed often enough."));
+    !gaps.length && quiet("Every switch is mirrored, and probed often enough."),
+    notices.length > 0 && [h("h3", "Notices"), noticeRows(notices)],
+    untestedRows(world.overview.untested));
 }
+
+const suspectsCard = ({ overview: { suspects } }) => suspects.length > 0 && card("Suspects, and why there is no alert yet",
+  h("ul.rows", suspects.map((suspect) => h("li", link("switch", suspect.switch), h("span", suspect.text)))));
 
 function hostTrouble(world) {
   const notices = world.overview.notices.filter(isAboutHosts);
   return h("section.card.hosts",
     h("div.heading", h("h2", "Host trouble"), quiet("Not a network fault")),
     noticeRows(notices),
-    !notices.length && quiet(world.sighted ? "No rack's servers are overloaded or silent." : "Unknown."));
+    !notices.length && quiet(world.sighted ? "No rack's servers are overloaded, silent or off." : "Unknown."));
 }
 
 export function overviewView() {
-  const [top, gaps, hosts, footer, name] = [h("div.title"), h("div"), h("div"), h("div"), nameField()];
+  const [top, gaps, hosts, footer, name] = [h("div.title"), h("div"), h("div.stack"), h("div"), nameField()];
   const [alerts, fabric] = [alertList(), fabricCard()];
   const open = h("section.card", h("div.heading", h("h2", "Open alerts, worst first"), name), alerts.element, footer);
 
@@ -91,7 +95,7 @@ export function overviewView() {
       !lines.length && quiet(world.sighted ? "None." : "None that this page knows of."),
       alerts.element.scrollHeight > alerts.element.clientHeight && quiet(`Scroll this list for all ${lines.length}.`));
     fill(gaps, blindSpots(world, groups, 12));
-    fill(hosts, hostTrouble(world));
+    fill(hosts, suspectsCard(world), hostTrouble(world));
     fabric.draw(world, groups);
   }
   const element = h("div", top, h("div.columns", h("div.stack", open, hosts, gaps), h("div.stack", fabric.element)));

@@ -1,0 +1,1 @@
+"""What keeps readers, however many or slow, from delaying an alert, an acknowledgement or a notification."""

@@ -1,0 +1,146 @@
+"""Long polls on the two feeds. A waiting poll holds no thread and makes no read of its own.
+
+Where a feed ends is always asked of the ledger's quorum. So a node that lags or is cut off never says that a reader
+has caught up, nor that a cursor from another node is beyond the end.
+"""
+
+import asyncio
+import time
+from collections import deque
+from contextlib import suppress
+
+from anyio.to_thread import run_sync
+
+from hopsight.console.readers.shared_read import SharedRead
+from hopsight.ledger.client import ALERTS_PER_READ, LedgerUnavailable
+from hopsight.ledger.history import BadCursor, History
+from hopsight.records import AlertEvent
+
+RECHECK_S = 0.5  # for the outcomes, and for the alerts in case no watch is working
+WOKEN_AT_ONCE = 32
+
+
+class AlertFeed:
+    """The newest events are kept as JSON, so that one commit can answer thousands of polls. For one event loop."""
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._end = 0
+        self._newest: list[bytes] = []  # the events up to `_end`
+        self._waiting: dict[asyncio.Future[None], None] = {}  # in the order in which they came
+        self._to_wake: deque[asyncio.Future[None]] = deque()
+        self._closed = False
+        self._confirmed_end = SharedRead(self._catch_up)
+
+    async def follow(self) -> None:
+        """Runs until cancelled."""
+        await asyncio.gather(self._watch(), self._recheck())
+
+    def close(self) -> None:
+        """Waiting polls return at once."""
+        self._closed = True
+        self._wake_all()
+
+    async def await_events(self, cursor: int, wait_s: float) -> None:
+        """Returns once events follow the cursor, or the time is up. Raises BadCursor and LedgerUnavailable."""
+        if cursor != self._end:
+            await self._check(cursor)
+            if cursor != self._end or not wait_s:
+                return
+        if wait_s and not self._closed:
+            await self._await_commit(wait_s)
+        if cursor >= self._end and not self._closed:
+            await self._check(cursor)
+
+    def recent_page(self, cursor: int, most: int = ALERTS_PER_READ) -> bytes | None:
+        """An AlertPage as JSON. None if over `most` events follow the cursor, or some are no longer in memory."""
+        behind = self._end - cursor
+        if not 0 <= behind <= min(most, len(self._newest)):
+            return None
+        return _page(self._newest[len(self._newest) - behind :], cursor, caught_up=True)
+
+    async def page(self, cursor: int) -> bytes:
+        return self.recent_page(cursor) or await run_sync(self._stored_page, cursor)
+
+    async def _check(self, cursor: int) -> None:
+        if cursor > (end := await self._confirmed_end()):
+            raise BadCursor(f"cursor {cursor} is outside the feed, which ends at {end}")
+
+    async def _await_commit(self, wait_s: float) -> None:
+        loop = asyncio.get_running_loop()
+        woken = loop.create_future()
+        self._waiting[woken] = None
+        timer = loop.call_later(wait_s, _wake, woken)
+        await woken
+        timer.cancel()
+        self._waiting.pop(woken, None)
+
+    def _stored_page(self, cursor: int) -> bytes:
+        events = self._history.alerts(cursor).events
+        return _page(_encoded(events), cursor, caught_up=len(events) < ALERTS_PER_READ)
+
+    async def _watch(self) -> None:
+        while not self._closed:
+            with suppress(LedgerUnavailable):
+                self._add(after := self._end, await run_sync(self._history.await_alerts, after, RECHECK_S))
+
+    async def _recheck(self) -> None:
+        while True:
+            await asyncio.sleep(RECHECK_S)
+            if self._waiting:
+                with suppress(LedgerUnavailable):
+                    await self._confirmed_end()
+
+    async def _catch_up(self) -> int:
+        known = self._end
+        end = await run_sync(self._history.alerts_end)
+        if end < known:  # the ledger was restored from a backup
+            self._end, self._newest = end, []
+        elif end > self._end:
+            after = max(self._end, end - ALERTS_PER_READ)
+            self._add(after, (await run_sync(self._history.alerts, after)).events)
+        return end
+
+    def _add(self, after: int, events: list[AlertEvent]) -> None:
+        if events and after + len(events) > self._end:
+            kept = self._newest if after <= self._end else []
+            self._newest = [*kept, *_encoded(events[max(0, self._end - after) :])][-ALERTS_PER_READ:]
+            self._end = after + len(events)
+            self._wake_all()
+
+    def _wake_all(self) -> None:
+        self._to_wake.extend(self._waiting)
+        if self._waiting and len(self._to_wake) == len(self._waiting):
+            self._wake_some()
+        self._waiting.clear()
+
+    def _wake_some(self) -> None:
+        """A few in each round of the event loop, so that other requests are served in between."""
+        for _ in range(min(WOKEN_AT_ONCE, len(self._to_wake))):
+            _wake(self._to_wake.popleft())
+        if self._to_wake:
+            asyncio.get_running_loop().call_soon(self._wake_some)
+
+
+class OutcomeFeed:
+    def __init__(self, history: History) -> None:
+        self._end = SharedRead(lambda: run_sync(history.outcomes_end))
+
+    async def await_outcomes(self, cursor: int, wait_s: float) -> None:
+        give_up_at = time.monotonic() + wait_s
+        while (left_s := give_up_at - time.monotonic()) > 0 and cursor == await self._end():
+            await asyncio.sleep(min(left_s, RECHECK_S))
+
+
+def _wake(woken: asyncio.Future[None]) -> None:
+    if not woken.done():
+        woken.set_result(None)
+
+
+def _encoded(events: list[AlertEvent]) -> list[bytes]:
+    return [event.model_dump_json().encode() for event in events]
+
+
+def _page(events: list[bytes], after: int, caught_up: bool) -> bytes:
+    fields = b",".join(events), after + len(events), b"true" if caught_up else b"false"
+    return b'{"events":[%b],"cursor":"%d","caught_up":%b}' % fields

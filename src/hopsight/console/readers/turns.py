@@ -1,0 +1,43 @@
+"""Readers take turns, a few at a time. Writes and the alert feed never wait for a turn.
+
+A queued reader holds no thread and no page, so the number of readers decides only how long they wait for each other.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Any
+
+from fastapi import Depends, HTTPException, Request
+
+CLIENT_GONE = 499
+
+
+class Queue:
+    def __init__(self, at_once: int) -> None:
+        self._turns = asyncio.Semaphore(at_once)
+
+    @asynccontextmanager
+    async def turn(self, request: Request) -> AsyncIterator[None]:
+        async with self._turns:
+            await asyncio.sleep(0)  # or routes that never wait would all run in one round of the event loop
+            if await request.is_disconnected():  # it has asked again, here or elsewhere
+                raise HTTPException(CLIENT_GONE)
+            yield
+
+    @property
+    def for_route(self) -> list[Any]:
+        """A route's `dependencies`. The turn ends when the answer is made, not when the reader has taken it."""
+
+        async def take_turn(request: Request) -> AsyncIterator[None]:
+            async with self.turn(request):
+                yield
+
+        return [Depends(take_turn, scope="function")]
+
+
+# Apart, so that `/status` still answers at once while the ledger does not, and a trace waits for no bulk reader.
+FROM_MEMORY = Queue(2)
+LISTS = Queue(4)  # of open alerts and of maintenance, which a client reads before it writes
+LOOKUPS = Queue(4)
+PAGES = Queue(2)  # of outcomes, or of every switch: making one takes up to some 100 MB

@@ -1,0 +1,48 @@
+"""One probe's outcome and hops: from its seal, and where that kept no path, from an alert that lists the probe."""
+
+from hopsight.console.schema import Hop, ProbeReport
+from hopsight.ledger.alert_state import AlertState
+from hopsight.ledger.outcomes import outcome_of
+from hopsight.records import Evidence, Seal
+from hopsight.topology.fabric import Fabric
+
+
+def trace(probe_id: int, seal: Seal | None, alerts: AlertState, fabric: Fabric) -> ProbeReport | None:
+    """None if neither knows of the probe. An alert comes seconds before its probes' outcomes, and outlives them."""
+    report = ProbeReport(probe_id=str(probe_id), outcome=None, marked=None, hops=[])
+    if seal:
+        from hopsight.analyzer.paths import describe_probe  # loads the planner, which no other route needs
+
+        sealed = {"outcome": outcome_of(seal, probe_id).name, **describe_probe(fabric, seal, probe_id)}
+        report = ProbeReport.model_validate(report.model_dump() | sealed)
+    if not report.hops and (listed := _listed(report.probe_id, alerts)):
+        report.marked, report.hops_from_alert, report.hops = True, listed[0], _hops(listed[1])
+    return report if seal or report.hops_from_alert else None
+
+
+def outward_hops(probe: Evidence) -> int:
+    """How many hops of its path are the probe's own, and not its reply's."""
+    path, last_hop = probe.path, max(0, probe.last_point // 2)
+    # A reply enters the ToR that its probe left. Nowhere else does a switch follow itself.
+    turns = (hop for hop in range(1, len(path)) if path[hop] and path[hop] == path[hop - 1])
+    return next(turns, last_hop if probe.leg == "reply" else len(path))
+
+
+def _listed(probe_id: str, alerts: AlertState) -> tuple[str, Evidence] | None:
+    events = (event for switch in alerts.last for alert in alerts.alerts_of(switch) for event in alert.events)
+    listings = ((event.switch, probe) for event in events for probe in event.evidence)
+    return next((listing for listing in listings if listing[1].probe_id == probe_id and listing[1].path), None)
+
+
+def _hops(probe: Evidence) -> list[Hop]:
+    outward = outward_hops(probe)
+    return [
+        Hop(
+            switch=switch,
+            leg="probe" if hop < outward else "reply",
+            ingress=probe.last_point == 2 * hop,
+            egress=probe.last_point == 2 * hop + 1,
+            changed=False,
+        )
+        for hop, switch in enumerate(probe.path)
+    ]

@@ -1,0 +1,101 @@
+"""The alert feed folded into alerts. No I/O.
+
+An alert is its events, from a `firing` on. `updated` events change what it claims, and nothing else makes it new.
+"""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from hopsight.records import AlertEvent
+
+EARLIER_ALERTS = 10  # for each switch; older ones are only in the feed
+CLAIMS = ("firing", "updated")
+
+
+@dataclass(frozen=True)
+class Alert:
+    events: tuple[AlertEvent, ...]
+
+    @property
+    def fired(self) -> AlertEvent:
+        return self.events[0]
+
+    @property
+    def last(self) -> AlertEvent:
+        return self.events[-1]
+
+    @property
+    def claim(self) -> AlertEvent:
+        """What it says now of the fault."""
+        return next((event for event in reversed(self.events) if event.state in CLAIMS), self.fired)
+
+    @property
+    def evidenced(self) -> AlertEvent:
+        """The newest claim that lists probes."""
+        return next((event for event in reversed(self.events) if event.state in CLAIMS and event.evidence), self.fired)
+
+    @property
+    def raised(self) -> AlertEvent:
+        """The event that last called for a person: the firing, or a later rise from warning to critical."""
+        raised = previous = self.fired
+        for event in self.events:
+            if event.state == "updated":
+                if (previous.severity, event.severity) == ("warning", "critical"):
+                    raised = event
+                previous = event
+        return raised
+
+    @property
+    def acknowledgement(self) -> AlertEvent | None:
+        """None if nobody has taken it since it was raised."""
+        since = self.raised.seq
+        return next((event for event in self.events if event.state == "acknowledged" and event.seq > since), None)
+
+    @property
+    def state(self) -> Literal["firing", "acknowledged", "resolved"]:
+        if self.last.state == "resolved":
+            return "resolved"
+        return "acknowledged" if self.acknowledgement else "firing"
+
+    def followed_by(self, event: AlertEvent) -> "Alert":
+        return Alert((*self.events, event))
+
+
+@dataclass(frozen=True)
+class AlertState:
+    """Each switch's latest alerts, as of a position in the feed."""
+
+    cursor: int = 0
+    last: dict[str, Alert] = field(default_factory=dict)
+    open: frozenset[str] = frozenset()
+    earlier: dict[str, list[Alert]] = field(default_factory=dict)  # the alerts before the last
+
+    def followed_by(self, events: list[AlertEvent]) -> "AlertState":
+        if not events:
+            return self
+        last, earlier = dict(self.last), dict(self.earlier)
+        for event in events:
+            switch = event.switch
+            if event.state == "firing" and switch in last:
+                earlier[switch] = [*earlier.get(switch, ()), last.pop(switch)][-EARLIER_ALERTS:]
+            if event.state == "resolved" and switch in earlier:  # and so are those that it fired again over
+                earlier[switch] = [
+                    alert if alert.last.state == "resolved" else alert.followed_by(event) for alert in earlier[switch]
+                ]
+            last[switch] = last.get(switch, Alert(())).followed_by(event)
+        still_open = frozenset(switch for switch, alert in last.items() if alert.last.state != "resolved")
+        return AlertState(self.cursor + len(events), last, still_open, earlier)
+
+    def alerts_of(self, switch: str) -> list[Alert]:
+        """The newest first."""
+        return [self.last[switch], *reversed(self.earlier.get(switch, ()))] if switch in self.last else []
+
+    def worst_first(self) -> list[Alert]:
+        """The open alerts, by what they claim now."""
+
+        def rank(alert: Alert) -> tuple[bool, float, str]:
+            claim = alert.claim
+            loss = 1 if claim.kind == "down" else claim.loss.estimate if claim.loss else 0
+            return claim.severity != "critical", -loss, claim.switch
+
+        return sorted((self.last[switch] for switch in self.open), key=rank)
