@@ -44,6 +44,8 @@ def test_a_localizer_that_returns_from_a_cut_publishes_no_counters_older_than_it
     assert publish(first, 10) == (True, 50)
     assert publish(first, 20) == (False, 50), "a letter that the cut held up"
     assert publish(first, 3, started_at=2) == (False, 3)
+    assert publish(standby, 1, started_at=3) == (True, 3)
+    assert standby.nodes({})[PROBER]["started_at"] == 3, "the other's view is of the prober's last life"
 
 
 SHAPE = Shape(pods=1, tors_per_pod=2, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=1)

@@ -47,7 +47,8 @@ class Publisher:
             return None
         self.busy, self._revision, self._seen_at = False, answer.revision, now
         for node, counters in answer.view.nodes.items() if answer.view else ():
-            self.hear(node, counters)
+            if counters.get("started_at", 0) >= self._counters.get(node, {}).get("started_at", 0):
+                self.hear(node, counters)
         return answer.view
 
     def _answered(self, answer: Publication | Exception) -> None:
