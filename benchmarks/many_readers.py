@@ -1,6 +1,6 @@
 """Whether readers delay alerts: `tenth` and its faults, with 2,000 long polls and 200 readers that never read.
 
-    python benchmarks/many_readers.py [--followers N] [--never-reading N] [--budget PROBES_PER_NIC]
+    python benchmarks/many_readers.py [--followers N] [--never-reading N] [--budget PROBES_PER_NIC] [--api-cores N]
 
 The cluster, the lab and Alertmanager are real. There is one api node, so no idle one can deliver in its place. Times
 count from an event's `at`, which its writer stamps before the commit. Exits 1 if a limit is missed.
@@ -8,6 +8,7 @@ count from an event's `at`, which its writer stamps before the commit. Exits 1 i
 
 import argparse
 import json
+import os
 import runpy
 import sys
 import tempfile
@@ -18,9 +19,10 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from hopsight.cli.kernels import compile_all
-from hopsight.console.client import Client, Refused
+from hopsight.console.client import ApiUnavailable, Client, Refused
 from hopsight.inputs import read_model
 from hopsight.lab.cluster import Cluster
 from hopsight.lab.crowd import crowd
@@ -51,8 +53,11 @@ def follow(client: Client, stop: threading.Event) -> tuple[list[tuple[AlertEvent
 
     def acknowledge(event: AlertEvent) -> None:
         asked_at = time.monotonic()
-        with suppress(Refused):
-            client.ack(event.switch, "benchmark", seq=event.seq)
+        while not stop.is_set():
+            with suppress(ApiUnavailable):
+                with suppress(Refused):
+                    client.ack(event.switch, "benchmark", seq=event.seq)
+                break
         acknowledging_s.append(time.monotonic() - asked_at)
 
     with ThreadPoolExecutor() as pool:
@@ -79,16 +84,22 @@ def main() -> None:
     parser.add_argument("--followers", type=int, default=2000)
     parser.add_argument("--never-reading", type=int, default=200)
     parser.add_argument("--budget", type=float, help="fewer probes, for a machine too small for `tenth`")
+    parser.add_argument("--api-cores", type=int, default=0, help="kept for the API alone, as on its own machine")
     options, scenario = parser.parse_args(), read_model(ROOT / "drills/tenth.yaml", Scenario)
     one_api = scenario.cluster.model_copy(update={"apis": 1})
     scenario = scenario.model_copy(update={"cluster": one_api, "probe_budget": options.budget})
     compile_all()
+    our_cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, our_cores[options.api_cores :])
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         tools, cluster, stop = Tools(folder, stack), Cluster(scenario, folder / "cluster"), threading.Event()
         pager = tools.receiver()
         tools.configure(cluster.config_path, alertmanagers={"a": {"url": tools.alertmanager(pager).url}})
         stack.enter_context(cluster).wait_until_ready()
+        (api,) = (pid for pid, node in cluster.nodes.process_groups().items() if node == "api-0")
+        for thread in psutil.Process(api).threads():
+            os.sched_setaffinity(thread.id, our_cores[: options.api_cores or None])
         time.sleep(OUTCOMES_FIRST_S)
         stack.enter_context(crowd(cluster.addresses[0], "0", options.followers, options.never_reading))
         following = stack.enter_context(ThreadPoolExecutor()).submit(follow, cluster.client, stop)
