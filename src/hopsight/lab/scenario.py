@@ -229,8 +229,13 @@ class ProcessFailure(Timed):
     rate: Chance = Field(0.1, description="for `flaky`: the share of messages that are lost, late or repeated")
 
     @property
+    def is_total(self) -> bool:
+        """Whether the process can do none of its work meanwhile."""
+        return self.kind != "flaky" and self.peers == "*"
+
+    @property
     def needs_simulator(self) -> bool:
-        return self.kind == "flaky" or self.only is not None or self.peers != "*"
+        return self.only is not None or not self.is_total
 
 
 LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | Garbage

@@ -40,7 +40,7 @@ class Failures:
             self._active[event.kind, machine] += 1
             if event.kind in ("cut", "flaky"):
                 self.links.begin(machine, event)
-            if _leaves_the_quorum(machine, event):
+            if machine.startswith("store") and event.is_total:
                 self.quorum.fail(machine)
             for node in self._nodes_on(machine):
                 node.killed |= event.kind == "kill"
@@ -56,7 +56,7 @@ class Failures:
         self._active[event.kind, machine] -= 1
         if event.kind in ("cut", "flaky"):
             self.links.end(machine, event)
-        if _leaves_the_quorum(machine, event):
+        if machine.startswith("store") and event.is_total:
             self.quorum.recover(machine)
         if not self._active["kill", machine] and not self._active["pause", machine]:
             if any(node.killed for node in self._nodes_on(machine)):
@@ -81,7 +81,3 @@ class Failures:
             self._agenda.at(now + CHECK_EVERY_S, check)
 
         check()
-
-
-def _leaves_the_quorum(machine: str, event: ProcessFailure) -> bool:
-    return machine.startswith("store") and event.kind != "flaky" and event.peers == "*"

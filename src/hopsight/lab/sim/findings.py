@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from hopsight.lab.drill.checks import coverage, detection, evidence, load, notices, ordering, precision
+from hopsight.lab.drill.checks import coverage, detection, evidence, load, notices, ordering, precision, staleness
 from hopsight.lab.drill.checks.catalogue import EVERY_CHECK, Problem, problems_in
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.matching import names
@@ -14,6 +14,7 @@ from hopsight.lab.scenario import SwitchFault
 NEED_REAL_PROCESSES = (load.copies_taken_in, ordering.alerts_acknowledged)
 CHECKS = [check for check in EVERY_CHECK if check not in NEED_REAL_PROCESSES]
 CHECKS += [precision.alert_kinds_true, notices.notices_true, notices.notices_in_time]
+CHECKS += [staleness.no_stale_alerts, staleness.no_blind_all_clear]
 
 HOST_PORT, LINK = "host port", "link"
 
@@ -46,6 +47,7 @@ class Findings:
     false_alerts: int
     sound_switches_named: int
     problems: list[Problem]
+    node_failures: int = 0
 
 
 def findings_of(record: Record) -> Findings:
@@ -53,7 +55,9 @@ def findings_of(record: Record) -> Findings:
     timings = [_timing(record, fault, fault.index in required) for fault in record.faults]
     false = evidence.false_alerts(record)
     sound = {a.switch for a in false if not any(a.switch in f.switches and f.start <= a.seen_at for f in record.faults)}
-    return Findings(record.scenario.name, timings, len(false), len(sound), problems_in(record, CHECKS))
+    return Findings(
+        record.scenario.name, timings, len(false), len(sound), problems_in(record, CHECKS), len(record.failures)
+    )
 
 
 def shape_of(fault: SwitchFault) -> str:

@@ -39,6 +39,8 @@ def summary(results: list[Findings]) -> Iterator[str]:
     if links := [timing for timing in due if timing.shape in (LINK, HOST_PORT)]:
         named = sum(timing.names_part for timing in links)
         yield f"links and ports named as such: {named} of {len(links)} ({named / len(links):.2%})"
+    if failures := sum(result.node_failures for result in results):
+        yield f"failures of the system's own machines: {failures}"
     sound, false = sum(r.sound_switches_named for r in results), sum(r.false_alerts for r in results)
     yield f"sound switches named: {sound}; false alert events of any sort: {false}"
     problems = Counter(problem.check for result in results for problem in result.problems)

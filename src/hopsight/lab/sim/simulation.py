@@ -22,6 +22,7 @@ from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.failures import Failures
 from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.lab.sim.nodes import Letters, SimulatedClerk, SimulatedNode
+from hopsight.lab.sim.on_call import OnCall
 from hopsight.lab.sim.outcomes import outcomes_of
 from hopsight.lab.sim.ports import Ports, SimulatedWire
 from hopsight.localizer.localizer import Localizer
@@ -54,7 +55,9 @@ class Simulation:
         self._ports = Ports(self._agenda, self._network, self._failures.links.is_open)
         for machine in (*self._network.probers, *self._network.analyzers):
             self._start(machine)
+        self._on_call = OnCall(self._agenda, self.ledger, self._failures.quorum)
         if self._has_failures:
+            self._on_call.look()
             self._failures.steer_copies(self._network, self._ports.take_in)
         self._plan_events()
 
@@ -150,4 +153,6 @@ class Simulation:
             peak_rss_mb={},
         )
         outcomes = outcomes_of(self.seals, scenario.record.sample)
-        return Record(scenario, layout, run, episodes, wire, outcomes, outcomes, alerts, alerts, [], readings)
+        return Record(
+            scenario, layout, run, episodes, wire, outcomes, outcomes, alerts, alerts, self._on_call.acks, readings
+        )

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from hopsight.lab.drill.checks.downtime import Downtime
+from hopsight.lab.drill.checks.downtime import Downtime, Outages
 from hopsight.lab.drill.checks.limits import AFTERMATH_S, NOTICE_S, QUIET_RATE, RESOLVE_S
 from hopsight.lab.drill.checks.load import marked_per_nic, probe_rates
 from hopsight.lab.drill.layout import tier_of
@@ -30,7 +30,8 @@ def coverage_read(record: Record) -> Iterator[str]:
 def never_falsely_healthy(record: Record) -> Iterator[str]:
     downtime, wrong_at = Downtime(record), defaultdict[tuple[str, str], list[float]](list)
     alerted, everything = {alert.switch for alert in record.firing}, set(record.layout.switches)
-    dark = downtime.all_analyzers | downtime.all_probers
+    stopped = Outages([failure for failure in record.failures if failure.spec.is_total], record.scenario.cluster)
+    dark = stopped.all_analyzers | stopped.all_probers
     for reading in record.coverage:
         if (now := reading.seen_at) < 0:
             continue

@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike
 
 from hopsight.lab.drill.checks.limits import RECOVERY_S
 from hopsight.lab.drill.record import Episode, Record
+from hopsight.lab.scenario import Machines, ProcessFailure
 
 
 @dataclass(frozen=True)
@@ -37,16 +38,17 @@ class Spans:
         return int(np.sum(~self.near(np.arange(start, end), before_s=1)))
 
 
-class Downtime:
+class Outages:
     """One failed machine of a role excuses no deadline. Only these do: no quorum, no analyzer, no prober."""
 
-    def __init__(self, record: Record) -> None:
-        self._failures, size = record.failures, record.scenario.cluster
+    def __init__(self, failures: list[Episode[ProcessFailure]], size: Machines) -> None:
+        self._failures = failures
         self.any_process = Spans.of(self._failures)
         self.an_analyzer = self._at_least(1, "analyzer")
         self.all_analyzers = self._at_least(size.analyzers, "analyzer")
         self.all_probers = self._at_least(size.probers, "prober")
-        self.no_outcomes = self._at_least(size.stores - size.stores // 2, "store") | self.all_analyzers
+        self.no_quorum = self._at_least(size.stores - size.stores // 2, "store")
+        self.no_outcomes = self.no_quorum | self.all_analyzers
         self.no_alerts = self.no_outcomes | self.all_probers
         self.fewer_probes = self.no_outcomes | self._at_least(1, "prober")
         self.patchy_api = self.no_outcomes | self._at_least(1, "store") | self._at_least(1, "api")
@@ -67,3 +69,10 @@ class Downtime:
             if sum(node.startswith(role) for node in failed) >= count:
                 found.append((start, end))
         return Spans(tuple(found))
+
+
+class Downtime(Outages):
+    """Those of a run that has been recorded."""
+
+    def __init__(self, record: Record) -> None:
+        super().__init__(record.failures, record.scenario.cluster)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from random import Random
 
 from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.campaigns import hard_cases, innocent, production
+from hopsight.lab.sim.campaigns import failures, hard_cases, innocent, production
 from hopsight.lab.sim.campaigns.draft import Draft
 
 CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
@@ -12,6 +12,7 @@ CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
     "links": production.links,
     "whisper": production.whisper,
     "innocent": innocent.innocent,
+    "failures": failures.failures,
     "flickering-mirrors": innocent.flickering_mirrors,
     "neighbours": hard_cases.neighbours,
     "quiet-neighbours": hard_cases.quiet_neighbours,

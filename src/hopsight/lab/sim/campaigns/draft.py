@@ -15,11 +15,13 @@ APART_S = 3  # events closer than this count as simultaneous
 
 
 class Draft:
-    def __init__(self, random: Random, duration: float, most_pods: int = 4) -> None:
+    def __init__(self, random: Random, duration: float, most_pods: int = 4, **shape: Any) -> None:
+        """`shape` fixes some of the fabric's fields, which are otherwise drawn."""
         self.random, self.duration = random, duration
-        self.shape = draws.draw_shape(random, most_pods)
+        self.shape = draws.draw_shape(random, most_pods).model_copy(update=shape)
         self.layout, self.noise = Layout(self.shape), draws.draw_noise(random)
         self.classes = random.choice([["default"], ["default", "storage"]])
+        self.machines, self.sample = MACHINES, SAMPLE
         self.mistakes: list[dict[str, str]] = []
         self.clear_links = (
             2  # that a switch in trouble keeps to each tier: with one, it could not be told from its link
@@ -36,7 +38,12 @@ class Draft:
 
     def scenario(self, name: str) -> Scenario:
         fields = {"name": name, "seed": self._seed, "duration": self.duration, "fabric": self.shape}
-        fields |= {"cluster": MACHINES, "classes": self.classes, "noise": self.noise, "record": Record(sample=SAMPLE)}
+        fields |= {
+            "cluster": self.machines,
+            "classes": self.classes,
+            "noise": self.noise,
+            "record": Record(sample=self.sample),
+        }
         events = sorted(self._events, key=lambda event: event.at)
         return Scenario.model_validate(fields | {"topology_mistakes": self.mistakes, "events": events})
 

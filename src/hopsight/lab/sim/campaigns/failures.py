@@ -1,0 +1,126 @@
+"""The system's own machines fail, in waves, while faults come and go on a small fabric."""
+
+from collections.abc import Callable, Iterator
+from random import Random
+from typing import Any
+
+from hopsight.lab.drill.checks.downtime import Outages
+from hopsight.lab.drill.record import Episode
+from hopsight.lab.scenario import Machines, ProcessFailure
+from hopsight.lab.sim.campaigns import draws, due
+from hopsight.lab.sim.campaigns.draft import Draft
+from hopsight.lab.sim.campaigns.draws import log_uniform, moment
+from hopsight.lab.sim.campaigns.due import DUE_S
+from hopsight.lab.sim.campaigns.faults import draw_loss
+
+MACHINES = Machines(probers=2, analyzers=3, stores=3, apis=1)
+NAMES = {role: [name for name in MACHINES.names() if name.startswith(role)] for role in ("prober", "analyzer", "store")}
+WAVES_S, SAMPLE = 240, 53
+SMALL: dict[str, Any] = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2}
+SMALL["hosts_per_tor"] = (6, 16)
+
+Wave = Iterator[ProcessFailure]
+
+
+def failures(random: Random) -> Draft:
+    events: list[ProcessFailure] = []
+    at = 3.0
+    while at < WAVES_S:
+        events += random.choice(WAVES)(random, at)
+        # Only a long calm lets deadlines run, and alerts resolve.
+        at = max(event.at + (event.lasts or 0) for event in events) + random.choice([1, 5, 22, 22, 45])
+    draft = Draft(random, round(at + 0.5), **SMALL)
+    draft.machines, draft.sample = MACHINES, SAMPLE
+    for event in events:
+        draft.add(event)
+    # One in each pod and one above them, so that each can be told from the others.
+    racks = [random.choice(draft.shape.matching(f"tor-{pod}-*")) for pod in range(2)]
+    for switch in (*racks, draft.pick("border", "spine")):
+        _add_faults(draft, switch, events)
+    sound = [tor for tor in draft.layout.tiers["tor"] if tor not in racks]
+    for span in (draft.span(5, 20) for _ in range(2)):
+        draft.add(draws.draw_surge(random, random.choice(sound), span["at"], span["for"]))
+    return draft
+
+
+def _add_faults(draft: Draft, switch: str, failed: list[ProcessFailure]) -> None:
+    """One fault comes and goes, often beginning just as something fails. It is due unless the system is down."""
+    random, at = draft.random, draft.random.uniform(0, 10)
+    episodes = [Episode(0, e, e.at, e.ends_at(draft.duration), frozenset(), nodes=_may_strike(e)) for e in failed]
+    downtime, fields = (
+        Outages(episodes, MACHINES),
+        {"switch": switch, "rate": log_uniform(random, 0.001, 0.02), "at": 0},
+    )
+    while due.at_host_ports(fault := draw_loss(draft, **fields)):
+        pass
+    while at < draft.duration - DUE_S:
+        start = random.choice([event.at for event in failed if at <= event.at < at + 15] or [at])
+        at = moment(random, start - 0.5, start + 1)
+        lasts = min(random.choice([moment(random, 1, 8), moment(random, 12, 70)]), round(draft.duration - at, 2))
+        expect = "alert" if downtime.deadline(at, DUE_S) <= at + lasts else "either"
+        if lasts > 0:
+            draft.add(fault.model_copy(update={"at": at, "lasts": lasts, "expect": expect}))
+        at += lasts + random.choice([moment(random, 5, 35), moment(random, 35, 90)])
+
+
+def _may_strike(event: ProcessFailure) -> tuple[str, ...]:
+    """Which store will lead is not yet known, so it counts as one more."""
+    return tuple(MACHINES.names()) if event.process == "all" else (event.process,)
+
+
+def _failure(random: Random, process: str, at: float, lasts: float) -> ProcessFailure:
+    ways: list[dict[str, Any]] = [{"kind": "kill"}, {"kind": "pause"}, {"kind": "cut"}]
+    if not process.startswith("store"):
+        ways += [
+            {"kind": "kill"},
+            {"kind": "cut", "only": random.choice(["sent", "received"])},
+            {"kind": "cut", "only": random.choice([None, "sent", "received"]), "peers": "store-*"},
+            {"kind": "flaky", "rate": log_uniform(random, 0.02, 0.9)},
+        ]
+    return ProcessFailure.model_validate({"at": round(at, 2), "for": lasts, "process": process} | random.choice(ways))
+
+
+def _anyone(random: Random) -> str:
+    """The first analyzer's localizer leads, so it is picked more often."""
+    return random.choice([*NAMES["prober"] * 2, *NAMES["analyzer"] * 2, "analyzer-0", *NAMES["store"], "store-leader"])
+
+
+def _storm(random: Random, at: float, seconds: float = 0) -> Wave:
+    """Short failures of any machine, several at once."""
+    seconds, per_second = seconds or random.uniform(5, 25), random.choice([1, 2, 4])
+    for _ in range(round(seconds * per_second)):
+        lasts = log_uniform(random, 0.05, 10 / per_second)
+        yield _failure(random, _anyone(random), at + random.uniform(0, seconds), lasts)
+
+
+def _one_of_each(random: Random, at: float) -> Wave:
+    """One machine of each role fails again and again, which excuses no deadline."""
+    end = at + random.uniform(15, 40)
+    for names in NAMES.values():
+        process, start = random.choice(names), at + random.uniform(0, 2)
+        while start < end:
+            yield _failure(random, process, start, lasts := log_uniform(random, 0.1, 8))
+            start += lasts + log_uniform(random, 0.1, 4)
+
+
+def _absence(random: Random, at: float) -> Wave:
+    """One or two machines are away for up to minutes. Others fail as they go, and as they come back."""
+    lasts = log_uniform(random, 15, 150)
+    for process in dict.fromkeys([random.choice(["analyzer-0", _anyone(random)]), _anyone(random)]):
+        yield _failure(random, process, at + random.uniform(1, 3), lasts)
+    yield from _storm(random, at, 4)
+    yield from _storm(random, at + lasts, 4)
+
+
+def _outage(random: Random, at: float) -> Wave:
+    """Every prober, every analyzer or the ledger's quorum is lost; or everything is killed."""
+    lasts, roles = log_uniform(random, 1, 120), random.sample(sorted(NAMES), random.choice([1, 1, 1, 2]))
+    if random.random() < 0.15:
+        yield ProcessFailure(at=round(at, 2), lasts=lasts, kind="kill", process="all")
+        return
+    for role in roles:
+        for process in random.sample(NAMES[role], 2) if role == "store" else NAMES[role]:
+            yield _failure(random, process, at + random.uniform(0, 1), round(lasts + random.uniform(0, 2), 2))
+
+
+WAVES: list[Callable[[Random, float], Wave]] = [_storm, _storm, _one_of_each, _one_of_each, _absence, _outage]
