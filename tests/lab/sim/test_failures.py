@@ -1,0 +1,90 @@
+"""Timelines in which the system's own machines fail. They see only what a client would."""
+
+from itertools import pairwise
+
+import pytest
+
+from hopsight.lab.drill.checks import detection, evidence, ordering, outcomes, staleness
+from hopsight.lab.drill.checks.catalogue import problems_in
+from hopsight.lab.drill.record import Record
+from hopsight.lab.scenario import ProcessFailure, Scenario
+from hopsight.lab.sim.campaigns import draw_scenario
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 6}
+LOSS = {"kind": "loss", "switch": "tor-1-1", "rate": 0.005, "direction": "down"}
+CHECKS = [
+    staleness.no_stale_alerts,
+    staleness.no_blind_all_clear,
+    evidence.no_false_alerts,
+    detection.alerts_in_time,
+    ordering.alerts_ordered,
+    ordering.alerts_fire_once,
+    outcomes.outcomes_once,
+    outcomes.outcomes_in_time,
+    outcomes.outcomes_true,
+]
+
+
+def run(duration: float, *events: dict, analyzers: int = 1) -> Record:
+    fields = {"duration": duration, "fabric": FABRIC, "cluster": {"analyzers": analyzers}, "events": events}
+    record = Simulation(Scenario.model_validate(fields)).run()
+    assert not problems_in(record, CHECKS)
+    return record
+
+
+def fail(kind: str, process: str, at: float, lasts: float, **more: object) -> dict:
+    return {"kind": kind, "process": process, "at": at, "for": lasts, **more}
+
+
+def states(record: Record) -> list[str]:
+    return [alert.state for alert in record.alerts if alert.state != "updated"]
+
+
+def test_a_fault_that_came_and_went_while_the_ledger_was_down_is_not_alerted_afterwards():
+    quorum_lost = [fail("pause", store, 2, 30) for store in ("store-0", "store-1")]
+    assert not run(34, *quorum_lost, LOSS | {"at": 2.1, "for": 3, "rate": 0.02, "expect": "either"}).alerts
+
+
+@pytest.mark.parametrize(
+    "blind",
+    [
+        [fail("cut", "analyzer-0", 22, 40, only="received", peers="[pl]*")],
+        [fail("kill", f"prober-{n}", 22, 40) for n in (0, 1)],
+    ],
+    ids=["the localizer hears nothing", "every prober is down"],
+)
+def test_an_alert_does_not_resolve_while_its_fault_comes_back_unseen(blind):
+    record = run(66, LOSS | {"at": 1, "for": 3}, *blind, LOSS | {"at": 24})
+    assert states(record) == ["firing", "acknowledged"]
+
+
+@pytest.mark.parametrize(
+    "failure",
+    [
+        fail("kill", "analyzer-0", 2, 12),
+        fail("pause", "analyzer-0", 2, 12),
+        fail("cut", "analyzer-0", 2, 12, only="sent"),
+        fail("cut", "analyzer-0", 2, 12, peers="store-*"),
+        fail("cut", "prober-0", 2, 12, only="received"),
+        fail("kill", "store-leader", 2, 12),
+    ],
+    ids=lambda failure: " ".join(map(str, failure.values())),
+)
+def test_a_fault_that_begins_as_one_machine_fails_is_alerted_once_and_in_time(failure):
+    assert states(run(14, failure, LOSS | {"at": 2}, analyzers=2)) == ["firing", "acknowledged"]
+
+
+def test_a_run_with_lost_late_and_repeated_messages_replays_from_its_seed():
+    events = fail("flaky", "analyzer-0", 0, 4, rate=0.2), fail("kill", "all", 4, 1), LOSS | {"at": 1}
+    first, second = (run(6, *events, analyzers=2) for _ in range(2))
+    assert first.firing and (first.alerts, first.run) == (second.alerts, second.run)
+
+
+def test_the_campaign_fails_several_machines_at_once_in_every_way_and_for_minutes():
+    events = [event for seed in range(12) for event in draw_scenario("failures", seed).events]
+    failures = [event for event in events if isinstance(event, ProcessFailure)]
+    assert {failure.kind for failure in failures} == {"kill", "pause", "cut", "flaky"}
+    assert {failure.only for failure in failures} == {None, "sent", "received"}
+    assert max(failure.lasts for failure in failures) > 100
+    assert sum(later.at < one.at + one.lasts for one, later in pairwise(failures)) > len(failures) / 3
