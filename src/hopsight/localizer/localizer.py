@@ -80,7 +80,7 @@ class Localizer:
             self._active_since = self._surveyed_at = now
         for sender, message in letters:
             self._read(sender, message, now)
-        if not (self._post.live(PROBER) and self._post.live(ANALYZER)):
+        if not (self._post.live(PROBER) and self._post.live(ANALYZER) and self._book.is_fresh(now)):
             for culprit in self._detective.culprits.values():
                 culprit.went_unwatched(elapsed, now)
         behind = self._detective.work(now)

@@ -51,8 +51,9 @@ def test_a_fault_that_came_and_went_while_the_ledger_was_down_is_not_alerted_aft
     [
         [fail("cut", "analyzer-0", 22, 40, only="received", peers="[pl]*")],
         [fail("kill", f"prober-{n}", 22, 40) for n in (0, 1)],
+        [fail("pause", f"store-{n}", 22, 40) for n in (0, 1)],
     ],
-    ids=["the localizer hears nothing", "every prober is down"],
+    ids=["the localizer hears nothing", "every prober is down", "no probe is sent, for want of a ledger"],
 )
 def test_an_alert_does_not_resolve_while_its_fault_comes_back_unseen(blind):
     record = run(66, LOSS | {"at": 1, "for": 3}, *blind, LOSS | {"at": 24})
