@@ -140,11 +140,14 @@ def time_core(fabric: Fabric, kinds: list[Kind], seconds: float) -> None:
 
 def _send(fabric: Fabric, config: Config, prober: int, kinds: list[Kind], seconds: float) -> None:
     slices = [make_slice(fabric, prober, kinds, number) for number in range(SLICES)]
+    cpu_before_s = time.process_time()
     sender, began = TrainSender(str(config.probers[f"prober-{prober}"].gateway)), time.monotonic()
     for number in range(int(seconds / SLICE_S)):
         time.sleep(max(0, began + number * SLICE_S - time.monotonic()))
         for packets in slices[number % SLICES]:
             sender.send(packets)
+    sent = sum(lot.trains["count"].sum() for lot in slices[0]) * int(seconds / SLICE_S)
+    print(f"the sender took {1e9 * (time.process_time() - cpu_before_s) / sent:.0f} ns a probe", flush=True)
 
 
 def _count(receivers: list[TrainReceiver], until: float) -> np.ndarray:
@@ -213,8 +216,10 @@ def main() -> None:
     parser.add_argument("--workers", type=int, help="lab workers for each prober")
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--only", nargs="+", choices=[kind.name for kind in MIX], help="send just these kinds")
+    parser.add_argument("--bytes", type=int, default=1500, help="of the routed probes")
     options, topology = parser.parse_args(), topology_of(LARKFIELD)
-    kinds = [kind for kind in MIX if kind.name in (options.only or [kind.name])]
+    mix = [dataclasses.replace(MIX[0], packet_bytes=options.bytes), *MIX[1:]]
+    kinds = [kind for kind in mix if kind.name in (options.only or [kind.name])]
     if options.what == "core":
         time_core(build_fabric(topology), kinds, options.seconds)
         return

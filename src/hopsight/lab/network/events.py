@@ -8,7 +8,7 @@ from hopsight.inputs import BadInput
 from hopsight.lab.conditions import PlannedWork
 from hopsight.lab.network.dataplane import tables as t
 from hopsight.lab.network.event_rows import TRAITS, row_of
-from hopsight.lab.network.targets import Targets
+from hopsight.lab.network.targets import Targets, distinct
 from hopsight.lab.network.wiring import zeros
 from hopsight.lab.scenario import Garbage, LabEvent, Scenario
 from hopsight.topology.fabric import Fabric
@@ -76,7 +76,7 @@ class Events:
         if kind == "congestion":
             link_bits = (1 << slots[np.searchsorted(nodes, owners)]).astype(np.uint16)
             self._tables.links["congested"][links] |= link_bits
-        traits = [(t.PORT_EVENTS, np.unique(owners))] + ([(TRAITS[kind], nodes)] if kind in TRAITS else [])
+        traits = [(t.PORT_EVENTS, distinct(owners))] + ([(TRAITS[kind], nodes)] if kind in TRAITS else [])
         self._footprints[index] = _Footprint(kind, nodes, slots, links, link_bits, traits)
         self._refresh(self._footprints[index])
 

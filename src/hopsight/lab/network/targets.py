@@ -54,7 +54,7 @@ class Targets:
         if event.host:
             return self._nics_of(event.host)
         nics = np.flatnonzero(np.isin(self._fabric.nic_switch, self._switches(str(event.rack))))
-        return nics[np.isin(self._host_of[nics], _share_of(np.unique(self._host_of[nics]), event.share, chance))]
+        return nics[np.isin(self._host_of[nics], _share_of(distinct(self._host_of[nics]), event.share, chance))]
 
     def _nics_of(self, host: str) -> np.ndarray:
         if host not in self._host_number:
@@ -76,6 +76,11 @@ class Targets:
         far = peers[peers < len(self._fabric)]
         near_ends = link_rows(self._nodes, np.full_like(peers, switch), peers)
         return np.concatenate([near_ends, link_rows(self._nodes, far, np.full_like(far, switch))])
+
+
+def distinct(numbers: np.ndarray) -> np.ndarray:
+    """As np.unique, which is slow enough on a fleet's hosts to make the next event late."""
+    return np.flatnonzero(np.bincount(numbers))
 
 
 def _share_of(candidates: np.ndarray, share: float, chance: np.random.Generator) -> np.ndarray:
