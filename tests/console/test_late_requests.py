@@ -3,8 +3,11 @@
 import time
 
 import pytest
+from typer.testing import CliRunner
 
+from hopsight.cli import lab
 from hopsight.console.client import Refused
+from hopsight.lab.drill.planned_work import work_on
 
 pytestmark = pytest.mark.cluster
 
@@ -47,3 +50,16 @@ def test_maintenance_expires_and_cannot_be_for_good(desk, client):
     assert time.time() >= work.until
     with pytest.raises(Refused):
         client.start_maintenance("tor-0-2", "ada", for_s=1e9)
+
+
+def test_a_drill_and_the_lab_s_command_start_maintenance_through_the_api(desk, client, tmp_path):
+    def under_way():
+        return [work.switch for work in client.maintenance()]
+
+    seen = []
+    started_at, ended_at = work_on(client, "tor-0-1", lambda: seen.append((time.time(), under_way())))
+    assert started_at <= seen[0][0] <= ended_at and (seen[0][1], under_way()) == (["tor-0-1"], [])
+    (tmp_path / "hopsight.yaml").write_text(desk.config_file.read_text())
+    command = ["inject", "maintenance", "switch=tor-0-2", "--for", "1", "--folder", str(tmp_path)]
+    assert CliRunner().invoke(lab.app, command).exit_code == 0 and under_way() == ["tor-0-2"]
+    desk.until(lambda: under_way() == [])

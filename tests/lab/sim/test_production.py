@@ -1,0 +1,47 @@
+"""What the simulator itself must carry out of a production scenario."""
+
+from scapy.layers.inet import IP, TCP
+
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.network.model import Network
+from hopsight.lab.scenario import Scenario, parse_event
+from hopsight.lab.sim.agenda import Agenda
+from hopsight.lab.sim.ports import Ports
+from hopsight.lab.sim.simulation import Simulation
+from hopsight.topology.load import build_fabric
+from hopsight.wire.trains import pack
+
+FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
+
+
+def test_a_fault_is_alerted_only_once_its_switch_s_maintenance_has_ended() -> None:
+    events = [
+        {"at": 0, "for": 8, "kind": "maintenance", "switch": "leaf-0-1"},
+        {"at": 1, "kind": "loss", "switch": "leaf-0-1", "rate": 0.02},
+    ]
+    record = Simulation(Scenario.model_validate({"duration": 18, "fabric": FABRIC, "events": events})).run()
+    assert {alert.switch for alert in record.firing} == {"leaf-0-1"} and record.firing[0].seen_at >= 8
+
+
+def test_the_system_is_given_the_topology_with_its_mistakes() -> None:
+    mistake = {"kind": "hosts_swapped", "name": "host-0-1-2", "other": "host-1-0-5"}
+    scenario = Scenario.model_validate({"duration": 1, "fabric": FABRIC, "topology_mistakes": [mistake]})
+    told = Simulation(scenario).site.fabric
+    assert told.names[told.nic_switch[told.nic_host.index("host-0-1-2")]] == "tor-1-0"
+
+
+def test_a_reply_is_stamped_with_the_time_at_which_it_came_however_late_it_is_read() -> None:
+    scenario = Scenario.model_validate({"duration": 1, "fabric": FABRIC})
+    topology, agenda = topology_of(scenario), Agenda(1.0)
+    network = Network(scenario, build_fabric(topology))
+    full = {"at": 0, "kind": "congestion", "switch": "tor-0-0", "direction": "down", "rate": 1e-12, "drop": 1e-12}
+    network.events.begin(0, parse_event(full, "test"), 0)
+    ports = Ports(agenda, network)
+    probes = [
+        bytes(IP(src=topology.probers["prober-0"], dst=topology.hosts[host][0]) / TCP() / bytes(8))
+        for host in ("host-0-0-0", "host-0-1-0")
+    ]
+    ports.send("prober-0", pack(probes))
+    agenda.run_until(1.5)
+    replies = ports.receive("prober-0")
+    assert replies and replies.trains["arrived_at"].tolist() == [1.0, 1.001]
