@@ -70,7 +70,7 @@ class Scan:
             content.write(self._read(self._segments[file]))
             return pa.BufferReader(content.getvalue())
         except Hole as hole:
-            self.holes[hole.first] = hole
+            self.holes[hole.first] = Hole(hole.first, hole.last, hole.cause)  # a traceback would keep the table open
         except Expired:
             pass
         pq.write_table(SCHEMA.empty_table(), content)
