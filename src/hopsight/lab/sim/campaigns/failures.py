@@ -44,7 +44,7 @@ def failures(random: Random) -> Draft:
 
 
 def _add_faults(draft: Draft, switch: str, failed: list[ProcessFailure]) -> None:
-    """One fault comes and goes, often beginning just as something fails. It is due unless the system is down."""
+    """One fault comes and goes, mostly beginning with a long failure. It is due unless the system is down."""
     random, at = draft.random, draft.random.uniform(0, 10)
     episodes = [Episode(0, e, e.at, e.ends_at(draft.duration), frozenset(), nodes=_may_strike(e)) for e in failed]
     downtime, fields = (
@@ -54,13 +54,15 @@ def _add_faults(draft: Draft, switch: str, failed: list[ProcessFailure]) -> None
     while due.at_host_ports(fault := draw_loss(draft, **fields)):
         pass
     while at < draft.duration - DUE_S:
-        start = random.choice([event.at for event in failed if at <= event.at < at + 15] or [at])
+        soon = [episode for episode in episodes if at <= episode.start < at + 30]
+        weights = [(episode.end - episode.start) ** 2 for episode in soon]
+        start = random.choices(soon, weights)[0].start if soon else at
         at = moment(random, start - 0.5, start + 1)
         lasts = min(random.choice([moment(random, 1, 8), moment(random, 12, 70)]), round(draft.duration - at, 2))
         expect = "alert" if downtime.deadline(at, DUE_S) <= at + lasts else "either"
         if lasts > 0:
             draft.add(fault.model_copy(update={"at": at, "lasts": lasts, "expect": expect}))
-        at += lasts + random.choice([moment(random, 5, 35), moment(random, 35, 90)])
+        at += lasts + random.choice([moment(random, 5, 30), moment(random, 45, 70)])
 
 
 def _may_strike(event: ProcessFailure) -> tuple[str, ...]:
@@ -105,7 +107,7 @@ def _one_of_each(random: Random, at: float) -> Wave:
 
 def _absence(random: Random, at: float) -> Wave:
     """One or two machines are away for up to minutes. Others fail as they go, and as they come back."""
-    lasts = log_uniform(random, 15, 150)
+    lasts = log_uniform(random, 20, 150)
     for process in dict.fromkeys([random.choice(["analyzer-0", _anyone(random)]), _anyone(random)]):
         yield _failure(random, process, at + random.uniform(1, 3), lasts)
     yield from _storm(random, at, 4)
@@ -114,7 +116,7 @@ def _absence(random: Random, at: float) -> Wave:
 
 def _outage(random: Random, at: float) -> Wave:
     """Every prober, every analyzer or the ledger's quorum is lost; or everything is killed."""
-    lasts, roles = log_uniform(random, 1, 120), random.sample(sorted(NAMES), random.choice([1, 1, 1, 2]))
+    lasts, roles = log_uniform(random, 3, 150), random.sample(sorted(NAMES), random.choice([1, 1, 1, 2]))
     if random.random() < 0.15:
         yield ProcessFailure(at=round(at, 2), lasts=lasts, kind="kill", process="all")
         return
@@ -123,4 +125,4 @@ def _outage(random: Random, at: float) -> Wave:
             yield _failure(random, process, at + random.uniform(0, 1), round(lasts + random.uniform(0, 2), 2))
 
 
-WAVES: list[Callable[[Random, float], Wave]] = [_storm, _storm, _one_of_each, _one_of_each, _absence, _outage]
+WAVES: list[Callable[[Random, float], Wave]] = [_storm, _storm, _one_of_each, _one_of_each, _absence, _outage, _outage]
