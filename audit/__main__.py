@@ -13,7 +13,7 @@ import yaml
 
 from audit import scenario
 from audit.api import Api
-from audit.checks import alerts, health, order, outcomes, reasons
+from audit.checks import alerts, health, notices, order, outcomes, reasons
 from audit.clients import HOPSIGHT, Clients
 from audit.record import Record
 
@@ -52,7 +52,7 @@ def wait_until_ready(drill: subprocess.Popen, folder: Path) -> list[str]:
 def report(record: Record) -> int:
     """How many checks failed."""
     failed = 0
-    for check in outcomes.CHECKS + alerts.CHECKS + order.CHECKS + health.CHECKS + reasons.CHECKS:
+    for check in outcomes.CHECKS + alerts.CHECKS + order.CHECKS + health.CHECKS + reasons.CHECKS + notices.CHECKS:
         findings, checking = [], check(record)
         try:
             while True:

@@ -84,13 +84,13 @@ class Clients:
             for event in page["events"]:
                 self._note(f"alerts/{reader}", event=event)
                 alert = event["switch"], event["seq"]
-                if event["state"] == "firing" and alert not in self._acknowledging:
+                if event["state"] in ("firing", "updated") and alert not in self._acknowledging:
                     self._acknowledging.add(alert)
                     for url in self._urls:
                         self._spawn(self._acknowledge, [url], *alert)
 
     def _acknowledge(self, api: Api, switch: str, seq: int) -> None:
-        """Races the same request at the other node, and the drill runner's."""
+        """Races the same request at the other node, and the drill runner's. After an update it is mostly a repeat."""
         answer = api.insist("POST", f"/alerts/{switch}/ack", {"by": f"audit at {api.urls[0]}", "seq": seq})
         self._note("acks", switch=switch, seq=seq, code=answer.status_code, event=answer.json())
         answer = api.insist("POST", f"/alerts/{switch}/ack", {"by": "audit", "seq": seq + 1000})

@@ -2,6 +2,7 @@
 
 import json
 from collections import defaultdict
+from fnmatch import fnmatch
 from functools import cached_property
 from pathlib import Path
 
@@ -11,6 +12,9 @@ import pyarrow.parquet as pq
 import yaml
 
 LIMIT_S = 10
+AFTERMATH_S = 20  # for this long after its end, something may still be news
+PROMISED_LOSS, QUIET_LOSS = 0.001, 0.0002  # from the one up a fault pages; up to the other, nothing does
+CLAIMS = ("firing", "updated")
 SWITCH_FAULTS = ("loss", "blackhole", "corruption", "switch_down")
 
 Columns = dict[str, np.ndarray]
@@ -34,10 +38,14 @@ def not_healthy(coverage: dict) -> set[str]:
     return {*coverage["faulty"], *coverage["unobserved"], *coverage["partial"]}
 
 
+def rack_of(host: str) -> str:
+    return host.replace("host", "tor").rpartition("-")[0]
+
+
 def switches_of(event: dict) -> str:
     """A glob for the switches that it befalls, or for the ToRs of its hosts."""
     if "host" in event:
-        return event["host"].replace("host", "tor").rpartition("-")[0]
+        return rack_of(event["host"])
     return event.get("switch") or event.get("rack", "")
 
 
@@ -78,8 +86,36 @@ class Record:
     def firings(self) -> list[dict]:
         return [event for event in self.log if event["state"] == "firing"]
 
+    @cached_property
+    def claims(self) -> list[dict]:
+        """The events that say what is wrong."""
+        return [event for event in self.log if event["state"] in CLAIMS]
+
+    @cached_property
+    def history(self) -> dict[str, list[dict]]:
+        """Each switch's events, less the acknowledgements."""
+        found = defaultdict(list)
+        for event in self.log:
+            if event["state"] != "acknowledged":
+                found[event["switch"]].append(event)
+        return found
+
+    def open_alert(self, switch: str, at: float) -> dict | None:
+        """What the switch's alert said at that moment, if one was open."""
+        last = next((event for event in reversed(self.history[switch]) if event["seen_at"] <= at), None)
+        return last if last and last["state"] in CLAIMS else None
+
+    @cached_property
+    def racks_with_hosts_off(self) -> set[str]:
+        dropped = np.isin(self.wire["event"], [event["index"] for event in self.events_of("host_off")])
+        return set(self.wire["switch"][dropped])
+
+    def disturbed(self, switch: str, events: list[dict]) -> bool:
+        """Whether one of the events befell it. What befalls every rack all day excuses none."""
+        return any(fnmatch(switch, glob) for glob in map(switches_of, events) if glob not in ("*", "tor-*"))
+
     def clock_starts(self, at, limit_s: float = LIMIT_S):
-        """A deadline starts afresh once everything has been down; one failed node excuses nothing."""
+        """A deadline starts afresh once everything has been down; fewer failed nodes excuse nothing."""
         interrupted = (at + limit_s > self.outage["started_at"]) & (at < self.outage["ended_at"])
         return np.where(interrupted, self.outage["ended_at"], at)
 

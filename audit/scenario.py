@@ -1,14 +1,19 @@
-"""Draws the drill: a tenth of Larkfield with every kind of fault, distraction and process failure."""
+"""Draws the drill: a tenth of Larkfield with every kind of fault, routine work and process failure."""
 
 from random import Random
 
 PODS, TORS, LEAVES, SPINES, BORDERS, HOSTS = 20, 50, 8, 4, 8, 20
-FAULT_PODS = 16  # the pods above these are kept for the surge and the mirrors' trouble
+FAULT_PODS = 15  # the pods above these are kept for routine work, the surge and the mirrors' trouble
+FAULT_S = 22  # 10 s for the alert, and 10 more for it to narrow
 DURATION_S, KILL_ALL_AT_S, KILL_ALL_FOR_S = 150, 124, 3
 LAST_ONSET_S = 104  # so that a fault's 10 s are over before everything is killed
 SAMPLE = 211
 MAINTAINED, MAINTENANCE_ENDS_S = "tor-17-7", 30
 UNMIRRORED = ["leaf-19-5", "tor-19-11"]
+SWAPPED = ("host-15-30-2", "host-15-31-7")
+MAY_FAIL_TOGETHER = {"prober": 1, "analyzer": 2, "api": 1}  # as many as leave one of each role
+MACHINES = {"prober": 2, "analyzer": 3, "api": 2}
+CROWDED_TURNS = (3, 7, 11, 12)
 STORE_FAILURES = [
     {"kind": "kill", "process": "store-leader", "disk": "empty"},
     {"kind": "kill", "process": "store-leader", "disk": "old"},
@@ -21,7 +26,7 @@ STORE_FAILURES = [
 def draw(seed: int) -> dict:
     chance = Random(seed)
     faults = [fault | {"expect": "either"} if looks_like_hosts(fault) else fault for fault in _faults(chance)]
-    events = faults + _distractions(chance) + _failures(chance)
+    events = faults + _distractions(chance) + _routine(chance) + _failures(chance)
     return {
         "name": "audit",
         "seed": seed,
@@ -36,8 +41,10 @@ def draw(seed: int) -> dict:
             "spine_chips": 4,
             "unmirrored": UNMIRRORED,
         },
+        "classes": ["default", "storage"],
+        "topology_mistakes": [{"kind": "hosts_swapped", "name": SWAPPED[0], "other": SWAPPED[1]}],
         "noise": {
-            "loss": 0.000002,
+            "loss": [0.0000002, 0.00002],
             "mirror_loss": 0.01,
             "mirror_delay_ms": [5, 800],
             "mirror_duplicate": 0.001,
@@ -77,6 +84,7 @@ def _faults(chance: Random) -> list[dict]:
 
     tors, leaves = names("tor", FAULT_PODS, TORS), names("leaf", FAULT_PODS, LEAVES)
     spines, link = names("spine", LEAVES, SPINES), leaves.pop()
+    worsening = _decidable(quiet(tors.pop()))
     faults = [quiet(tors.pop()) for _ in range(26)] + [quiet(leaves.pop()) for _ in range(6)]
     faults += [
         quiet(spines.pop()),
@@ -86,6 +94,11 @@ def _faults(chance: Random) -> list[dict]:
         quiet(link) | {"rate": 0.03, "direction": "any", "peer": f"spine-{link.split('-')[2]}-0"},
         quiet(tors.pop()) | {"rate": 0.2, "direction": "down", "min_bytes": 1100},
         quiet(tors.pop()) | {"rate": 0.02, "every": 7, "active": 3, "for": 24},
+        *(quiet(tors.pop()) | {"queue": queue} for queue in ("default", "storage")),
+        quiet(leaves.pop()) | {"queue": "storage"},
+        quiet(tors.pop()) | {"direction": "down", "per_bytes": 1500},
+        quiet(leaves.pop()) | {"direction": "up", "per_bytes": 1500},
+        quiet(tors.pop()) | {"rate": 0.01, "burst_ms": 2},
         {"kind": "blackhole", "switch": leaves.pop(), "rate": 0.01},
         {"kind": "blackhole", "switch": tors.pop(), "rate": 0.05, "direction": "up", "eats_mirror": True},
         {"kind": "corruption", "switch": tors.pop(), "rate": 0.03},
@@ -93,7 +106,9 @@ def _faults(chance: Random) -> list[dict]:
         {"kind": "switch_down", "switch": tors.pop()},
         {"kind": "switch_down", "switch": leaves.pop()},
     ]
-    return [{"at": round(chance.uniform(3, LAST_ONSET_S), 1), "for": 14} | fault for fault in faults] + [
+    return [{"at": round(chance.uniform(3, LAST_ONSET_S), 1), "for": FAULT_S} | fault for fault in faults] + [
+        worsening | {"at": 20, "for": 47},
+        worsening | {"at": 45, "for": FAULT_S, "rate": 0.3},
         quiet(tors.pop()) | {"at": KILL_ALL_AT_S - 14, "for": 35},
         quiet(tors.pop()) | {"at": KILL_ALL_AT_S + 1, "for": 23},
         _decidable(quiet(MAINTAINED)) | {"at": 12, "for": 35, "rate": 0.005, "expect": "either"},
@@ -121,15 +136,50 @@ def _distractions(chance: Random) -> list[dict]:
     return [*events, {"at": 62, "for": 35, "kind": "mirror_off", "switch": "leaf-18-2"}]
 
 
+def _routine(chance: Random) -> list[dict]:
+    """What sound gear does. The faults have to be found amid what lasts all day."""
+    all_day: list[dict] = [
+        {"kind": "host_off", "rack": "tor-*", "share": 0.01},
+        {"kind": "congestion", "switch": "tor-*", "direction": "down", "rate": 0.000012},
+        {"kind": "mirror_limit", "switch": "tor-*", "per_second": 20000, "burst": 500},
+        {"kind": "rebalance", "switch": "tor-[01]-*"},
+        {"kind": "rebalance", "switch": "leaf-[01]-*"},
+        {"kind": "host_policer", "rack": "tor-2-*", "per_second": 500, "burst": 100},
+        {"kind": "decap_limit", "switch": "tor-3-*", "per_second": 6000, "burst": 600},
+        {"kind": "decap_limit", "switch": "tor-15-8", "per_second": 0},
+        {"kind": "link_down", "switch": "tor-15-1", "peer": "leaf-15-0"},
+    ]
+    anytime: list[dict] = [
+        {"kind": "link_down", "switch": "leaf-15-1", "peer": f"spine-1-{chance.randrange(SPINES)}"},
+        {"kind": "switch_off", "switch": "leaf-15-3"},
+        {"kind": "maintenance", "switch": "leaf-15-5"},
+        {"kind": "host_off", "rack": "tor-15-9"},
+        {"kind": "congestion", "switch": "tor-15-10", "direction": "down", "rate": 0.01, "expect": "alert"},
+        {"kind": "congestion", "switch": "tor-15-11", "direction": "down", "rate": 0.002, "share": 0.2},
+    ]
+    bad_nic = {"prober": f"prober-{chance.randrange(2)}", "direction": chance.choice(["down", "up"]), "rate": 0.002}
+    return [
+        *({"at": 0} | event for event in all_day),
+        *({"at": round(chance.uniform(3, 80), 1), "for": 25} | event for event in anytime),
+        {"at": round(chance.uniform(3, 80), 1), "for": 20, "kind": "prober_loss"} | bad_nic,
+    ]
+
+
 def _failures(chance: Random) -> list[dict]:
-    """One node at a time, with a store's failure at every third turn, so that it has time to rejoin."""
+    """A store fails at every third turn, so that it has time to rejoin. At some turns, four or five nodes fail."""
     others = [
         {"kind": kind, "process": f"{role}-{chance.randrange(count)}"}
-        for role, count in (("prober", 2), ("analyzer", 3), ("api", 2))
+        for role, count in MACHINES.items()
         for kind in ("kill", "pause", "cut")
     ]
     stores = chance.sample(STORE_FAILURES, len(STORE_FAILURES))
     chance.shuffle(others)
     turns = [(others if turn % 3 else stores).pop() for turn in range(len(stores) + len(others))]
     events = [{"at": 6 + 8 * turn, "for": 6} | failure for turn, failure in enumerate(turns)]
+    for turn in CROWDED_TURNS:
+        for role, most in MAY_FAIL_TOGETHER.items():
+            sound = [name for n in range(MACHINES[role]) if (name := f"{role}-{n}") != turns[turn]["process"]]
+            for name in chance.sample(sound, most - (MACHINES[role] - len(sound))):
+                kind = chance.choice(["kill", "pause", "cut"])
+                events.append({"at": events[turn]["at"], "for": 6, "kind": kind, "process": name})
     return [*events, {"at": KILL_ALL_AT_S, "for": KILL_ALL_FOR_S, "kind": "kill", "process": "all"}]

@@ -1,22 +1,36 @@
 """Promises 2 to 4: an alert for every fault, in time and with true evidence, and none for anything else."""
 
+from fnmatch import fnmatch
+
 import numpy as np
 
 from audit.checks import Findings
-from audit.record import LIMIT_S, Record, find
+from audit.record import AFTERMATH_S, LIMIT_S, PROMISED_LOSS, QUIET_LOSS, Record, find
 from audit.scenario import MAINTAINED, UNMIRRORED
 
-RESOLVE_S = 60
+RESOLVE_S, RATE_FACTOR = 60, 4
 OUTSIDE = 0.2  # of some 37 true 95% intervals, more would miss in about 1 run of 2,000
 
 
 def no_alert_is_false(record: Record) -> Findings:
-    for alert in record.firings:
-        if not _fault_of(record, alert):
-            yield f"{alert['switch']} had no fault at {record.when(alert['seen_at'])}"
+    for alert in record.claims:
+        where = f"{alert['switch']} at {record.when(alert['seen_at'])}"
+        if not (fault := _fault_of(record, alert)):
+            yield f"{alert['kind']} is not true of {where}"
+        elif _is_news(record, alert) and alert["seen_at"] > record.clock_starts(fault["ended_at"]) + AFTERMATH_S:
+            yield f"stale news of {where}"
     hosts, mirrors = ("host_stall", "host_down"), ("mirror_loss", "mirror_delay", "mirror_off", "garbage")
     beside = f"{len(record.events_of(*hosts))} host and {len(record.events_of(*mirrors))} mirror or garbage events"
-    return f"{len(record.firings)} alerts, beside {beside}"
+    return f"{len(record.firings)} alerts and {len(record.claims) - len(record.firings)} updates, beside {beside}"
+
+
+def only_a_fault_worth_it_pages(record: Record) -> Findings:
+    pages = [alert for alert in record.claims if alert["severity"] == "critical"]
+    for alert in pages:
+        fault = _fault_of(record, alert)
+        if not fault or fault["kind"] == "congestion" or fault.get("rate", 1) <= QUIET_LOSS:
+            yield f"{alert['kind']} on {alert['switch']} is critical at {record.when(alert['seen_at'])}"
+    return f"{len(pages)} critical events of {len(record.claims)}"
 
 
 def no_alert_names_an_unmirrored_switch(record: Record) -> Findings:
@@ -27,7 +41,7 @@ def no_alert_names_an_unmirrored_switch(record: Record) -> Findings:
         if off["switch"] == fault["switch"]
         and off["started_at"] <= fault["started_at"] <= fault["ended_at"] <= off["ended_at"]
     }
-    for alert in record.firings:
+    for alert in record.claims:
         if alert["switch"] in dark:
             yield f"{alert['switch']} was named at {record.when(alert['seen_at'])}"
     return f"{len(dark)} faulty switches without a mirror"
@@ -35,8 +49,9 @@ def no_alert_names_an_unmirrored_switch(record: Record) -> Findings:
 
 def evidence_is_true(record: Record) -> Findings:
     wire, listed, true = record.wire, 0, 0
-    for alert in record.firings:
-        culprit, evidence = (_fault_of(record, alert) or alert)["switch"], alert["evidence"]
+    for alert in record.claims:
+        cause, evidence = _fault_of(record, alert) or alert, alert["evidence"]
+        culprit = alert["switch"] if cause["kind"] == "congestion" else cause["switch"]
         rows, found = find(wire["probe_id"], np.array([int(item["probe_id"]) for item in evidence], dtype=np.int64))
         borne_out = {
             item["probe_id"]
@@ -54,27 +69,34 @@ def evidence_is_true(record: Record) -> Findings:
 
 
 def alerts_describe_their_fault(record: Record) -> Findings:
-    for alert in record.firings:
-        if fault := _fault_of(record, alert):
-            where = f"{alert['switch']} at {record.when(alert['seen_at'])}"
-            if alert["kind"] != fault["kind"].removeprefix("switch_"):
-                yield f"{fault['kind']} is called {alert['kind']} on {where}"
+    settled = _settled(record)
+    for fault, alert in settled:
+        where = f"{alert['switch']} at {record.when(alert['seen_at'])}"
+        if alert["kind"] != fault["kind"].removeprefix("switch_"):
+            yield f"{fault['kind']} is called {alert['kind']} on {where}"
+        if "peer" in fault:
+            if {alert["switch"], alert["peer"]} != {fault["switch"], fault["peer"]} or not alert["interface"]:
+                yield f"the link to {fault['peer']} and its interface are not named on {where}"
+        else:
             for part in ("chip", "peer"):
-                if alert["switch"] == fault["switch"] and alert[part] not in (None, fault.get(part)):
+                if alert[part] not in (None, fault.get(part)):
                     yield f"{part} {alert[part]} is blamed, not {fault.get(part)}, on {where}"
-            way = fault.get("direction", "any")
-            fitting = ("any", "up", "down") if way == "any" else ("any", way)  # `across` says that both were spared
-            if (way == "any" or alert["switch"] == fault["switch"]) and alert["direction"] not in fitting:
-                yield f"loss on the way {way} is called {alert['direction']} on {where}"
-    return f"kind, direction, chip and link of {len(record.firings)} alerts"
+        way = fault.get("direction", "any")
+        fitting = ("any", "up", "down") if way == "any" else ("any", way)  # `across` says that both were spared
+        if (way == "any" or alert["switch"] == fault["switch"]) and alert["direction"] not in fitting:
+            yield f"loss on the way {way} is called {alert['direction']} on {where}"
+        if alert["traffic_class"] not in (None, fault.get("queue")):
+            yield f"the loss is said to be in {alert['traffic_class']} alone on {where}"
+        if _is_steady(fault) and not 1 / RATE_FACTOR <= alert["loss"]["estimate"] / fault["rate"] <= RATE_FACTOR:
+            yield f"loss of {fault['rate']} is given as {alert['loss']['estimate']:.2g} on {where}"
+    return f"kind, direction, class, rate, chip and link of {len(settled)} alerts"
 
 
 def the_interval_holds_the_true_loss(record: Record) -> Findings:
-    """Random loss only: a black hole's figure is that of the flows that were pursued."""
     inside = [
         alert["loss"]["low"] <= fault["rate"] <= alert["loss"]["high"]
-        for fault in record.events_of("loss")
-        for alert in _alerts_of(record, fault)
+        for fault, alert in _settled(record)
+        if _is_steady(fault)
     ]
     figures = f"{sum(inside)} of {len(inside)} intervals"
     if np.mean(inside) < 1 - OUTSIDE:
@@ -83,10 +105,13 @@ def the_interval_holds_the_true_loss(record: Record) -> Findings:
 
 
 def every_fault_is_alerted_in_time(record: Record) -> Findings:
+    """As `critical` from the promised loss up. Congestion is due only where the scenario says so."""
     waits_s = []
-    for fault in record.faults:
-        if fault.get("expect", "alert") == "alert":
-            seen_at = min((alert["seen_at"] for alert in _alerts_of(record, fault)), default=np.inf)
+    for fault in record.faults + record.events_of("congestion"):
+        if fault.get("expect", "either" if fault["kind"] == "congestion" else "alert") == "alert":
+            must_page = fault["kind"] != "congestion" and fault.get("rate", 1) >= PROMISED_LOSS
+            told = [alert for alert in _claims_of(record, fault) if alert["severity"] == "critical" or not must_page]
+            seen_at = min((alert["seen_at"] for alert in told), default=np.inf)
             waits_s.append(seen_at - float(record.clock_starts(fault["started_at"])))
             if waits_s[-1] > LIMIT_S:
                 yield f"{waits_s[-1]:.1f} s for {fault['switch']}, from {record.when(fault['started_at'])}"
@@ -97,7 +122,7 @@ def a_fault_is_one_alert_that_resolves_after_it(record: Record) -> Findings:
     resolved_at = {event["switch"]: event["seen_at"] for event in record.log if event["state"] == "resolved"}
     waits_s = []
     for fault in record.faults:
-        alerts = _alerts_of(record, fault)
+        alerts = [alert for alert in _claims_of(record, fault) if alert["state"] == "firing"]
         if len(alerts) > 1:
             yield f"{len(alerts)} alerts for the fault on {fault['switch']}"
         for alert in alerts:
@@ -120,19 +145,51 @@ def maintenance_holds_an_alert_back(record: Record) -> Findings:
 
 
 def _fault_of(record: Record, alert: dict) -> dict | None:
-    """A faulty link that it names from the far end, or else a fault of its own switch."""
-    current = [fault for fault in record.faults if fault["started_at"] < alert["seen_at"] < fault["ended_at"] + LIMIT_S]
-    far_end = [fault for fault in current if (alert["switch"], alert["peer"]) == (fault.get("peer"), fault["switch"])]
-    own = [fault for fault in current if alert["switch"] == fault["switch"]]
-    return next(iter(far_end + own), None)
+    """The latest that it fits: congestion if it says so, a faulty link that it names from the far end, or else a
+    fault of its own switch."""
+    if alert["kind"] == "congestion":
+        heavy = (event for event in record.events_of("congestion") if event["rate"] > QUIET_LOSS)
+        fitting = [event for event in heavy if fnmatch(alert["switch"], event["switch"])]
+    else:
+        link = alert["switch"], alert["peer"]
+        fitting = [fault for fault in record.faults if link == (fault.get("peer"), fault["switch"])]
+        fitting = fitting or [fault for fault in record.faults if alert["switch"] == fault["switch"]]
+    begun = [event for event in fitting if event["started_at"] < alert["seen_at"]]
+    return max(begun, key=lambda event: event["started_at"], default=None)
 
 
-def _alerts_of(record: Record, fault: dict) -> list[dict]:
-    return [alert for alert in record.firings if _fault_of(record, alert) is fault]
+def _claims_of(record: Record, fault: dict) -> list[dict]:
+    ends = fault["switch"], fault.get("peer")
+    return [alert for alert in record.claims if alert["switch"] in ends and _fault_of(record, alert) is fault]
+
+
+def _is_news(record: Record, alert: dict) -> bool:
+    """Whether it fires, begins to page, or names another part."""
+    if alert["state"] == "firing":
+        return True
+    before = [event for event in record.history[alert["switch"]] if event["seq"] < alert["seq"]][-1]
+    rose = (before["severity"], alert["severity"]) == ("warning", "critical")
+    return rose or any(alert[part] != before[part] for part in ("kind", "peer", "chip"))
+
+
+def _settled(record: Record) -> list[tuple[dict, dict]]:
+    """Each fault with what its alert said 10 s after first naming it, if the fault lasted that long."""
+    found = []
+    for fault in record.faults:
+        if claims := _claims_of(record, fault):
+            at = record.clock_starts(claims[0]["seen_at"]) + LIMIT_S
+            found += [(fault, [alert for alert in claims if alert["seen_at"] <= at][-1])] * int(at < fault["ended_at"])
+    return found
+
+
+def _is_steady(fault: dict) -> bool:
+    """Only then is there one rate for an alert to give."""
+    return fault["kind"] == "loss" and not fault.keys() & {"chip", "every", "min_bytes", "per_bytes", "burst_ms"}
 
 
 CHECKS = [
     no_alert_is_false,
+    only_a_fault_worth_it_pages,
     no_alert_names_an_unmirrored_switch,
     evidence_is_true,
     alerts_describe_their_fault,

@@ -1,7 +1,6 @@
 """The second half of promise 4, and what hopsight says of itself in its status, metrics and refusals."""
 
 import json
-from fnmatch import fnmatch
 
 import numpy as np
 from prometheus_client.parser import text_string_to_metric_families
@@ -18,8 +17,9 @@ def the_unwatched_is_never_healthy(record: Record) -> Findings:
     at = {row["step"]: row["seen_at"] for row in record.answers["maintenance"]}
     spans = [(switch, "has no mirror", 0, np.inf) for switch in UNMIRRORED]
     spans.append((MAINTAINED, "is in maintenance", at["began"] + FRESH_S, at["ending"]))
-    for event in record.events_of("mirror_off") + record.faults:
-        onset = at["ended"] if event["switch"] == MAINTAINED else event["started_at"]
+    racks_off = [event for event in record.events_of("host_off") if "share" not in event]
+    for event in record.events_of("mirror_off", "switch_off", "maintenance") + racks_off + record.faults:
+        onset = at["ended"] if switches_of(event) == MAINTAINED else event["started_at"]
         spans.append((_kept_under(record, event), f"has {event['kind']}", onset + LIMIT_S, event["ended_at"]))
     readings = record.answers["coverage"]
     for switch, why, start, end in spans:
@@ -41,9 +41,8 @@ def loss_that_looks_like_the_hosts_gets_a_notice(record: Record) -> Findings:
         if not kinds & ({"last_hop_loss", "unobserved_loss"} if fault["switch"] in UNMIRRORED else {"last_hop_loss"}):
             yield f"none for {fault['kind']} on {fault['switch']}, from {record.when(fault['started_at'])}"
     notices = {(n["kind"], n["switch"]) for row in record.answers["coverage"] for n in row["body"]["notices"]}
-    troubled = [switches_of(event) for event in record.events]
     for kind, switch in sorted(notices):  # or a notice for every rack would pass
-        if kind == "last_hop_loss" and not any(fnmatch(switch, glob) for glob in troubled):
+        if kind == "last_hop_loss" and not record.disturbed(switch, record.events):
             yield f"{switch} got that notice, and nothing disturbed it"
     return f"{len(faults)} such faults"
 
@@ -64,10 +63,10 @@ def coverage_adds_up(record: Record) -> Findings:
 
 
 def an_open_alert_shows_as_faulty(record: Record) -> Findings:
-    resolved_at = {event["switch"]: event["seen_at"] for event in record.log if event["state"] == "resolved"}
+    alerted = {alert["switch"] for alert in record.firings}
     for row in record.answers["coverage"]:
-        known = {alert["switch"] for alert in record.firings if alert["seen_at"] + FRESH_S < row["asked_at"]}
-        still_open = {switch for switch in known if row["seen_at"] + FRESH_S < resolved_at.get(switch, np.inf)}
+        moments = row["asked_at"] - FRESH_S, row["seen_at"], row["seen_at"] + FRESH_S
+        still_open = {switch for switch in alerted if all(record.open_alert(switch, at) for at in moments)}
         missing = still_open - set(row["body"]["faulty"])
         if missing and not row["body"]["blind"] and row["seen_at"] < record.run["ended_at"]:
             yield f"{row['node']} leaves out {sorted(missing)} at {record.when(row['seen_at'])}"
@@ -118,9 +117,9 @@ def the_api_answers_as_described(record: Record) -> Findings:
 
 def _kept_under(record: Record, event: dict) -> str:
     """A link's alert may be kept under its other end. Then that is the end that must not be healthy."""
-    link = event.get("peer"), event["switch"]
-    during = [alert for alert in record.firings if event["started_at"] < alert["seen_at"] < event["ended_at"]]
-    return event["peer"] if any((alert["switch"], alert["peer"]) == link for alert in during) else event["switch"]
+    link = event.get("peer"), switches_of(event)
+    during = [alert for alert in record.claims if event["started_at"] < alert["seen_at"] < event["ended_at"]]
+    return event["peer"] if any((alert["switch"], alert["peer"]) == link for alert in during) else link[1]
 
 
 CHECKS = [

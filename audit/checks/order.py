@@ -5,7 +5,12 @@ from collections import defaultdict
 from audit.checks import Findings
 from audit.record import Record
 
-MAY_FOLLOW = {"resolved": {"firing"}, "firing": {"acknowledged", "resolved"}, "acknowledged": {"resolved"}}
+MAY_FOLLOW = {
+    "resolved": {"firing"},
+    "firing": {"updated", "acknowledged", "resolved"},
+    "updated": {"updated", "acknowledged", "resolved"},
+    "acknowledged": {"updated", "resolved"},
+}
 
 
 def alerts_are_ordered_per_switch(record: Record) -> Findings:
@@ -40,9 +45,11 @@ def an_acknowledgement_is_made_once_and_kept(record: Record) -> Findings:
     answers = defaultdict(list)
     for row in record.answers["acks"]:
         answers[row["switch"], row["seq"]].append(row["event"])
+        if row["code"] == 409 and _was_overtaken(record, row):
+            continue
         if row["code"] != 200 or row["event"]["state"] != "acknowledged":
             yield f"{row['switch']}: {row['code']} at {record.when(row['seen_at'])}"
-        elif kept.get((row["switch"], row["seq"] + 1)) != row["event"]:
+        elif kept.get((row["switch"], row["event"]["seq"])) != row["event"]:
             yield f"{row['switch']}: the event confirmed at {record.when(row['seen_at'])} is lost or changed"
     won = sum(events[0].get("by", "").startswith("audit at") for events in answers.values())
     return f"{len(record.answers['acks'])} racing requests for {len(answers)} alerts; the audit's came first in {won}"
@@ -53,7 +60,7 @@ def the_feed_continues_the_open_alerts(record: Record) -> Findings:
     for event in record.log:
         key = event["switch"], event["seq"]
         open_before[key] = events
-        if event["state"] != "acknowledged":  # a new firing takes the place of the last
+        if event["state"] in ("firing", "resolved"):  # a new firing takes the place of the last
             events = {old for old in events if old[0] != key[0]}
         if event["state"] != "resolved":
             events = events | {key}
@@ -65,13 +72,25 @@ def the_feed_continues_the_open_alerts(record: Record) -> Findings:
 
 
 def the_open_alerts_come_worst_first(record: Record) -> Findings:
-    events = {(event["switch"], event["seq"]): event for event in record.firings}
+    events = {(event["switch"], event["seq"]): event for event in record.claims}
     for row in record.answers["listings"]:
         latest = {key[0]: events[key] for key in map(tuple, row["listed"]) if key in events}
-        losses = [1 if event["kind"] == "down" else event["loss"]["estimate"] for event in latest.values()]
-        if losses != sorted(losses, reverse=True):
-            yield f"a lesser loss comes before a greater at {record.when(row['seen_at'])}"
+        ranks = [
+            (event["severity"] == "critical", 1 if event["kind"] == "down" else event["loss"]["estimate"])
+            for event in latest.values()
+        ]
+        if ranks != sorted(ranks, reverse=True):
+            yield f"a lesser alert comes before a greater at {record.when(row['seen_at'])}"
     return f"{len(record.answers['listings'])} lists"
+
+
+def _was_overtaken(record: Record, ack: dict) -> bool:
+    """Whether the alert had by then ended or begun to page, so that the acknowledgement was rightly refused."""
+    history = record.history[ack["switch"]]
+    seen = next(event for event in history if event["seq"] == ack["seq"])
+    later = [event for event in history if event["seq"] > ack["seq"] and event["at"] < ack["seen_at"]]
+    rose = any((seen["severity"], event["severity"]) == ("warning", "critical") for event in later)
+    return rose or any(event["state"] != "updated" for event in later)
 
 
 CHECKS = [

@@ -52,7 +52,7 @@ def outcomes_come_in_time(record: Record) -> Findings:
 def outcomes_are_true(record: Record) -> Findings:
     wire, told = record.wire, _outcomes_of(record, record.wire["probe_id"])
     clear, figures = wire["marked"] & ~_either_could_be_true(record), []
-    by_switch = np.isin(wire["fate"], ["switch_dropped", "corrupted_dropped"])
+    by_switch = np.isin(wire["fate"], ["switch_dropped", "corrupted_dropped", "prober_dropped"])
     by_host = np.isin(wire["fate"], ["late", "host_dropped"])
     for what, rows, untrue, most in (
         ("dropped called answered", by_switch | (wire["fate"] == "host_dropped"), ["answered"], 0.0),
@@ -113,7 +113,7 @@ def lookups_agree_with_the_feed(record: Record) -> Findings:
 
 
 def _either_could_be_true(record: Record) -> np.ndarray:
-    """A ToR ate the reply with its copy, or a switch dropped one that a surge had already made late."""
+    """The host was off, a ToR ate the reply with its copy, or a switch dropped one that a surge had already made late."""
     wire = record.wire
     eating = [fault["index"] for fault in record.faults if fault.get("eats_mirror") and "tor" in fault["switch"]]
     either = np.isin(wire["event"], eating)
@@ -122,7 +122,8 @@ def _either_could_be_true(record: Record) -> np.ndarray:
         stalled = [number for number, rack in enumerate(racks) if fnmatch(rack, surge.get("rack", ""))]
         during = (surge["started_at"] <= wire["sent_at"]) & (wire["sent_at"] <= surge["ended_at"])
         either |= during & np.isin(wire["nic"] // HOSTS, stalled)
-    return either & (wire["leg"] == "reply")
+    host_off = np.isin(wire["event"], [event["index"] for event in record.events_of("host_off")])
+    return host_off | (either & (wire["leg"] == "reply"))
 
 
 def _outcomes_of(record: Record, ids: np.ndarray) -> np.ndarray:

@@ -4,16 +4,23 @@ from fnmatch import fnmatch
 from math import inf
 
 from audit.checks import Findings
-from audit.record import LIMIT_S, Record, not_healthy, switches_of
+from audit.record import LIMIT_S, PROMISED_LOSS, Record, not_healthy
 from audit.scenario import UNMIRRORED
 
-PROMISED_LOSS = 0.001
 EARNED_S = 3, 9  # "partial for 3 to 9 s after a start or a gap"
 REASONS = {
     "healthy": {"watched"},
     "faulty": {"alert_open"},
-    "partial": {"too_few_probes", "mirror_lossy", "hosts_not_answering", "last_hop_loss", "loss_not_located"},
-    "unobserved": {"no_mirror_session", "mirror_silent", "not_probed", "maintenance", "blind"},
+    "partial": {
+        "too_few_probes",
+        "mirror_lossy",
+        "hosts_not_answering",
+        "last_hop_loss",
+        "loss_not_located",
+        "congested",
+        "masked",
+    },
+    "unobserved": {"no_mirror_session", "mirror_silent", "not_probed", "maintenance", "out_of_service", "blind"},
 }
 
 
@@ -65,12 +72,11 @@ def health_is_earned_after_a_gap(record: Record) -> Findings:
 
 def only_a_rack_in_trouble_is_called_silent(record: Record) -> Findings:
     """A dead ToR's own rack is silent indeed. Those under a dead leaf are not."""
-    troubles = record.events_of("host_stall", "host_down", "switch_down")
-    troubled = [switches_of(event) for event in troubles]
+    troubles = record.events_of("host_stall", "host_down", "host_off", "host_policer", "switch_down")
     notices = [notice for row in record.answers["coverage"] for notice in row["body"]["notices"]]
     silent = {notice["switch"] for notice in notices if notice["kind"] == "hosts_silent"}
     for rack in sorted(silent):
-        if not any(fnmatch(rack, glob) for glob in troubled):
+        if not record.disturbed(rack, troubles):
             yield f"{rack} got that notice, with its ToR up and nothing done to its hosts"
     return f"{len(silent)} racks got that notice"
 
