@@ -15,6 +15,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [false-alarms.md](false-alarms.md) | the thresholds, derived and checked |
 | [localizer-speed.md](localizer-speed.md) | keeping up with ten times the background loss |
 | [simulator.md](simulator.md) | thousands of faults in virtual time, beside the published rule |
+| [campaigns.md](campaigns.md) | random scenarios at the rates that are due, on a fabric with routine work |
 | [stalled-racks.md](stalled-racks.md) | loss behind stalled hosts: looking again, and what no probe can show |
 | [hidden-faults.md](hidden-faults.md) | faults beside a known one or a missing mirror: found, or at least not called healthy |
 | [quiet-beside-loud.md](quiet-beside-loud.md) | the slow tail: what takes a quiet fault's turn |

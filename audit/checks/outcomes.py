@@ -113,7 +113,7 @@ def lookups_agree_with_the_feed(record: Record) -> Findings:
 
 
 def _either_could_be_true(record: Record) -> np.ndarray:
-    """The host was off, a ToR ate the reply with its copy, or a switch dropped one that a surge had already made late."""
+    """The host was off, a ToR ate the reply with its copy, or a switch dropped one that was already late."""
     wire = record.wire
     eating = [fault["index"] for fault in record.faults if fault.get("eats_mirror") and "tor" in fault["switch"]]
     either = np.isin(wire["event"], eating)
