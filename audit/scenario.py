@@ -13,7 +13,7 @@ UNMIRRORED = ["leaf-19-5", "tor-19-11"]
 SWAPPED = ("host-15-30-2", "host-15-31-7")
 MAY_FAIL_TOGETHER = {"prober": 1, "analyzer": 2, "api": 1}  # as many as leave one of each role
 MACHINES = {"prober": 2, "analyzer": 3, "api": 2}
-CROWDED_TURNS = (3, 7, 11, 12)
+CROWDED_STORE_TURN = 9
 STORE_FAILURES = [
     {"kind": "kill", "process": "store-leader", "disk": "empty"},
     {"kind": "kill", "process": "store-leader", "disk": "old"},
@@ -166,7 +166,7 @@ def _routine(chance: Random) -> list[dict]:
 
 
 def _failures(chance: Random) -> list[dict]:
-    """A store fails at every third turn, so that it has time to rejoin. At some turns, four or five nodes fail."""
+    """A store fails at every third turn, so that it has time to rejoin. At four turns, four or five nodes fail."""
     others = [
         {"kind": kind, "process": f"{role}-{chance.randrange(count)}"}
         for role, count in MACHINES.items()
@@ -176,7 +176,8 @@ def _failures(chance: Random) -> list[dict]:
     chance.shuffle(others)
     turns = [(others if turn % 3 else stores).pop() for turn in range(len(stores) + len(others))]
     events = [{"at": 6 + 8 * turn, "for": 6} | failure for turn, failure in enumerate(turns)]
-    for turn in CROWDED_TURNS:
+    prober_turns = [turn for turn, failure in enumerate(turns) if failure["process"].startswith("prober")]
+    for turn in (*prober_turns, CROWDED_STORE_TURN):
         for role, most in MAY_FAIL_TOGETHER.items():
             sound = [name for n in range(MACHINES[role]) if (name := f"{role}-{n}") != turns[turn]["process"]]
             for name in chance.sample(sound, most - (MACHINES[role] - len(sound))):

@@ -49,6 +49,7 @@ def no_alert_names_an_unmirrored_switch(record: Record) -> Findings:
 
 def evidence_is_true(record: Record) -> Findings:
     wire, listed, true = record.wire, 0, 0
+    harmless = {event["index"] for event in record.events_of("host_off", "link_down", "switch_off", "decap_limit")}
     for alert in record.claims:
         cause, evidence = _fault_of(record, alert) or alert, alert["evidence"]
         culprit = alert["switch"] if cause["kind"] == "congestion" else cause["switch"]
@@ -57,6 +58,7 @@ def evidence_is_true(record: Record) -> Findings:
             item["probe_id"]
             for item, row, sent in zip(evidence, rows, found, strict=True)
             if sent
+            and wire["event"][row] not in harmless
             and (wire["switch"][row], wire["leg"][row]) == (culprit, item["leg"])
             and culprit in (item["last_seen"], item["next"])
         }
