@@ -272,6 +272,8 @@ BREAKAGES: list[tuple[str, str, Callable[[Record], object]]] = [
     ("notices_true", "has no cause", lambda r: notify(r, "last_hop_loss", SOUND, 10)),
     ("notices_true", "has no cause", lambda r: notify(r, "host_moved", SOUND, 10)),
     ("notices_true", "has no cause", lambda r: notify(r, "blind", "", 10)),
+    ("no_stale_alerts", "after its fault ended", lambda r: change(r.alerts, 0, seen_at=41)),
+    ("no_blind_all_clear", "resolves 13 s into", lambda r: change(r.alerts, 2, seen_at=18)),
     ("notices_in_time", "`host_moved` at", lambda r: r.scenario.topology_mistakes.append(SWAP)),
 ]
 
