@@ -14,6 +14,7 @@ from typing import Annotated, Any
 from anyio.to_thread import run_sync
 from fastapi import APIRouter, Depends, FastAPI, HTTPException, Path, Query, Request, Response
 from fastapi.responses import JSONResponse, PlainTextResponse
+from starlette.types import ASGIApp
 
 from hopsight.config import Config
 from hopsight.console import arrow, metrics
@@ -108,11 +109,14 @@ def create_app(node: ApiNode) -> FastAPI:
     )
     app.state.node = node
     app.include_router(router)
-    app.add_middleware(Followers, feed=node.alert_feed)
-    app.add_middleware(UnsentLimit)
-    if tokens_file := node.config.security.tokens_file:
-        app.add_middleware(Gate, roster=Roster(tokens_file))
     return app
+
+
+def served(app: FastAPI, node: ApiNode) -> ASGIApp:
+    """What stands in front of the routes. It is outside the framework, whose own layers a follower need not pay for."""
+    front = Followers(UnsentLimit(app), node.alert_feed)
+    tokens_file = node.config.security.tokens_file
+    return Gate(front, Roster(tokens_file)) if tokens_file else front
 
 
 @asynccontextmanager

@@ -10,7 +10,7 @@ from contextlib import ExitStack, closing
 import uvicorn
 
 from hopsight.config import Config, split_address
-from hopsight.console.api import ApiNode, create_app
+from hopsight.console.api import ApiNode, create_app, served
 from hopsight.console.notify.couriers import couriers_for
 from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.console.readers.protocol import BoundedProtocol
@@ -75,7 +75,7 @@ def run(config: Config, name: str) -> None:
         for courier in couriers:
             stack.callback(courier.stop)
             courier.start()
-        app = with_console(create_app(node))
+        app = served(with_console(create_app(node)), node)
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
         settings = uvicorn.Config(
             app,
