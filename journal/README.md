@@ -44,5 +44,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [lab-production.md](lab-production.md) | shut links, full queues and policers in the stand-in network, and what large probes cost |
 | [real-packets.md](real-packets.md), [topology-reload.md](topology-reload.md) | GRE, real interfaces and a Linux Clos; changing the topology |
 | [api.md](api.md), [console.md](console.md), [notifications.md](notifications.md) | what the engineer sees, and how it reaches them |
+| [many-readers.md](many-readers.md) | thousands of long polls and readers that never read, without delaying an alert |
+| [following-updates.md](following-updates.md) | severity and blindness in Alertmanager; acknowledgements; a webhook that rejects an event |
 | [audit.md](audit.md) | the promises checked from outside, and what that found |
 | [setup.md](setup.md) | two commands without root |

@@ -79,7 +79,7 @@ class Picture:
             coverage=STATES[self._states[number]],
             reason=reason.name,
             why=reason.sentence,
-            floor=1 if self.blind else float(f"{self._view.floors[number]:.3g}"),
+            floor=1 if self.blind or reason is Reason.alert_open else float(f"{self._view.floors[number]:.3g}"),
             stale=self.stale,
         )
 

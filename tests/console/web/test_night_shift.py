@@ -41,7 +41,7 @@ def test_inject_see_the_alert_open_its_evidence_acknowledge_and_lose_the_api(pag
 
     expect(page.locator(".ladder .boundary").first).to_contain_text("tor-1-3")
     expect(page.get_by_text("Busy or silent hosts")).to_be_visible()
-    expect(page.locator(".chart g.own:not(.first)").first).to_be_attached()
+    expect(page.locator(".chart g.own:not(.claim)").first).to_be_attached()
     page.locator("a[href^='#/probe/']").first.click()
     expect(page.get_by_text("network_timeout")).to_be_visible(timeout=PROMISE_S * 1000)
     page.go_back()

@@ -85,6 +85,7 @@ class Happening(BaseModel):
     state: str
     severity: Severity
     text: str
+    loss: Loss | None = Field(description="as a firing or an update gave it")
 
 
 class AlertView(BaseModel):
@@ -100,7 +101,6 @@ class AlertView(BaseModel):
     large_packets: bool
     congestion: str | None = Field(description="whether that was ruled out")
     loss: Loss | None = Field(description="as it last said")
-    first_loss: Loss | None
     curve: list[CurvePoint]
     ladders: list[Ladder]
     ruled_out: list[str]

@@ -18,7 +18,7 @@ from hopsight.console.web.schema import (
     SwitchView,
 )
 from hopsight.console.wording import describe_congestion, describe_event, describe_fault, describe_servers
-from hopsight.ledger.alert_state import Alert, AlertState
+from hopsight.ledger.alert_state import CLAIMS, Alert, AlertState
 from hopsight.records import AlertEvent, Evidence, Loss, Reason
 
 CLAIMED = {"kind", "direction", "chip", "peer", "interface", "traffic_class", "large_packets", "loss", "ruled_out"}
@@ -31,7 +31,7 @@ ANSWERS = {
     "network": "Very likely. The switch that it is plugged into has an open alert.",
     "maybe": "It may be. Some of its traffic crosses a switch that has an open alert.",
     "hosts": "No switch on its paths has an alert, but the servers in its rack are off, or are not answering promptly.",
-    "unknown": "hopsight cannot say. It has found no fault, but does not see all of this server's paths well.",
+    "unknown": "hopsight cannot say. It knows of no fault on this server's paths, but does not see them all well.",
     "clear": "No. Every switch above it is watched, and none has an alert.",
 }
 
@@ -64,7 +64,6 @@ class Views:
             **claim.model_dump(include=CLAIMED),
             peer_is_switch=claim.peer in self.atlas.fabric.number,
             congestion=describe_congestion(claim),
-            first_loss=fired.loss,
             curve=[
                 CurvePoint(
                     start=point.start,
@@ -75,10 +74,7 @@ class Views:
                 for point in curves.points(fired.switch, fired.seq)
             ],
             ladders=ladders_of(alert.evidenced.evidence),
-            history=[
-                Happening(at=event.at, state=event.state, severity=event.severity, text=describe_event(event))
-                for event in alert.events
-            ],
+            history=[_happening(event) for event in alert.events],
             others=[self._line(other) for other in self.alerts.alerts_of(fired.switch) if other is not alert],
         )
 
@@ -146,6 +142,11 @@ class Views:
         lower_end = max(fabric.number[claim.switch], fabric.number.get(claim.peer or "", 0))
         bound = "" if lower_end >= fabric.first_tor else "up to "
         return bound + describe_servers(self.atlas.servers_under(lower_end))
+
+
+def _happening(event: AlertEvent) -> Happening:
+    loss = event.loss if event.state in CLAIMS else None
+    return Happening(at=event.at, state=event.state, severity=event.severity, text=describe_event(event), loss=loss)
 
 
 def ladders_of(evidence: list[Evidence]) -> list[Ladder]:

@@ -131,7 +131,7 @@ def _watch_coverage(client: Client, folder: Path, _sample: int, stop: threading.
 
 
 def _alert_row(event: AlertEvent) -> dict[str, Any]:
-    return event.model_dump(mode="json", exclude={"recheck"})
+    return event.model_dump(mode="json")
 
 
 def _append(log: IO[str], row: dict[str, Any]) -> None:

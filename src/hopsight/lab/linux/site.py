@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from itertools import count
@@ -72,6 +73,7 @@ class LinuxSite:
         (folder / SECRET).write_text(secrets.token_hex(32))
         (folder / CONFIG).write_text(yaml.safe_dump(_configuration(), sort_keys=False))
         self._config = load_config(folder / CONFIG)
+        self._hosts = described.hosts
         self._clos = LinuxClos(described, self._config.probing.marks, self._folder / "switches")
         self.nodes = Supervisor(folder / CONFIG, self._folder / "logs")
         self.client = Client(api.http.reach for api in self._config.apis.values())
@@ -89,6 +91,16 @@ class LinuxSite:
 
     def __exit__(self, *_: object) -> None:
         self._running.close()
+
+    def send_customer_packets(self, source: str, target: str) -> None:
+        """From one host to another, with each DSCP that marks a probe. No switch may copy them."""
+        discard = self._hosts[target][0], 9
+        for mark in self._config.probing.marks:
+            script = (
+                "from socket import *; line = socket(type=SOCK_DGRAM);"
+                f"line.setsockopt(IPPROTO_IP, IP_TOS, {mark << 2}); line.sendto(bytes(100), {discard})"
+            )
+            shell(source, [f'{sys.executable} -c "{script}"'])
 
     @contextmanager
     def dropping(self, namespace: str, hook: str, which: str, one_in: int) -> Iterator[None]:

@@ -34,6 +34,7 @@ def run_trial(site: LinuxSite, say: Callable[[str], None]) -> Result:
     _wait_until_healthy(client)
     say(f"all {client.coverage().switches} switches are healthy.")
 
+    site.send_customer_packets(busy_rack[0], other_rack[0])
     deaf, lossy, _ = other_rack
     say(f"for {HOST_TROUBLE_S:g} s hosts load every core, {deaf} drops every probe and {lossy} one in five.")
     with site.busy(busy_rack), site.dropping(deaf, "input", "", 1), site.dropping(lossy, "input", "", 5):

@@ -10,12 +10,13 @@ const SHORTEST_S = 60, TIME_TICKS = 4;
 const describe = (who, loss) =>
   `${who}: ${loss.lost} of ${loss.of.toLocaleString("en")} probes, ${percent(loss.low)} to ${percent(loss.high)}`;
 
-export function lossChart({ curve, first_loss: loss, line }) {
-  const all = [loss, ...curve.flatMap((point) => [point.own, point.peers])].filter(Boolean);
+export function lossChart({ curve, history, line }) {
+  const claims = history.filter((event) => event.loss);
+  const all = [...claims.map((claim) => claim.loss), ...curve.flatMap((point) => [point.own, point.peers])].filter(Boolean);
   const highest = Math.ceil(Math.log10(Math.max(...all.map((one) => one.high))));
   const lowest = Math.min(highest - 3, Math.floor(Math.log10(Math.min(...all.map((one) => one.estimate || one.high)))));
   const start = Math.min(line.fired_at, curve[0]?.start ?? Infinity);
-  const seconds = Math.max(SHORTEST_S, (curve.at(-1)?.end ?? start) - start);
+  const seconds = Math.max(SHORTEST_S, (curve.at(-1)?.end ?? start) - start, claims.at(-1).at - start);
   const floor = HEIGHT - BOTTOM;
   const x = (at) => LEFT + 14 + ((at - start) / seconds) * (WIDTH - LEFT - RIGHT - 14);
   const y = (share) => Math.min(floor, TOP + ((highest - Math.log10(share)) / (highest - lowest)) * (floor - ZERO_BAND - TOP));
@@ -40,7 +41,7 @@ export function lossChart({ curve, first_loss: loss, line }) {
       Array.from({ length: TIME_TICKS + 1 }, (_, number) => tick(number)),
       curve.map((point) => point.peers && stretch("peers", "Its peers", point.peers, x(point.start), x(point.end))),
       curve.map((point) => stretch("own", line.switch, point.own, x(point.start), x(point.end))),
-      stretch("own first", "When it fired", loss, x(line.fired_at) - 10, x(line.fired_at) - 2)),
+      claims.map(({ state, loss, at }) => stretch("own claim", state === "firing" ? "When it fired" : "Updated", loss, x(at) - 10, x(at) - 2))),
     h("figcaption",
       h("span.key.own", line.switch),
       h("span.key.peers", "Its peers: all switches without a fault"),

@@ -29,7 +29,7 @@ export const severityTag = ({ severity }) => h(`span.tag.${severity}`, capital(s
 export const alertLink = (line) => h("a.sentence", { href: href("alert", line.switch, line.seq) }, sentence(line));
 
 export const alertRows = (lines) =>
-  h("ul.rows", lines.map((line) => h("li", stateTag(line), h("div", alertLink(line), quiet(moment(line.fired_at))))));
+  h("ul.rows", lines.map((line) => h("li", stateTag(line), h("div", alertLink(line), quiet(`${capital(line.severity)} · ${moment(line.fired_at)}`)))));
 
 const subject = ({ kind, switch: name }) => name && (kind === "prober_loss" ? h("span.name", name) : link("switch", name));
 

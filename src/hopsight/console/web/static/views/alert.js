@@ -31,10 +31,10 @@ function summary({ line, loss, kind, chip, peer, direction, ...alert }) {
 
 function lossCard(alert) {
   return card("Loss over time",
-    alert.first_loss && lossChart(alert),
+    alert.history.some((event) => event.loss) && lossChart(alert),
     quiet(alert.curve.length
-      ? "The first, narrow band raised the alert. The rest are the probes that have crossed the named part since."
-      : "This API node has no later measurement of it. Curves are kept in memory, for each switch's last alert."));
+      ? "The narrow bands are what the alert said, at first and at each update. The rest are the probes that have crossed the named part since."
+      : "The bands are what the alert said. This API node has no other measurement of it. Curves are kept in memory, for each switch's last alert."));
 }
 
 function laddersCard(alert) {
