@@ -6,7 +6,7 @@ Figures are from 4 cores of a busy 32-core machine, over loopback. docs/security
 
 The first cut trusted its network. Anyone could acknowledge under any name, or write to etcd. A letter's header was
 signed but its body was not: `tests/security/test_mail.py` flips a bit on the wire, and with encryption off the changed
-letter is delivered.
+letter was delivered.
 
 ## Decisions
 
@@ -21,7 +21,26 @@ letter is delivered.
 - **One authority, a certificate for each machine, no roles in them.** Every node writes the ledger, so telling nodes
   apart would need etcd's own users and key ranges. That is not built.
 
-## What it costs
+## CURVE is now always on
+
+It began as a setting, with a signed header in its place when off. That header could be replayed: one recorded heartbeat
+set back the clock reading that a prober echoes, and the live prober looked dead. So the signature and the setting are
+gone. Each inbox has its own key, so that a connection cannot be diverted to another node, and a true heartbeat that
+comes late no longer sets the reading back.
+
+| message | signed header | CURVE |
+| --- | --- | --- |
+| 20 bytes | 20 us | 24 us |
+| 20,000 bytes | 52 us | 74 us |
+| 200,000 bytes | 129 us | 310 us |
+| 2,000,000 bytes | 1,355 us | 3,225 us |
+
+Those are the CPU of both ends together. CURVE adds 0.9 ms a MB: by arithmetic, a tenth of a core for 100 MB/s.
+
+The health port stays open to anyone, since a router checks it. It read 320 packets a second, so junk filled its queue:
+under 10,000 a second, 1 check in 30 was answered. It now reads up to 40,000, and answers all 30.
+
+## What it cost as a setting
 
 `benchmarks/mail_cost.py`: CPU of both ends together for one letter, the median of 3 runs.
 

@@ -1,15 +1,17 @@
 """Nothing is trimmed that is not in the one shared archive, and what the archive loses is reported as a hole."""
 
+import json
 import shutil
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from hopsight.config import Config
-from hopsight.ledger import archiver
+from hopsight.ledger import archive, archiver
 from hopsight.ledger.archive import Archive, ArchiveUnavailable
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.history import History
@@ -84,23 +86,37 @@ def test_a_folder_that_is_not_the_archive_gets_no_file_and_shows_no_hole(stores,
     assert stores.feed()[0] == sealed
 
 
-def test_a_folder_that_is_unmounted_only_while_a_file_is_written_loses_nothing(stores, tmp_path, monkeypatch):
-    folder, write = stores.config.archive.path, Archive.write
+def test_a_folder_that_is_unmounted_at_any_step_of_a_write_loses_nothing(stores, tmp_path, monkeypatch):
+    """It is mounted whenever the archiver checks. The mount point keeps whatever was written under it."""
+    folder, away, mount_point = stores.config.archive.path, tmp_path / "away", tmp_path / "mount point"
+    sealed, write, sync = archive_files(stores, 2)[0], Archive.write, archive.sync
+    mount_point.mkdir()
 
-    def write_unmounted(*arguments) -> None:
-        folder.rename(tmp_path / "away")
-        folder.mkdir()
+    def next_step(synced: Path | None = None) -> None:
+        nonlocal steps_left
+        if synced:
+            sync(synced)
+        if (steps_left := steps_left - 1) == 0:
+            folder.rename(away)
+            mount_point.rename(folder)
+
+    def write_and_mount(*arguments) -> None:
+        next_step()
         try:
             write(*arguments)
         finally:
-            shutil.rmtree(folder)
-            (tmp_path / "away").rename(folder)
+            if away.exists():
+                folder.rename(mount_point)
+                away.rename(folder)
 
-    sealed = archive_files(stores, 5)[0] + stores.seal_batches(5)
-    with monkeypatch.context() as patch, pytest.raises(ArchiveUnavailable):
-        patch.setattr(Archive, "write", write_unmounted)
-        Archiver(stores.config, stores.ledger).archive_next()
+    monkeypatch.setattr(archive, "sync", next_step)
+    monkeypatch.setattr(Archive, "write", write_and_mount)
+    for step in 2 * [*range(1, 13)]:
+        sealed, steps_left = sealed + stores.seal_batches(2), step
+        with suppress(ArchiveUnavailable):
+            Archiver(stores.config, stores.ledger).archive_next()
     assert stores.feed()[0] == sealed
+    assert not [file for file in mount_point.rglob("*") if file.is_file()]
 
 
 def test_a_lost_file_is_a_hole_that_a_reader_can_pass_until_it_is_put_back(stores):
@@ -149,10 +165,26 @@ def test_an_archive_that_is_lost_for_good_is_replaced_only_on_an_operators_word(
     shutil.rmtree(stores.config.archive.path)
     with pytest.raises(ArchiveUnavailable):
         Archiver(stores.config, stores.ledger).archive_next()
-    subprocess.run([sys.executable, "-m", "hopsight", "give-up-archive", "--config", stores.config_file], check=True)
+    assert stores.command("give-up-archive").returncode == 0
     assert Archiver(stores.config, stores.ledger).archive_next()
     assert hole_after(stores, 0) == (1, 5)
     assert stores.feed(5)[0] == sealed[5:]
+
+
+def test_after_a_restore_a_query_counts_each_batch_once_and_every_file_expires(stores, tmp_path):
+    sealed = archive_files(stores, 5)[0] + stores.seal_batches(5)
+    assert stores.command("backup-ledger", tmp_path / "backup").returncode == 0
+    sealed += archive_files(stores, 3, 3)[0]
+    stores.supervisor.kill()
+    assert stores.command("restore-ledger", "store-0", tmp_path / "backup").returncode == 0
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    sealed += archive_files(stores, 2)[0]
+    result = stores.command("query", "SELECT first_probe_id FROM batches ORDER BY 1", "--json")
+    assert [int(json.loads(row)["first_probe_id"]) for row in result.stdout.splitlines()] == sealed
+    assert (result.returncode, result.stderr) == (0, "")
+    Archiver(stores.config, stores.ledger).expire(time.time() + 8 * 86_400)
+    assert not list(stores.config.archive.path.rglob("*.parquet"))
 
 
 def test_an_archiver_that_meets_a_bug_or_hangs_says_so_and_carries_on(start_stores, monkeypatch):

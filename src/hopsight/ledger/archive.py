@@ -176,7 +176,8 @@ class Archive:
         try:
             draft.write_bytes(data)
             sync(draft)
-            path.parent.mkdir(parents=True, exist_ok=True)
+            if path.parent != draft.parent:  # which must never be made anew
+                path.parent.mkdir(parents=True, exist_ok=True)
             draft.replace(path)
         finally:
             draft.unlink(missing_ok=True)

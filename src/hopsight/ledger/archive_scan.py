@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 import weakref
 from collections.abc import Callable
 
@@ -16,31 +17,43 @@ from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive_format import SCHEMA
 from hopsight.ledger.archive_index import ArchiveIndex, Expired
 from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.records import epoch_of
 
 LET_GO_S = 5.0
+NO_LEDGER = (
+    "the ledger cannot be reached, so the loss of the oldest or newest files would not show, "
+    "and what was archived both before and after a restore counts twice"
+)
 
 
 class Scan:
-    """`table` leaves out what is lost. Once it has been read, `holes` says what that was."""
+    """`table` leaves out what is lost. Once it has been read, `holes` says what that was.
+
+    A ledger that was restored from a backup does not list the files written after that, and archives some of their
+    batches again. Those files are read too, but for such batches.
+    """
 
     def __init__(self, config: Config, stack: contextlib.ExitStack) -> None:
         self.holes: dict[int, Hole] = {}  # by first position
         self.caveat: str | None = None  # what could not be checked, as a sentence
-        archive, indexed = Archive(config.archive), []
-        self._read = archive.read
+        archive = Archive(config.archive)
+        present, listed, self._read = archive.segments(), [], archive.read
         try:
             index = ArchiveIndex(config, stack.enter_context(contextlib.closing(Ledger(config))).etcd)
-            if indexed := list(index.segments()):
+            if listed := list(index.segments()):
                 index.prove()
             self._read = index.read
         except ArchiveUnavailable:
             raise
         except (LedgerUnavailable, BadInput, OSError):  # it is down, or this machine has no certificate for it
-            self.caveat = "the ledger cannot be reached, so the loss of the oldest or newest files would not show"
-        # A ledger that was restored from a backup does not list the files that were written after it.
-        self._segments = {segment.file: segment for segment in (*archive.segments(), *indexed)}
+            self.caveat = NO_LEDGER
+        self._segments = {segment.file: segment for segment in (*present, *listed)}
+        self._highest_listed = {epoch_of(high): high for high in sorted(high for s in listed for _, high in s.spans)}
+        # The file that follows the last one listed may just not be trimmed yet.
+        unlisted = (s for s in self._segments.values() if listed and not s.spans and s.first != listed[-1].last + 1)
+        self._before_restore = {segment.file for segment in unlisted}
         ordered = sorted(self._segments.values(), key=lambda segment: segment.first)
-        self._find_gaps(ordered)
+        self._find_gaps([s for s in ordered if not s.is_older_than(config.archive.retention_days, time.time())])
         opener, self._let_go = _Opener(self._open), threading.Event()
         weakref.finalize(opener, self._let_go.set)
         self.table = ds.FileSystemDataset.from_paths(
@@ -66,15 +79,25 @@ class Scan:
 
     def _open(self, file: str) -> pa.NativeFile:
         content = pa.BufferOutputStream()  # Arrow's own memory, which its threads can free without Python
+        data = self._read_or_note(self._segments[file])
+        if data is None:
+            pq.write_table(SCHEMA.empty_table(), content)
+        elif file in self._before_restore:
+            rows = pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False)
+            only_here = [batch > self._highest_listed.get(epoch_of(batch), -1) for batch in rows["batch"].to_pylist()]
+            pq.write_table(rows.filter(only_here), content)
+        else:
+            content.write(data)
+        return pa.BufferReader(content.getvalue())
+
+    def _read_or_note(self, segment: Segment) -> bytes | None:
         try:
-            content.write(self._read(self._segments[file]))
-            return pa.BufferReader(content.getvalue())
+            return self._read(segment)
         except Hole as hole:
             self.holes[hole.first] = Hole(hole.first, hole.last, hole.cause)  # a traceback would keep the table open
         except Expired:
             pass
-        pq.write_table(SCHEMA.empty_table(), content)
-        return pa.BufferReader(content.getvalue())
+        return None
 
 
 def _its_second(segment: Segment) -> ds.Expression:

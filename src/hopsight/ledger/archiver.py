@@ -28,6 +28,7 @@ SEALS_PER_TRIM = (MAX_TXN_OPS - 1) // 2
 SEGMENTS_PER_EXPIRY = 16
 CHECKS_PER_FILE = 6
 FOUNDING_CHECK_S = 0.5
+SWEEP_S = 3600.0
 STUCK_S = 60.0  # a call to a lost NFS server never returns
 
 log = structlog.get_logger()
@@ -50,6 +51,7 @@ class Archiver:
         self._failure: str | None = None
         self._pause_s, self._moved_at = self._settings.file_seconds / CHECKS_PER_FILE, time.monotonic()
         self._seen_segments, self._seen_at = -1, 0.0
+        self._swept_at = 0.0
         self._checked: int | None = None  # the last position of the file that was last read for damage
 
     @property
@@ -148,10 +150,22 @@ class Archiver:
             if not segment.is_older_than(self._settings.retention_days, now) or segment.last > keys.number_held(
                 trimmed
             ):
-                return
+                break
             self._index.archive.remove(segment)
             self._index.prove()  # or the file would stay for ever in an archive that is unmounted just now
             self._etcd.txn([as_read(entry.key, [entry])], _unlisting(segment))
+        if abs(now - self._swept_at) > SWEEP_S:
+            self._swept_at = now
+            self._drop_unlisted(now)
+
+    def _drop_unlisted(self, now: float) -> None:
+        """A ledger that was restored from a backup does not list the files that were written after that."""
+        (oldest,) = self._etcd.read(get_under(keys.SEGMENT, limit=1))
+        listed_since = Segment.model_validate_json(oldest[0].value).archived_at if oldest else now
+        for segment in self._index.archive.segments():
+            is_unlisted = segment.archived_at < int(listed_since)
+            if is_unlisted and segment.is_older_than(self._settings.retention_days, now):
+                self._index.archive.remove(segment)
 
     def _forget_if_restored(self, hole: Message) -> None:
         with contextlib.suppress(Hole, Expired):
