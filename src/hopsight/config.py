@@ -70,7 +70,7 @@ class Alerting(Strict):
 
     critical: float = Field(0.001, gt=0, lt=1)
     warning: float = Field(0.0001, gt=0, lt=1)
-    congestion: float = Field(0.002, gt=0, lt=1, description="a switch's mean loss to full queues that is a warning")
+    congestion: float = Field(0.001, gt=0, lt=1, description="a switch's mean loss to full queues that is a warning")
 
 
 class TrafficClass(Strict):
@@ -86,17 +86,15 @@ class Probing(Strict):
     )
     nic_cap: int = Field(2000, gt=0, description="cap on the probes that any one NIC gets in any second")
     port: int = Field(47011, gt=0, lt=65536, description="a TCP port that is closed on every host")
-    dscp: int = Field(46, gt=0, lt=64, description="the mark that switches mirror")
-    headroom: float = Field(4.0, ge=1, description="probe this many times faster than the promise needs")
+    headroom: float = Field(2.5, ge=1, description="probe this many times faster than the promise needs")
     census: float = Field(3, gt=0, description="marked probes a second for each NIC")
-    longest_sweep: int = Field(8, ge=1, description="switches that one east-west probe may cross, hops permitting")
     budget: float | None = Field(None, gt=0, description="cap on probes a second for each NIC, fleet average")
-    max_rate: int = Field(8_000_000, gt=0, description="hard cap on one prober's probes a second")
+    max_rate: int = Field(4_000_000, gt=0, description="hard cap on one prober's probes a second")
 
     @property
     def marks(self) -> list[int]:
         """The DSCP values that switches are asked to mirror."""
-        return [self.dscp, *(traffic.mark for traffic in self.classes.values())]
+        return [traffic.mark for traffic in self.classes.values()]
 
 
 class Prober(Strict):

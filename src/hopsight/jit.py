@@ -1,5 +1,6 @@
 """How hot loops are compiled: without the GIL, cached on disk, and never stale."""
 
+import functools
 import hashlib
 import os
 from collections.abc import Callable
@@ -10,36 +11,38 @@ import numba
 import numpy as np
 
 PACKAGE = Path(__file__).parent
+SHARED = ("jit.py", "memory.py", "wire/*.py", "topology/fabric.py")
+SHARED_BY_ROLES = ("topology/graph.py", "topology/routes.py", "plan.py", "messages.py", "ring.py", "shards.py")
 
 
-def _cache_folder() -> str:
-    """Numba checks only a function's own file, so a change to code that others inline moves the whole cache."""
-    inlined = (
-        "wire/*.py",
-        "topology/*.py",
-        "memory.py",
-        "plan.py",
-        "prober/rows.py",
-        "ring.py",
-        "shards.py",
-        "analyzer/join.py",
-        "lab/network/dataplane/*.py",
-        "jit.py",
-    )
-    shared = sorted(path for pattern in inlined for path in PACKAGE.glob(pattern))
-    stamp = hashlib.sha256(b"".join(path.read_bytes() for path in shared))
+@functools.cache
+def _cache_folder(folder: Path) -> str:
+    """Numba checks only a function's own file, so a change to any code that it may inline moves its cache."""
+    patterns = SHARED if "lab" in folder.parts[len(PACKAGE.parts) :] else SHARED + SHARED_BY_ROLES
+    files = {path for pattern in patterns for path in PACKAGE.glob(pattern)}
+    files |= {path for path in folder.glob("*.py") if path.stem == "tuning" or b"hopsight.jit" in path.read_bytes()}
+    stamp = hashlib.sha256(b"".join(path.read_bytes() for path in sorted(files)))
     stamp.update(str(numba.config.BOUNDSCHECK).encode())
     home = PACKAGE / "__pycache__" if os.access(PACKAGE, os.W_OK) else Path.home() / ".cache" / "hopsight"
     return str(Path(os.environ.get("NUMBA_CACHE_DIR", home)) / f"kernels-{stamp.hexdigest()[:12]}")
 
 
-numba.config.CACHE_DIR = _cache_folder()
+def _cached(function: Callable[..., Any], **options: bool) -> Any:
+    numba.config.CACHE_DIR = _cache_folder(Path(function.__code__.co_filename).parent)
+    return numba.njit(cache=True, nogil=True, error_model="numpy", **options)(function)
 
-# A loop that Python calls. It may allocate.
-kernel = numba.njit(cache=True, nogil=True, error_model="numpy")
 
-# A loop, or a step of one, that allocates nothing. Without reference counts, passing an array costs nothing.
-hot = numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)
+def kernel(function: Callable[..., Any]) -> Any:
+    """A loop that Python calls. It may allocate."""
+    return _cached(function)
+
+
+def hot(function: Callable[..., Any]) -> Any:
+    """A loop that allocates nothing. Without reference counts, passing an array costs nothing."""
+    return _cached(function, _nrt=False)
+
+
+# A step of such a loop.
 step = numba.njit(nogil=True, error_model="numpy", _nrt=False, forceinline=True)
 
 

@@ -5,12 +5,11 @@ from typing import Any, NoReturn
 import msgpack
 import numpy as np
 
-from hopsight.messages import COPY, MESSAGES, RECORDS
+from hopsight.messages import DTYPES, MESSAGES, RECORDS
 
 MALFORMED = (ValueError, TypeError, LookupError)  # what `decode` raises
 
 _TUPLES = (tuple, *RECORDS, *MESSAGES)
-_DTYPES = [COPY, *map(np.dtype, ("u4", "i4", "f4"))]
 _TUPLE, _ARRAY = "(", "["  # no counter has such a name
 
 
@@ -20,7 +19,7 @@ def encode(message: tuple) -> bytes:
 
 def _flatten(value: Any) -> object:
     if isinstance(value, np.ndarray):
-        return {_ARRAY: [_DTYPES.index(value.dtype), list(value.shape), value.tobytes()]}
+        return {_ARRAY: [DTYPES.index(value.dtype), list(value.shape), value.tobytes()]}
     if isinstance(value, np.generic):
         return value.item()
     return {_TUPLE: [_TUPLES.index(type(value)), *value]}
@@ -36,7 +35,7 @@ def _restore(mapping: dict[str, Any]) -> object:
         return _TUPLES[kind](*fields) if kind else tuple(fields)
     if _ARRAY in mapping:
         dtype, shape, items = mapping[_ARRAY]
-        return np.frombuffer(bytearray(memoryview(items)), _DTYPES[dtype]).reshape(shape)
+        return np.frombuffer(bytearray(memoryview(items)), DTYPES[dtype]).reshape(shape)
     return mapping
 
 

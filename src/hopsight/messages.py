@@ -5,23 +5,80 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
-from hopsight.plan import Burst, Flow
+from hopsight.jit import step
+from hopsight.plan import SEGMENT, Avoided
+from hopsight.topology.routes import MAX_HOPS
 
 PROBER, ANALYZER, LOCALIZER = "prober", "analyzer", "localizer"
 
-# One mirror copy, cut down to what the join needs. `ticket` is the deciphered token.
+# One mirror copy, cut down to what the join needs. `ticket` is the deciphered token. Of the copy's sequence number
+# and of the switch's clock, in tenths of a millisecond, only the last byte is kept.
 COPY = np.dtype(
     [
         ("ticket", "u4"),
         ("flow", "u4"),
         ("digest", "u4"),
         ("switch", "i4"),
-        ("sequence", "u2"),
+        ("sequence", "u1"),
+        ("clock", "u1"),
         ("prober", "u1"),
         ("flags", "u1"),
     ]
 )
 LAYERS, REPLY, EGRESS, WHOLE = 0x1F, 0x20, 0x40, 0x80  # in `flags`; WHOLE if the digest covers the payload
+
+# What a prober knows of a probe. It is OUT, and then OVERDUE once the network has had time for it. It is LOST if its
+# NIC answered promptly both before and after. A reply makes it PROMPT; or QUEUED if it was overtaken by a little, as
+# in a full queue; or SLOW; or LATE after the host timeout. CHANGED is a loopback that came home with another payload.
+UNSENT, OUT, OVERDUE, LOST, PROMPT, QUEUED, SLOW, LATE, CHANGED = range(9)
+
+# A lost probe. Mirror point 2h is hop h's ingress, and 2h + 1 its egress. Gap g is the stretch before point g, and
+# the probe was lost in a gap from `last` + 1 to `limit`. `path` has NONE where no copy showed the switch.
+# One row may stand for several `probes`. `events` is fewer where they were lost together, as in an outage.
+LOSS = np.dtype(
+    [
+        ("probe_id", "u8"),
+        ("nic", "i4"),
+        ("probes", "f4"),
+        ("events", "f4"),
+        ("port", "u2"),
+        ("flags", "u2"),
+        ("prober", "u2"),
+        ("traffic", "u1"),
+        ("large", "u1"),
+        ("run", "u1"),
+        ("outward_hops", "u1"),
+        ("hops", "u1"),
+        ("last", "i1"),
+        ("limit", "i1"),
+        ("path", "i4", MAX_HOPS),
+    ],
+    align=True,
+)
+# In `flags`. The first three are what the other probes of its run show.
+SCATTERED = 1  # a later one got through without queueing: so no policer, outage, shut link or full queue lost it
+TAIL = 2  # only earlier ones did, as behind a policer
+CONGESTED = 4  # they were held in a queue
+CORRUPTED = 8
+UNMARKED = 16  # the path is that of its repeat, and where on it the probe was lost is not known
+DEAD_FLOW = 32  # the repeat was lost too, after `last`
+SILENT_HOST = 64  # its NIC was answering nothing, so this is evidence against no switch
+CENSUS = 128
+
+COUNT = np.dtype([("key", "i4"), ("probes", "i4")])
+# A tally's key is its switch times TALLIES, plus one of these. Of the copies that were DUE, some were MISSED. Of the
+# probes that REACHED the switch, some were loopbacks that it PASSED_ON, and some were HELD in a queue. Of the census
+# probes to its hosts with no reply, some were DELIVERED to the host, and some UNDELIVERED.
+DUE, MISSED, REACHED, PASSED_ON, HELD, DELIVERED, UNDELIVERED = range(TALLIES := 7)
+DTYPES = (COPY, LOSS, COUNT, SEGMENT, *map(np.dtype, ("u1", "u4", "i4", "f4")))
+
+
+@step
+def crossing_key(slot, other_side, traffic, large, classes):
+    """Slot 2p counts what entered by port p, and 2p + 1 what left by it; `other_side` is that of the hop's other port.
+    Where the ports are not known, or not worth counting, the slot is twice all ports plus 2n plus the side by which
+    it entered node n, and `other_side` is that by which it left."""
+    return ((slot * 2 + other_side) * classes + traffic) * 2 + large
 
 
 class Copies(NamedTuple):
@@ -36,28 +93,27 @@ class Expect(NamedTuple):
 
     first: int
     plan: bytes
-    looked_at_again: bool = False  # so its traces are kept beyond its seal
 
 
 class Sent(NamedTuple):
-    """Prober to owner: a focus round has had time to come back."""
+    """Prober to owner: it is time for a look at this round."""
 
     first: int
 
 
 class Traced(NamedTuple):
-    """Owner to prober: the copies so far are set aside, and these are the tracers' paths."""
+    """Owner to prober: the copies so far are set aside."""
 
     first: int
-    paths: list[list[int]]
 
 
 class Heard(NamedTuple):
     """Prober to owner. Sent only after `Traced`, so that a reply whose copy was set aside is never missing."""
 
     first: int
-    missing: np.ndarray
-    smooth: bool  # nothing suggests that probes were held up or dropped before the first switch
+    states: np.ndarray  # of the marked probes
+    age_s: float  # since the round began
+    again: bool  # replies are still to come, so there will be another look
 
 
 class RoundReport(NamedTuple):
@@ -66,7 +122,7 @@ class RoundReport(NamedTuple):
     missing: np.ndarray
     late: np.ndarray
     sound: bool  # the prober itself dropped nothing
-    smooth: bool
+    smooth: bool  # nothing suggests that probes were held up or dropped before the first switch
 
 
 class Report(NamedTuple):
@@ -77,104 +133,53 @@ class Report(NamedTuple):
     standby: bool
 
 
-class Hints(NamedTuple):
-    """Owner to prober: marked probes of these flows were lost or changed in the network."""
+class Evidence(NamedTuple):
+    """Owner to localizers: what is new in one look at a round."""
 
-    flows: list[Flow]
-
-
-class Break(NamedTuple):
-    """Probes of one burst that were last seen well at the same mirror point (-1: at none)."""
-
-    point: int
-    until: int  # for corruption, the first point that showed a changed payload; else 0
-    probes: int
-    runs: int  # consecutive probes can share one mishap, so they are one piece of evidence
-    probe_ids: list[int]  # a few of them
-    skipped: bool = False  # their ToR's own numbering shows that it did not pass these on to the host
-    bunched: bool = False  # they are not spread over the whole burst, so things changed while it was sent
-
-
-class Trail(NamedTuple):
-    """What became of one marked burst. Mirror point 2h is hop h's ingress, and 2h + 1 its egress."""
-
-    prober: int
-    flow: Flow
-    tag: int
-    sent: int
-    answered: int
-    switches: list[int]  # for each hop, out and back; -1 where no copy showed it
-    outward_hops: int
-    copies: list[int]  # for each point
-    passed: list[int]  # for each point, the probes with some later sign of life
-    missed: list[int]  # of those, how many had no copy there
-    breaks: list[Break]
-    numbered: int  # probes that left their ToR, and whose copies' numbers could have said `skipped`
-    false_skips: int  # how many of those did say so
-    # For each point, the answered probes whose copies on that leg ended there; the last entry is for no copy at all.
-    ends: list[int] | None = None
-    burst_id: int = 0  # its first probe's, if it is looked at more than once
-    recounted: int = 0  # of the answered, those whose replies an earlier look has told of
-
-
-class Trails(NamedTuple):
-    """Owner to localizers."""
-
-    trails: list[Trail]
-    age_s: float = 0.0  # since their round began
+    losses: np.ndarray  # LOSS
+    crossings: np.ndarray  # COUNT of the marked probes that reached each hop, keyed by `crossing_key`
+    tallies: np.ndarray  # COUNT
+    age_s: float  # since the round began
+    seconds: float  # for which it was sent
 
 
 class MirrorHealth(NamedTuple):
-    """Analyzer to localizers, for each switch since the last one."""
+    """Analyzer to localizers."""
 
-    copies: np.ndarray
-    passed: np.ndarray
-    missed: np.ndarray
+    copies: np.ndarray  # for each switch, since the last one
+    moved: list[tuple[int, int]]  # NICs whose copies come from another ToR than the topology's, and that ToR
     counters: dict[str, float]
 
 
-class Watch(NamedTuple):
-    """Prober to localizers: probes a second over the last `seconds`."""
+class Baseline(NamedTuple):
+    """Prober to localizers: the unmarked probes of the last `seconds` whose loss would have been followed up."""
 
     seconds: float
     first_rack: int
-    racks: np.ndarray  # for each of its racks: sent, promptly answered, answered late
-    sweeps: np.ndarray  # for each switch: answered sweeps that crossed it down, up and across
-    solos: np.ndarray  # the same for solo tours
-    pace: float  # the share of its planned scouts and tours that it is sending
-    followed: float  # what each answered scout is worth, given how its leads are being followed up
+    racks: np.ndarray  # by rack, class and size
+    loopbacks: np.ndarray  # large ones, by node, way and class
+    hosts: np.ndarray  # for each rack, of all its probes: sent, promptly answered, answered slowly
+    silent_nics: np.ndarray  # those that have answered nothing for longer than a stall lasts
+    deaf: bool  # no reply at all is arriving
     counters: dict[str, float]
 
 
-class Order(NamedTuple):
-    """Localizer to prober: send these."""
+class Boosted(NamedTuple):
+    """Prober to localizers: unmarked probes beyond the baseline."""
 
-    bursts: list[Burst]
-    looks_s: tuple[float, ...] = ()  # if replies or copies are late: how long after sending to sum up, each time
-    dragging: bool = False  # it will not settle its case soon, so new leads go first
+    crossings: np.ndarray  # COUNT, keyed by node, way, class and size
 
 
-PATIENT_LOOKS_S = (0.25,)  # a quick look lacks the slower copies, so a known fault's drops blur its neighbours'
-LOUD_SHARE = 0.01
-KILLING_SHARE = 0.6  # a fault that was measured at less than this is not why a flow loses every probe
+class Orders(NamedTuple):
+    """Localizer to probers. They hold until the next, or until they grow old."""
+
+    streams: np.ndarray  # SEGMENT, with `runs` a second
+    avoided: Avoided
+    deaf: bool  # no copy at all is arriving
 
 
-class Advice(NamedTuple):
-    """Localizer to probers."""
-
-    losing: list[tuple[int, float]]  # switches known to be dropping packets, each with its Culprit.share
-    top_up: np.ndarray  # for each switch, solo tours a second
-    boost: np.ndarray  # for each rack, how many times its usual scouts
-
-
-class Handover(NamedTuple):
-    """Localizer to the others, so that one that takes over need not start each open alert's clean spell again."""
-
-    clean_s: list[tuple[int, float]]  # switches with open alerts, and how long since each was last seen to lose
-
-
-RECORDS = (Flow, Burst, Break, Trail, RoundReport)
-MESSAGES = (Copies, Expect, Sent, Traced, Heard, Report, Hints, Trails, MirrorHealth, Watch, Order, Advice, Handover)
+RECORDS = (Avoided, RoundReport)
+MESSAGES = (Copies, Expect, Sent, Traced, Heard, Report, Evidence, MirrorHealth, Baseline, Boosted, Orders)
 
 
 class Post(Protocol):

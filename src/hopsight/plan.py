@@ -1,7 +1,7 @@
 """A round's plan: a few rows from which any machine can work out every probe in it."""
 
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -10,227 +10,263 @@ import numpy as np
 
 from hopsight.jit import hot, signed, step
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.routes import LENGTH, MAX_HOPS, NIC, WAYPOINTS, route_table, waypoints_of
-from hopsight.wire.probe import IP_BYTES, MAX_PAYLOAD
+from hopsight.topology.graph import NONE, Graph, build_graph
+from hopsight.topology.routes import MAX_HOPS, most_visits, open_ports, walk
+from hopsight.wire.probe import ID_BYTES, IP_BYTES, MAX_PAYLOAD
 
-NICS, RACKS, ROUTES = range(3)  # what a segment's items are
-LOWEST_PORT, STICKY_ROUNDS = 16384, 6
-RUN, DENSE = 16, 400  # where each rack has DENSE probes or more, they take turns a RUN at a time, which suits caches
+# What a segment's items are. Probes to NICs and racks are routed as any packet is; the others are loopbacks.
+NICS, RACKS, SWITCHES = range(3)
+# Why it is sent. A boost tests again where a probe was lost. A repeat is a lost probe's flow again, marked, to learn
+# its path. Follow-up is what the localizer asks for.
+BASELINE, BOOST, REPEAT, FOLLOW_UP = range(4)
+LOWEST_PORT = 16384
+STEP_S = 0.00025  # probes are spread this finely, so that short outages meet them
+RUN = 4  # follow-up probes that are sent back to back on one flow
 
-# Probe i of a segment goes to item `first + (cursor + i) % span`, from `port`, or from a port drawn from
-# the seed if that is 0. For RACKS, `port` counts rounds instead, and each NIC keeps a port for STICKY_ROUNDS of them.
-# `tag` comes back with the result, and says who asked for it.
+# A segment is sent in runs of `run` probes. Run i has the key `key + i * stride`. Its item is `first + key % span`,
+# and its source port is `port`, or drawn from its key if that is 0. `visits` and `via` are as for `routes.walk`.
 SEGMENT = np.dtype(
     [
         ("kind", "u1"),
+        ("purpose", "u1"),
         ("marked", "u1"),
-        ("payload", "u2"),
+        ("traffic", "u1"),
+        ("dscp", "u1"),
+        ("large", "u1"),
+        ("run", "u1"),
+        ("stride", "u1"),
+        ("visits", "u2"),
         ("port", "u2"),
-        ("count", "i4"),
+        ("runs", "i4"),
         ("first", "i4"),
         ("span", "i4"),
-        ("cursor", "i8"),
-        ("tag", "i4"),
-    ]
+        ("via", "i4"),
+        ("key", "i8"),
+    ],
+    align=True,
 )
-TRACER_TAG = -1  # a few marked probes sent only to learn a flow's path
-
-# `nic` and `route` are -1 where the probe has none.
+# `nic` is NONE for a loopback, and `hops` is 0 for the others.
 PROBE = np.dtype(
-    [("index", "i4"), ("nic", "i4"), ("route", "i4"), ("port", "u2"), ("payload", "u2"), ("marked", "u1")], align=True
+    [
+        ("nic", "i4"),
+        ("port", "u2"),
+        ("payload", "u2"),
+        ("marked", "u1"),
+        ("dscp", "u1"),
+        ("hops", "u1"),
+        ("route", "i4", MAX_HOPS),
+    ],
+    align=True,
 )
 
 
-class Flow(NamedTuple):
-    """Probes of one flow from one prober all take the same path, out and back."""
+def segment(
+    kind: int, first: int, runs: float, *, span: int = 1, purpose: int = FOLLOW_UP, marked: bool = True,
+    traffic: int = 0, large: bool = False, run: int = 1, visits: int = 0, via: int = NONE, port: int = 0, key: int = 0,
+) -> tuple:  # fmt: skip
+    """A row of SEGMENT. The prober fills in its `dscp`."""
+    return kind, purpose, marked, traffic, 0, large, run, 1, visits, port, runs, first, span, via, key
 
-    port: int
-    payload: int
-    nic: int  # -1 for a tour
-    waypoints: tuple[int, ...] = ()
+
+class Avoided(NamedTuple):
+    """What loopback probes go round: links, each by one of its ports, and switches."""
+
+    ports: tuple[int, ...] = ()
+    switches: tuple[int, ...] = ()
 
 
-class Burst(NamedTuple):
-    flow: Flow
-    probes: int
-    marked: bool = True
-    tag: int = 0
+class Routing:
+    """The ports and switches that are left, for the last few lists of what is avoided."""
+
+    def __init__(self, graph: Graph) -> None:
+        self.graph = graph
+        self.left = lru_cache(maxsize=8)(self._left)
+
+    def _left(self, avoided: Avoided) -> tuple[np.ndarray, np.ndarray]:
+        return open_ports(self.graph, np.array(avoided.ports, np.int64), np.array(avoided.switches, np.int64))
+
+
+_routings: dict[int, Routing] = {}
+
+
+def routing_of(fabric: Fabric) -> Routing:
+    """For readers of the ledger, which have no Site."""
+    if fabric.fingerprint not in _routings:
+        _routings.clear()
+        _routings[fabric.fingerprint] = Routing(build_graph(fabric)[0])
+    return _routings[fabric.fingerprint]
 
 
 @dataclass(frozen=True)
 class Plan:
     """Marked segments come first, so the marked probes are indexes 0 to `marked` - 1.
 
-    A watch round sweeps over many targets, and its routes are the fabric's tours. A focus round is a list
-    of bursts, and brings its own routes.
+    A seal keeps one plan for its whole batch: that has no segments of its own, but `rounds`.
     """
 
     prober: int
-    seed: int
     segments: np.ndarray
-    routes: np.ndarray | None = None
+    steps: int = 1  # each segment is spread evenly over this many
+    avoided: Avoided = Avoided()  # noqa: RUF009
     round: int = 0  # its number in its batch
-    joins: tuple[tuple[int, int], ...] = ()  # of a joined plan: where each round starts, and its number
     topology: int = 0  # the fingerprint of the fabric that its numbers refer to; 0 for any
+    rounds: tuple["Plan", ...] = ()
 
     @classmethod
-    def of_bursts(cls, prober: int, bursts: list[Burst]) -> "Plan":
-        routes: list[tuple[int, tuple[int, ...]]] = []
-        rows = []
-        for flow, probes, marked, tag in bursts:
-            kind, first = (ROUTES, len(routes)) if flow.waypoints else (NICS, flow.nic)
-            if flow.waypoints:
-                routes.append((flow.nic, flow.waypoints))
-            rows.append((kind, marked, flow.payload, flow.port, probes, first, 1, 0, tag))
-        return cls(prober, 0, np.array(rows, SEGMENT), route_table(routes))
+    def of(cls, prober: int, rows: list[tuple]) -> "Plan":
+        return cls(prober, np.array(rows, SEGMENT))
 
     @classmethod
     def joined(cls, rounds: list["Plan"]) -> "Plan":
-        """One plan for a whole batch, as its seal keeps it. Here the marked segments need not come first."""
         if len(rounds) == 1:
             return rounds[0]
-        segments, routes = [np.zeros(0, SEGMENT)], [route_table([])]
-        for plan in rounds:
-            segments.append(plan.segments.copy())
-            segments[-1]["first"] += sum(map(len, routes)) * (plan.segments["kind"] == ROUTES)
-            routes.append(plan.route_table(routes[0]))
-        starts = accumulate((plan.count for plan in rounds), initial=0)
-        joins = tuple((start, plan.round) for plan, start in zip(rounds, starts, strict=False))
         prober, topology = (rounds[0].prober, rounds[0].topology) if rounds else (0, 0)
-        return cls(prober, 0, np.concatenate(segments), np.concatenate(routes), joins=joins, topology=topology)
+        return cls(prober, np.zeros(0, SEGMENT), topology=topology, rounds=tuple(rounds))
 
-    def round_of(self, index: int) -> tuple[int, int]:
-        """The start and the number of the round that sent a probe. Its token was made from them."""
-        return max((join for join in self.joins if join[0] <= index), default=(0, self.round))
+    def parts(self) -> list[tuple[int, "Plan"]]:
+        """Each round, with the index at which it starts."""
+        rounds = self.rounds or (self,)
+        return list(zip(accumulate((plan.count for plan in rounds), initial=0), rounds, strict=False))
 
-    @cached_property
-    def tracers(self) -> list[int]:
-        return [at for at, tag in enumerate(self.segments["tag"].tolist()) if tag == TRACER_TAG]
-
-    @cached_property
-    def has_evidence(self) -> bool:
-        return self._marked_segments > len(self.tracers)
+    def part_at(self, index: int) -> tuple[int, "Plan"]:
+        return [part for part in self.parts() if part[0] <= index][-1]
 
     @cached_property
-    def _marked_segments(self) -> int:
-        return len(self.segments) - self.segments["marked"].tolist().count(0)
-
-    @property
-    def is_focus(self) -> bool:
-        return self.routes is not None
-
-    @cached_property
-    def starts(self) -> list[int]:
-        return list(accumulate(self.segments["count"].tolist(), initial=0))
+    def counts(self) -> np.ndarray:
+        return self.segments["runs"].astype(np.int64) * self.segments["run"]
 
     @cached_property
     def count(self) -> int:
-        return self.starts[-1]
+        return int(self.counts.sum()) + sum(plan.count for plan in self.rounds)
 
     @cached_property
     def marked(self) -> int:
-        return self.starts[self._marked_segments]
+        return int(self.counts @ self.segments["marked"])
 
-    def route_table(self, tours: np.ndarray) -> np.ndarray:
-        return tours if self.routes is None else self.routes
+    @property
+    def seconds(self) -> float:
+        return self.steps * STEP_S
 
-    def probes(self, fabric: Fabric, tours: np.ndarray, start: int, stop: int) -> np.ndarray:
-        out = np.empty(stop - start, PROBE)
-        expand(self.segments, self.seed, start, stop, fabric.rack_start, self.route_table(tours), out)
+    def probes(self, routing: Routing, indexes: np.ndarray) -> np.ndarray:
+        out = np.zeros(len(indexes), PROBE)
+        for start, plan in self.parts():
+            mine = np.flatnonzero((start <= indexes) & (indexes < start + plan.count))
+            found, ends = np.zeros(len(mine), PROBE), np.cumsum(plan.counts)
+            within = indexes[mine].astype(np.int64) - start
+            _expand(routing.graph, *routing.left(plan.avoided), plan.segments, ends, within, found)
+            out[mine] = found
         return out
 
     def encode(self) -> bytes:
-        routes = None if self.routes is None else self.routes.tobytes()
-        return msgpack.packb(
-            [self.prober, self.seed, self.segments.tobytes(), routes, self.round, self.joins, self.topology]
-        )
+        rounds = [plan.encode() for plan in self.rounds]
+        fields = self.prober, self.segments.tobytes(), self.steps, self.avoided, self.round, self.topology, rounds
+        return msgpack.packb(fields)
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Plan":
-        prober, seed, segments, routes, *rest = msgpack.unpackb(encoded, use_list=False)
-        table = None if routes is None else np.frombuffer(routes, np.int32).reshape(-1, WAYPOINTS + MAX_HOPS).copy()
-        return cls(prober, seed, np.frombuffer(segments, SEGMENT).copy(), table, *rest)
+        prober, segments, steps, avoided, number, topology, rounds = msgpack.unpackb(encoded, use_list=False)
+        rows = np.frombuffer(bytearray(segments), SEGMENT)
+        return cls(prober, rows, steps, Avoided(*avoided), number, topology, tuple(map(cls.decode, rounds)))
 
-    def fits(self, fabric: Fabric, tours: np.ndarray) -> bool:
+    def fits(self, fabric: Fabric, graph: Graph) -> bool:
         """Whether every item is in this fabric. Compiled loops rely on it."""
-        if self.topology not in (0, fabric.fingerprint) or self.prober >= len(fabric.prober_address):
+        if self.topology not in (0, fabric.fingerprint) or not 0 <= self.prober < len(fabric.prober_address):
             return False
-        limits = len(fabric.nic_address), len(fabric.rack_start) - 1, len(self.route_table(tours))
-        items = zip(*(self.segments[field].tolist() for field in ("kind", "first", "span")), strict=True)
-        if not all(0 <= first < first + span <= limits[kind] for kind, first, span in items):
-            return False
-        routes = [] if self.routes is None else self.routes.tolist()
-        return all(route[NIC] < limits[NICS] and max(route[WAYPOINTS:]) < len(fabric) for route in routes)
+        lists = (self.avoided.ports, len(graph.peer)), (self.avoided.switches, len(fabric))
+        return (
+            self.steps > 0
+            and all(0 <= min(numbers) and max(numbers) < limit for numbers, limit in lists if numbers)  # noqa: SIM300
+            and _fits(graph, len(fabric), self.segments)
+            and all(plan.fits(fabric, graph) for plan in self.rounds)
+        )
 
 
-def flow_of(probe: np.void, routes: np.ndarray) -> Flow:
-    waypoints = waypoints_of(routes[probe["route"]]) if probe["route"] >= 0 else ()
-    return Flow(int(probe["port"]), int(probe["payload"]), int(probe["nic"]), waypoints)
-
-
-@step
-def share(segment, base, part, parts):
-    """The indexes in one of `parts` equal shares of a segment whose first index is `base`."""
-    count = signed(segment["count"])
-    return base + (count * part + parts - 1) // parts, base + (count * (part + 1) + parts - 1) // parts
-
-
-@step
-def aim(segment, offset, rack_start, targets):
-    """Fills in the NIC or the route of each of a segment's probes from `offset` on."""
-    span, first, by_rack = signed(segment["span"]), signed(segment["first"]), segment["kind"] == RACKS
-    run = RUN if by_rack and segment["count"] >= DENSE * span else 1
-    turn, taken = divmod(segment["cursor"] + offset, run)
-    lap, item = divmod(turn, span)
-    done = 0
-    while done < len(targets):
-        lowest, size, place = first + item, 1, 0
-        if by_rack:
-            lowest, size = signed(rack_start[first + item]), signed(rack_start[first + item + 1])
-            size -= lowest
-            place = signed(np.uint32(lap * run + taken + first + item) % np.uint32(size))
-        for at in range(done, min(done + run - taken, len(targets))):
-            targets[np.uint64(at)] = lowest + place
-            place = 0 if place + 1 == size else place + 1
-        done, taken, item = done + run - taken, 0, item + 1
-        if item == span:
-            lap, item = lap + 1, 0
-
-
-@step
-def port_of(fixed_port, seed, index):
-    """In 32-bit steps, so that it runs on vectors."""
-    bits = np.uint32(np.uint32(seed + index) * np.uint32(0x9E3779B1))
-    bits = np.uint32(np.uint32(bits ^ bits >> np.uint32(15)) * np.uint32(0x85EBCA6B))
-    return signed(fixed_port) if fixed_port else LOWEST_PORT + (signed(bits >> np.uint32(16)) * 3 >> 2)
-
-
-@step
-def sticky_port(rounds, nic):
-    """NICs change theirs in turns."""
-    return port_of(0, signed(nic) * 12289, (signed(rounds) + signed(nic) % STICKY_ROUNDS) // STICKY_ROUNDS)
-
-
-@step
-def fitted_payload(payload, layers):
-    return min(signed(payload), MAX_PAYLOAD - IP_BYTES * layers)
+_most_visits = step(most_visits)
 
 
 @hot
-def expand(segments, seed, start, stop, rack_start, routes, out):
-    """Writes the probes with indexes from `start` to `stop`."""
-    base = 0
-    for segment in segments:
-        low, high = max(base, start), min(base + segment["count"], stop)
-        if low < high:
-            aim(segment, low - base, rack_start, out[low - start : high - start]["nic"])
-        for index in range(low, high):
-            probe = out[index - start]
-            probe["index"], probe["route"], probe["marked"] = index, -1, segment["marked"]
-            probe["port"], probe["payload"] = port_of(segment["port"], seed, index), segment["payload"]
-            if segment["kind"] == RACKS and segment["port"]:
-                probe["port"] = sticky_port(segment["port"], probe["nic"])
-            elif segment["kind"] == ROUTES:
-                probe["route"], probe["nic"] = probe["nic"], routes[probe["nic"], NIC]
-                probe["payload"] = fitted_payload(segment["payload"], routes[probe["route"], LENGTH])
-        base += segment["count"]
+def _fits(graph, switches, segments):
+    may_be_marked = True
+    for row in segments:
+        kind, first, last = row["kind"], signed(row["first"]), signed(row["first"]) + signed(row["span"]) - 1
+        limit = len(graph.nic_port) if kind == NICS else len(graph.rack_start) - 1 if kind == RACKS else switches
+        if kind > SWITCHES or not 0 <= first <= last < limit or min(row["runs"], row["run"] - 1, row["key"]) < 0:
+            return False
+        if kind == SWITCHES:
+            level, visits = graph.level[first], signed(row["visits"])
+            is_tor = level == graph.level[switches - 1]
+            if level != graph.level[last] or not is_tor <= visits <= (_most_visits(level) if level else 1):
+                return False
+        if row["marked"] > may_be_marked or not NONE <= row["via"] < len(graph.peer):
+            return False
+        may_be_marked = row["marked"] != 0
+    return True
+
+
+@step
+def key_of(row, run):
+    return row["key"] + run * signed(row["stride"])
+
+
+@step
+def item_of(graph, is_usable, row, key):
+    """A run's NIC, or for a loopback its first switch. A switch that is avoided leaves its turn to the next."""
+    span, first = signed(row["span"]), signed(row["first"])
+    lap, item = divmod(key, span)
+    if row["kind"] == RACKS:
+        lowest = signed(graph.rack_start[first + item])
+        return lowest + (lap + item) % (graph.rack_start[first + item + 1] - lowest)
+    for _ in range(span - 1 if row["kind"] == SWITCHES else 0):
+        if is_usable[first + item]:
+            break
+        item = (item + 1) % span
+    return first + item
+
+
+@step
+def port_of(row, key):
+    bits = np.uint32(np.uint32(key) * np.uint32(0x9E3779B1))
+    bits = np.uint32(np.uint32(bits ^ bits >> np.uint32(15)) * np.uint32(0x85EBCA6B))
+    return signed(row["port"]) if row["port"] else LOWEST_PORT + (signed(bits >> np.uint32(16)) * 3 >> 2)
+
+
+@step
+def payload_of(row, layers):
+    return MAX_PAYLOAD - IP_BYTES * layers if row["large"] else ID_BYTES
+
+
+@step
+def _phase(row, steps):
+    """So that short segments do not all start in the same step."""
+    return (row["key"] * 40503 + row["first"] * 9973 & 0x7FFFFFFF) % steps
+
+
+@step
+def runs_before(row, at, steps):
+    """How many of a segment's runs are sent before step `at` of its round."""
+    return (at * signed(row["runs"]) + steps - 1 - _phase(row, steps)) // steps
+
+
+@step
+def step_of(row, run, steps):
+    return (run * steps + _phase(row, steps)) // signed(row["runs"])
+
+
+@step
+def aim(graph, is_open, is_usable, row, key, route):
+    """A run's NIC and 0; or for a loopback, NONE and the length of its route, which is filled in."""
+    item = item_of(graph, is_usable, row, key)
+    if row["kind"] != SWITCHES:
+        return item, 0
+    return NONE, walk(graph, is_open, item, signed(row["visits"]), signed(row["via"]), key, route)
+
+
+@hot
+def _expand(graph, is_open, is_usable, segments, ends, indexes, out):
+    for at in range(len(indexes)):
+        number = np.searchsorted(ends, indexes[at], side="right")
+        row, probe = segments[number], out[at]
+        key = key_of(row, signed(row["runs"]) + (indexes[at] - ends[number]) // signed(row["run"]))
+        probe["nic"], hops = aim(graph, is_open, is_usable, row, key, probe["route"])
+        probe["port"], probe["payload"], probe["hops"] = port_of(row, key), payload_of(row, hops), hops
+        probe["marked"], probe["dscp"] = row["marked"], row["dscp"]

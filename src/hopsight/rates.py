@@ -7,67 +7,63 @@ import numpy as np
 
 from hopsight.config import Probing, Promise
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.routes import Tours
+from hopsight.topology.routes import most_visits
 
-CENSUS_SLACK = 1.01  # for the slices that a busy prober skips
-MIRROR_TESTS_PER_SWITCH = 5.0  # marked tours a second; only a pinned probe shows which switch lost a copy
-PURSUIT_S = 2.0  # set aside for getting from a first missing reply to a durable alert
-PURSUIT_SUCCESS = 0.95  # the share of a fault's missing replies that lead there
-FLEET_MARKED_FOCUS, LEAST_MARKED_FOCUS, LEAST_UNMARKED_FOCUS = 500_000, 120_000, 400_000
+CENSUS_SLACK = 1.01  # measured: for the slices that a busy prober skips
+MIRROR_TESTS_PER_SWITCH = 5.0  # chosen: marked loopbacks a second; only a pinned probe shows which switch lost a copy
+FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to a durable alert
+FOLLOW_UP_SUCCESS = 0.95  # chosen: the share of a fault's missing replies that lead there
+MARKED_PER_SWITCH, LEAST_MARKED = 50, 250_000  # chosen: the fleet's follow-up, a second; about as much as the census
+FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
 
 
 @dataclass(frozen=True)
 class Rates:
-    """All in probes a second."""
+    """All in probes a second. Those of the baseline are for each class of traffic."""
 
     needed: float  # through a switch, in each direction, to keep the promise
-    census: float  # for each NIC
-    scouts: float  # for each rack, on top of its census, less whatever that census is
-    mirror_tests: float  # for each switch above the ToRs
-    across: list[float]  # east-west through each switch, by level
-    focus: float  # the fleet's allowance for following up, marked or not
-    marked_focus: float  # how much of that may be marked for leads, and as much again by order of the localizer
-    focus_saved_s: float  # how long an unspent allowance keeps
-    capped: bool  # whether `focus` is all that an operator's budget leaves
-
-    def rack_rate(self, nics: np.ndarray) -> np.ndarray:
-        return self.census * nics + self.scouts
+    census: float  # marked, for each NIC, in all classes together
+    mirror_tests: float  # marked loopbacks, for each switch
+    large: float  # for each rack
+    small: float  # for each rack: they buy speed, and find one bad link among many
+    zigzags: list[float]  # large loopbacks for the whole of each level; see hopsight.topology.routes
+    follow_up: float  # the fleet's allowance for boosts, repeats and the localizer's orders
+    marked: float  # how much of that the localizer may order
 
 
 def needed_rate(promise: Promise) -> float:
     """The rate at which a fault drops no probe in the time available only with the promise's chance of a miss."""
-    return math.log(1 / promise.miss_chance) / (promise.loss * (promise.seconds - PURSUIT_S) * PURSUIT_SUCCESS)
+    return math.log(1 / promise.miss_chance) / (promise.loss * (promise.seconds - FOLLOW_UP_S) * FOLLOW_UP_SUCCESS)
 
 
-def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, tours: Tours) -> Rates:
+def _zigzags(fabric: Fabric, needed: float, goal: float) -> list[float]:
+    """A zigzag visits several switches of its level, and between them those above. The ToRs are too many to be given
+    headroom here, and have it from the probes to their hosts."""
+    sizes, rates = np.bincount(fabric.level).tolist(), [0.0]
+    for level in range(1, fabric.levels):
+        visits, own = most_visits(level), needed if level == fabric.levels - 1 else goal
+        rates.append(max(own * sizes[level] / visits, goal * sizes[level - 1] / (visits - 1)))
+    rates[0] = max(0.0, goal * sizes[0] - sum(rates))  # every one of the others crosses the top level anyway
+    return rates
+
+
+def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
+    """Under a cap the census comes first, then follow-up, without which little is alerted; the small probes go first."""
     needed, nics, racks = needed_rate(promise), len(fabric.nic_address), len(fabric) - fabric.first_tor
-    goal, probers = needed * probing.headroom, len(fabric.prober_address)
-    census = CENSUS_SLACK * probing.census
-    scouts = max(0.0, goal - census * int(np.diff(fabric.rack_start).min()))
-    marked_focus = min(max(FLEET_MARKED_FOCUS * racks / 10_000, LEAST_MARKED_FOCUS * probers), 50 * goal * racks)
-    focus = max(0.25 * scouts * racks, LEAST_UNMARKED_FOCUS * probers)
-    sweeps_per_crossing = [np.count_nonzero(fabric.level == n) / k for n, k in enumerate(tours.crossings_per_sweep)]
-    steady = census * nics + scouts * racks + goal * sum(sweeps_per_crossing)
-    steady += MIRROR_TESTS_PER_SWITCH * fabric.first_tor
-    focus = min(focus, max(probing.max_rate * probers - steady, probing.max_rate * probers / 4))
-    marked_focus = min(marked_focus, focus)
-    if probing.budget is None or probing.budget * nics >= steady + focus:
-        across = [needed * math.sqrt(probing.headroom)] * len(sweeps_per_crossing)  # a sweep costs several scouts
-        return Rates(needed, census, scouts, MIRROR_TESTS_PER_SWITCH, across, focus, marked_focus, 0.5, False)
+    goal, classes = needed * probing.headroom, len(probing.classes)
+    cap = min(probing.max_rate * len(fabric.prober_names), 0.999 * (probing.budget or math.inf) * nics)
+    census = min(CENSUS_SLACK * probing.census, 0.99 * cap / nics)
+    spare = cap - census * nics
+    mirror_tests = min(MIRROR_TESTS_PER_SWITCH, 0.2 * spare / len(fabric))
+    spare -= mirror_tests * len(fabric)
 
-    # Under a cap: the census first, then a share for focus, without which nothing is ever alerted. The rest
-    # brings whole levels up to the promise from the top, where one switch's fault hurts the most servers.
-    census = min(census, 0.985 * probing.budget)
-    spare = (probing.budget - census) * nics
-    mirror_tests = min(MIRROR_TESTS_PER_SWITCH, 0.05 * spare / fabric.first_tor)
-    focus = min(focus, 0.35 * spare)
-    left = spare - focus - mirror_tests * fabric.first_tor
-    across = []
-    for cost in sweeps_per_crossing:
-        across.append(1.1 * needed if 1.1 * needed * cost <= left else 0.0)
-        left -= across[-1] * cost
-    wanted = scouts * racks + sum((goal - rate) * cost for rate, cost in zip(across, sweeps_per_crossing, strict=True))
-    share = min(1.0, left / max(wanted, 1.0))
-    across = [rate + share * (goal - rate) for rate in across]
-    saved_s = min(10.0, probing.budget * nics / focus)  # so the cap is passed by one second's worth at most
-    return Rates(needed, census, share * scouts, mirror_tests, across, focus, marked_focus, saved_s, True)
+    zigzags, marked = _zigzags(fabric, needed, goal), max(LEAST_MARKED, MARKED_PER_SWITCH * len(fabric))
+    promised, faster = classes * (needed * racks + sum(zigzags)), classes * (goal - needed) * racks
+    least_follow_up = min(FOLLOW_UP_SHARE * spare, 4 * marked)
+    share = min(1.0, (spare - least_follow_up) / promised)
+    small_share = min(1.0, (spare - least_follow_up - share * promised) / max(faster, 1.0))
+    follow_up = min(spare - share * promised - small_share * faster, 2 * marked + FOLLOW_UP_SHARE * (promised + faster))
+    return Rates(
+        needed, census, mirror_tests, share * needed, small_share * (goal - needed),
+        [share * rate for rate in zigzags], follow_up, min(marked, 0.6 * follow_up),
+    )  # fmt: skip

@@ -108,7 +108,7 @@ class AlertEvent(BaseModel):
     loss: Loss | None = None
     evidence: list[Evidence] = []
     ruled_out: list[str] = []
-    recheck: list[list[int]] = []  # flows that showed the fault, as hopsight.localizer.rechecks writes them
+    signature: list[int] = []  # where in the switch the loss is, for whichever localizer has to follow it
     eats_copies: bool | None = None  # whether the dropped probes' copies went missing with them; null if both ways
     by: str | None = None  # who acknowledged
     note: str | None = None

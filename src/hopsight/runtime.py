@@ -85,7 +85,7 @@ class ThreadClerk:
 class Node:
     def __init__(self, config: Config, role: str, name: str) -> None:
         self.topology = TopologyWatch(config)
-        self.site = Site.of(self.topology.fabric, config.promise, config.probing, config.secret())
+        self.site = Site.of(self.topology.fabric, config.promise, config.probing, config.secret(), config.alerting)
         self.mailbox, self.running = Mailbox(config, role, name, self.site.fabric.fingerprint), True
         self._ledger, self._wake = Ledger(config), os.eventfd(0, os.EFD_NONBLOCK)
         self._clerks: list[ThreadClerk] = []

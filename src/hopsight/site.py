@@ -2,23 +2,46 @@
 
 from dataclasses import dataclass
 
-from hopsight.config import Probing, Promise
+import numpy as np
+
+from hopsight.config import Alerting, Probing, Promise
+from hopsight.plan import Routing
 from hopsight.rates import Rates, plan_rates
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.routes import Tours
+from hopsight.topology.graph import Graph, build_graph
 from hopsight.wire.tokens import Tokens
 
 
 @dataclass(frozen=True)
 class Site:
     fabric: Fabric
-    tours: Tours
+    graph: Graph
+    listed: np.ndarray  # for each of the graph's ports, its row in the fabric's tables
+    routing: Routing
     promise: Promise
+    alerting: Alerting
     probing: Probing
     rates: Rates
     tokens: Tokens
 
     @classmethod
-    def of(cls, fabric: Fabric, promise: Promise, probing: Probing, secret: bytes) -> "Site":
-        tours = Tours(fabric, probing.longest_sweep)
-        return cls(fabric, tours, promise, probing, plan_rates(promise, probing, fabric, tours), Tokens(secret))
+    def of(
+        cls, fabric: Fabric, promise: Promise, probing: Probing, secret: bytes, alerting: Alerting | None = None
+    ) -> "Site":
+        (graph, listed), rates = build_graph(fabric), plan_rates(promise, probing, fabric)
+        return cls(fabric, graph, listed, Routing(graph), promise, alerting or Alerting(), probing, rates, Tokens(secret))
+
+    @property
+    def nodes(self) -> int:
+        return len(self.graph.level)
+
+    @property
+    def classes(self) -> int:
+        return len(self.probing.classes)
+
+    def name_of(self, node: int) -> str:
+        """Of a switch, a prober or, as in `Graph.peer`, a NIC's host."""
+        fabric = self.fabric
+        if node < len(fabric):
+            return fabric.names[node]
+        return fabric.prober_names[node - len(fabric)] if node < self.nodes else fabric.nic_host[node - self.nodes]

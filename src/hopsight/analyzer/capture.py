@@ -10,7 +10,7 @@ from hopsight.records import INDEX_BITS
 from hopsight.shards import ranking, shard_of
 from hopsight.site import Site
 from hopsight.topology.fabric import address_table, look_up
-from hopsight.wire.erspan import read_erspan, read_frame, source_mac
+from hopsight.wire.erspan import read_clock, read_erspan, read_frame, source_mac
 from hopsight.wire.probe import RST, digest, flow_check, read_segment
 from hopsight.wire.tokens import decipher
 from hopsight.wire.trains import Packets
@@ -63,8 +63,8 @@ def read_copies(data, trains, switches, macs, probers, closed_port, records, tok
         for packet in range(train["count"]):
             at = train["offset"] + packet * size
             end = at + size
-            kind, source, sequence, frame = read_erspan(data, at, end)
-            if not kind or held == len(records):
+            erspan, source, sequence, frame = read_erspan(data, at, end)
+            if not erspan or held == len(records):
                 discards[MALFORMED] += 1
                 continue
             switch = look_up(switches, source)
@@ -85,6 +85,7 @@ def read_copies(data, trains, switches, macs, probers, closed_port, records, tok
             record = records[held]
             record["flow"], record["switch"], record["prober"] = flow_check(target, port), switch, prober
             record["digest"], record["sequence"] = digest(data, start, payload) if whole else 0, sequence
+            record["clock"] = read_clock(data, at) if erspan == 3 else 0
             record["flags"] = layers | REPLY * (kind == RST) | EGRESS * egress | WHOLE * whole
             tokens[held], held = token, held + 1
     return held

@@ -1,7 +1,7 @@
 """Joins copies to their probes. Order and repeats do not matter: each copy only sets a bit in its probe's trace.
 
 Hops are numbered along the probe's way out and then its reply's way back. Mirror point 2h is hop h's ingress
-and 2h + 1 its egress. A hop's number comes from its switch's level or, on a route, from the layers of
+and 2h + 1 its egress. A hop's number comes from its switch's level or, on a loopback's route, from the layers of
 IP-in-IP that are left: never from a switch's clock.
 """
 
@@ -12,15 +12,15 @@ import numpy as np
 from hopsight.jit import hot, signed, step
 from hopsight.memory import claim
 from hopsight.messages import EGRESS, LAYERS, REPLY, WHOLE
-from hopsight.plan import Plan
+from hopsight.plan import Plan, aim, key_of, payload_of, port_of
 from hopsight.ring import Ring, find_row
 from hopsight.site import Site
-from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE, MAX_LEVELS
-from hopsight.topology.routes import LENGTH, MAX_HOPS, WAYPOINTS
+from hopsight.topology.graph import NONE
+from hopsight.topology.routes import MAX_HOPS
 from hopsight.wire.probe import digest_as_sent, flow_check
 from hopsight.wire.tokens import slot_of
 
-TRACES_HELD = 16 << 20  # only the part in use takes memory
+TRACES_HELD = 12 << 20  # only the part in use takes memory
 BEAT_S, BEATS = 0.25, 256
 AHEAD = 12  # records: a trace is fetched from memory while these are joined
 
@@ -29,14 +29,16 @@ TRACE = np.dtype(
         ("flow", "u4"),
         ("digest", "u4"),
         ("seen", "u4"),  # a bit for each mirror point
-        ("checked", "u4"),  # where a copy had the whole payload
-        ("intact", "u4"),  # where that payload was as sent
-        ("tor", "i4"),  # of its target; -1 for a tour
-        ("route", "i4"),
+        ("changed", "u4"),  # where a copy had the whole payload, and it was not as sent
+        ("intact", "u4"),  # where it was as sent
+        ("nic", "i4"),  # NONE for a loopback
         ("outward_hops", "u1"),
+        ("hops", "u1"),
         ("reply_beat", "u1"),  # when the latest copy of its reply came
-        ("sequence", "u2"),  # of its ingress copy at that ToR
-        ("switches", "i4", 2 * MAX_LEVELS),  # those that routing chose: by level going out, then by hop coming back
+        ("told", "u1"),  # see hopsight.analyzer.evidence
+        ("sequences", "u1", 4),  # of its ingress and egress copies at its target's ToR
+        ("clocks", "u1", 2 * MAX_HOPS),
+        ("path", "i4", MAX_HOPS),  # NONE where neither the plan nor a copy says
     ]
 )
 
@@ -49,6 +51,7 @@ class Join:
     def __init__(self, site: Site, counters: Counter[str]) -> None:
         self._site, self._counters = site, counters
         self._ring = Ring(TRACE, TRACES_HELD, len(site.fabric.prober_address))
+        self._tor_of = site.fabric.nic_switch.copy()  # as the latest copies have it
         self.beat = 0  # its owner keeps this at `beat_at(now)`
         self.copies = np.zeros(len(site.fabric), np.uint32)  # new ones for each switch, since someone last cleared it
 
@@ -58,8 +61,8 @@ class Join:
         traces = self._ring.claim(first, plan.prober, slot_of(first, plan.round), plan.marked, site.tokens.mask(first))
         if traces is not None:
             _start_traces(
-                plan.probes(fabric, site.tours.table, 0, plan.marked), first, int(fabric.prober_address[plan.prober]),
-                fabric.nic_address, fabric.nic_switch, fabric.levels, plan.route_table(site.tours.table), traces,
+                site.graph, *site.routing.left(plan.avoided), plan.segments, first,
+                int(fabric.prober_address[plan.prober]), fabric.nic_address, self._tor_of, fabric.levels, traces,
             )  # fmt: skip
         return traces
 
@@ -67,31 +70,38 @@ class Join:
         self._ring.release(first)
 
     def add(self, records: np.ndarray) -> None:
-        joined = join_copies(
-            records, self._ring.slots, self._ring.rows, self._site.fabric.level, self.beat, self.copies
-        )
+        ring, level = self._ring, self._site.fabric.level
+        joined = join_copies(records, ring.slots, ring.rows, level, self.beat, self._tor_of, self.copies)
         self._counters["copies_joined"] += joined
         self._counters["copies_unmatched"] += len(records) - joined
 
-
-@hot
-def _start_traces(probes, first, prober_address, nic_address, nic_switch, levels, routes, traces):
-    for i in range(len(probes)):
-        probe, trace = probes[i], traces[i]
-        nic, route = probe["nic"], probe["route"]
-        target = signed(nic_address[nic]) if nic >= 0 else prober_address
-        trace["flow"] = flow_check(target, signed(probe["port"]))
-        trace["digest"] = digest_as_sent(first + i, signed(probe["payload"]))
-        trace["seen"], trace["checked"], trace["intact"], trace["sequence"] = 0, 0, 0, 0
-        trace["tor"], trace["route"] = nic_switch[nic] if nic >= 0 else -1, route
-        trace["outward_hops"] = routes[route, LENGTH] if route >= 0 else levels
-        for at in range(2 * MAX_LEVELS):
-            trace["switches"][at] = -1
+    def moved(self) -> list[tuple[int, int]]:
+        nics = np.flatnonzero(self._tor_of != self._site.fabric.nic_switch)
+        return list(zip(nics.tolist(), self._tor_of[nics].tolist(), strict=True))
 
 
 @hot
-def join_copies(records, slots, traces, level, beat, copies):
-    joined, last_level = 0, signed(level[-1])
+def _start_traces(graph, is_open, is_usable, segments, first, prober_address, nic_address, tor_of, levels, traces):
+    index = 0
+    for row in segments:
+        for run in range(row["runs"] if row["marked"] else 0):
+            trace, key = traces[index], key_of(row, run)
+            for hop in range(MAX_HOPS):
+                trace["path"][hop] = NONE
+            nic, layers = aim(graph, is_open, is_usable, row, key, trace["path"])
+            if not layers:
+                trace["path"][levels - 1] = trace["path"][levels] = tor_of[nic]
+            trace["flow"] = flow_check(prober_address if layers else signed(nic_address[nic]), port_of(row, key))
+            trace["seen"], trace["changed"], trace["intact"], trace["told"], trace["nic"] = 0, 0, 0, 0, nic
+            trace["outward_hops"], trace["hops"] = layers or levels, layers or 2 * levels
+            for _ in range(row["run"]):
+                traces[index] = trace
+                traces[index]["digest"], index = digest_as_sent(first + index, payload_of(row, layers)), index + 1
+
+
+@hot
+def join_copies(records, slots, traces, level, beat, tor_of, copies):
+    joined = 0
     for at in range(len(records)):
         record, coming = records[at], records[min(at + AHEAD, len(records) - 1)]
         if coming["prober"] < len(slots):
@@ -103,57 +113,32 @@ def join_copies(records, slots, traces, level, beat, copies):
         if row < 0 or traces[row]["flow"] != record["flow"]:
             continue
         trace, egress = traces[row], int(flags & EGRESS != 0)
-        outward, chosen = signed(trace["outward_hops"]), -1
-        if flags & REPLY and trace["tor"] < 0:  # a tour has no way back, and later loops have no room for one
-            continue
-        if flags & REPLY:
-            trace["reply_beat"] = beat
-            hop, chosen = outward + last_level - level[switch], MAX_LEVELS + last_level - level[switch]
-        elif trace["route"] >= 0:
+        outward, path = signed(trace["outward_hops"]), trace["path"]
+        if trace["nic"] < 0:
             hop = outward - (flags & LAYERS) - egress
+            if flags & REPLY or not 0 <= hop < outward or path[hop] != switch:
+                continue
         else:
-            hop = chosen = signed(level[switch])
-        if not 0 <= hop < (MAX_HOPS if flags & REPLY else outward):
-            continue
-        if chosen >= 0:
-            trace["switches"][chosen] = switch
+            hop = 2 * outward - 1 - level[switch] if flags & REPLY else signed(level[switch])
+            trace["reply_beat"], path[hop] = beat if flags & REPLY else trace["reply_beat"], switch
+            if hop == outward - 1:
+                trace["sequences"][egress], path[outward], tor_of[trace["nic"]] = record["sequence"], switch, switch
         bit = 1 << (2 * hop + egress)
         copies[switch] += trace["seen"] & bit == 0  # a replayed copy is no sign that its mirror still works
         trace["seen"] |= bit
-        if flags & WHOLE:
-            trace["checked"] |= bit
-            trace["intact"] |= bit * (record["digest"] == trace["digest"])
-        if switch == trace["tor"] and hop == outward - 1 and not egress:
-            trace["sequence"] = record["sequence"]
+        trace["clocks"][2 * hop + egress] = record["clock"]
+        if flags & WHOLE and record["digest"] == trace["digest"]:
+            trace["intact"] |= bit
+        elif flags & WHOLE:
+            trace["changed"] |= bit
         joined += 1
     return joined
 
 
 @step
-def hop_count(trace, levels):
-    return signed(trace["outward_hops"]) + levels * (trace["tor"] >= 0)
-
-
-@step
-def planned_switch(trace, hop, routes):
-    """The switch at a hop if the plan fixes it, else -1."""
-    outward = signed(trace["outward_hops"])
-    if trace["tor"] >= 0 and outward - 1 <= hop <= outward:
-        return signed(trace["tor"])
-    return signed(routes[trace["route"], WAYPOINTS + hop]) if trace["route"] >= 0 and hop < outward else -1
-
-
-@step
-def switch_at(trace, hop, routes):
-    """The switch at a hop, by the plan or by a copy; -1 if neither says."""
-    switch, back = planned_switch(trace, hop, routes), hop - signed(trace["outward_hops"])
-    return switch if switch >= 0 else signed(trace["switches"][hop if back < 0 else MAX_LEVELS + back])
-
-
-@step
-def mirrors_egress(egress, hop, outward_hops, hops):
-    """Whether a switch with that setting copies the packet as it leaves that hop."""
-    return egress == EGRESS_ALL or (egress == EGRESS_EDGE and (hop == outward_hops - 1 or hop == hops - 1))
+def is_planned(trace, hop):
+    """Whether the switch at a hop is known without a copy."""
+    return trace["nic"] < 0 or trace["outward_hops"] - 1 <= hop <= trace["outward_hops"]
 
 
 @step

@@ -4,12 +4,10 @@ import ipaddress
 
 import numpy as np
 
-from hopsight.analyzer.join import hop_count, switch_at
-from hopsight.jit import hot, signed
-from hopsight.plan import Plan
+from hopsight.plan import Plan, routing_of
 from hopsight.records import Seal
 from hopsight.topology.fabric import Fabric
-from hopsight.topology.routes import MAX_HOPS, Tours, waypoints_of
+from hopsight.topology.routes import MAX_HOPS
 
 MOST_PATHS = 128
 PATH = np.dtype(
@@ -24,32 +22,13 @@ PATH = np.dtype(
 )
 
 
-def keep_paths(traces: np.ndarray, indexes: np.ndarray, routes: np.ndarray, levels: int, offset: int = 0) -> bytes:
+def keep_paths(traces: np.ndarray, indexes: np.ndarray, offset: int = 0) -> bytes:
     """`offset` is the round's place in its batch."""
-    paths = np.zeros(min(len(indexes), MOST_PATHS), PATH)
-    _copy_paths(traces, indexes, routes, levels, paths)
-    paths["index"] += offset
+    kept, paths = traces[indexes[:MOST_PATHS]], np.zeros(min(len(indexes), MOST_PATHS), PATH)
+    paths["index"], paths["switches"] = indexes[:MOST_PATHS] + offset, kept["path"]
+    for field in ("seen", "changed", "outward_hops", "hops"):
+        paths[field] = kept[field]
     return paths.tobytes()
-
-
-@hot
-def _copy_paths(traces, indexes, routes, levels, paths):
-    for at in range(len(paths)):
-        trace, path = traces[indexes[at]], paths[at]
-        path["index"], path["seen"], path["changed"] = indexes[at], trace["seen"], trace["checked"] & ~trace["intact"]
-        path["outward_hops"], path["hops"] = trace["outward_hops"], hop_count(trace, levels)
-        for hop in range(signed(path["hops"])):
-            path["switches"][hop] = switch_at(trace, hop, routes)
-
-
-_tours: dict[int, tuple[Fabric, Tours]] = {}
-
-
-def _tours_of(fabric: Fabric) -> np.ndarray:
-    if id(fabric) not in _tours:
-        _tours.clear()
-        _tours[id(fabric)] = fabric, Tours(fabric)
-    return _tours[id(fabric)][1].table
 
 
 def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
@@ -57,13 +36,11 @@ def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
 
     A probe that was planned under another topology has no target either, since its numbers would name the wrong one.
     """
-    plan, index = Plan.decode(seal.intent.plan), probe_id - seal.intent.batch
-    tours = _tours_of(fabric) if plan.routes is None else plan.routes  # they are slow to build, and evidence needs none
-    if not plan.fits(fabric, tours) or index >= plan.count:  # the latter if its prober died before reporting
+    plan, index, routing = Plan.decode(seal.intent.plan), probe_id - seal.intent.batch, routing_of(fabric)
+    if not plan.fits(fabric, routing.graph) or index >= plan.count:  # the latter if its prober died before reporting
         return {"target": None, "marked": None, "hops": []}
-    probe = plan.probes(fabric, tours, index, index + 1)[0]
-    nic, route = int(probe["nic"]), int(probe["route"])
-    kept = np.frombuffer(seal.paths, PATH)
+    probe = plan.probes(routing, np.array([index]))[0]
+    nic, kept = int(probe["nic"]), np.frombuffer(seal.paths, PATH)
     return {
         "prober": fabric.prober_names[plan.prober],
         "target": fabric.nic_host[nic] if nic >= 0 else None,
@@ -71,7 +48,7 @@ def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
         "source_port": int(probe["port"]),
         "payload_bytes": int(probe["payload"]),
         "marked": bool(probe["marked"]),
-        "route": [fabric.names[s] for s in waypoints_of(plan.route_table(tours)[route])] if route >= 0 else [],
+        "route": [fabric.names[switch] for switch in probe["route"][: probe["hops"]].tolist()],
         "hops": [hop for path in kept[kept["index"] == index] for hop in _hops(fabric, path)],
     }
 

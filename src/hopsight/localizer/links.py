@@ -1,60 +1,215 @@
-"""How much an alert may say of a link. Loss that was seen on one link alone need not be that link's alone."""
+"""Links that pass no loopback probe, and switches that do not end IP-in-IP or police it.
 
-from collections.abc import Iterable
-from dataclasses import replace
+A link on which loopbacks die is *blocked*. If routed probes die there too, as often as routing would send them, it is
+*dead*, which is a fault. If routing avoids it, it is *shut*. Until then, and on a shut link, such losses are excused:
+a loopback that was lost with its whole run is evidence only if its way carried others just before and just after.
+"""
 
-from hopsight.localizer.boundaries import LIKELY, Clue
-from hopsight.localizer.culprits import Culprit
-from hopsight.localizer.mirrors import Mirrors
-from hopsight.localizer.verdict import LEAST_PROBES, Finding
-from hopsight.records import Kind
+import math
+from typing import NamedTuple
 
-PATIENCE_S = 5.0  # half of the time that an alert may take
-STRAY_SHARE = 0.1  # of the link's drops. The background leaves a few elsewhere, the more the longer it is probed.
+import numpy as np
 
+from hopsight.jit import hot, inner, signed
+from hopsight.localizer.exposure import ENTERING, LEAVING
+from hopsight.localizer.observations import EATEN, HOST, INSIDE, Network, visit
+from hopsight.localizer.tuning import ALIVE_S, LOUD
+from hopsight.messages import CENSUS, DEAD_FLOW, SCATTERED, TAIL, UNMARKED
+from hopsight.site import Site
+from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards, side_of, width
 
-def within_bounds(
-    finding: Finding, kind: Kind, culprits: dict[int, Culprit], mirrors: Mirrors, pursued_since: float, now: float
-) -> Finding | None:
-    """The finding, claiming no more than was shown. None while more probes may yet show more.
-    A long pursuit pushes its own first clues out of the file, hence `pursued_since`."""
+DEATHS, DEAD_SHARE, VERDICT_S = 3, 0.6, 2.5  # probes; of those that routing would send; for which they are counted
+POLICED_TAILS, POLICED_S, TAILS_MEMORY_S = 6, 5.0, 3.0
+LINK_BEFORE, SWITCH_BEFORE, LINK_AFTER, SWITCH_AFTER = 1, 2, 4, 8  # in a hop's `was_alive`
+BY_SWITCH, BY_HOSTS = 0, 1
 
-    def hides_its_links(switch: int) -> bool:
-        return mirrors.is_dark(switch) or (switch in culprits and culprits[switch].explains(now))
-
-    if kind == "down":
-        return replace(finding, peer=None, chip=None, maybe_wider=False)
-    if (peer := finding.peer) is None:
-        return finding
-    losses = {end: _losses_elsewhere(finding, end) for end in finding.ends & {finding.switch, peer}}
-    alone = {
-        end: [c for c in clues if not any(map(hides_its_links, c.likely - {end}))] for end, clues in losses.items()
-    }
-    unexplained = {end for end, clues in alone.items() if _are_many(clues, finding)}
-    if peer in unexplained and peer in culprits and culprits[peer].harms:
-        return None  # more likely the peer's fault has come back, and seems to be each link's in turn
-    is_unsettled = unexplained or not all(map(hides_its_links, finding.others))
-    if is_unsettled and now - min(_first_seen_at(finding), pursued_since) < PATIENCE_S:
-        return None  # one end may yet be named for all of it, or its other links be seen to be clean
-    known = culprits.get(finding.switch)
-    may_be_known = known and (peer in known.always_beside or hides_its_links(peer))
-    if may_be_known or _are_many(losses.get(finding.switch, ()), finding):
-        return replace(finding, chip=None, maybe_wider=True)
-    return finding
+# For each port, as the way out of its node. `dying` counts routed probes: of the census, and repeats.
+LINK = np.dtype(
+    [("lost_at", "f8"), ("blocked_until", "f8"), ("dying", "f4", 2), ("deaths", "u1"), ("is_blocked", "?"), ("is_dead", "?")],
+    align=True,
+)
+# `excess` is how many more losses ended a run than random loss explains, which is the mark of a policer.
+SWITCH = np.dtype(
+    [("excess", "f4", 2), ("refused_at", "f8"), ("refused_port", "i4"), ("refusals", "i4"), ("blocked_ports", "i4")],
+    align=True,
+)
 
 
-def _first_seen_at(finding: Finding) -> float:
-    """Of loss that fits the fault, even before its likeliest onset: it may come and go."""
-    weights = zip(finding.inquiry.clues, finding.inquiry.weights[finding.fault.theory], strict=True)
-    return next(clue.at for clue, weight in weights if weight >= LIKELY and not clue.is_closed)
+class State(NamedTuple):
+    links: np.ndarray
+    switches: np.ndarray
+    passed_at: np.ndarray  # see Exposure
+    passed_on_at: np.ndarray  # see Mirrors
 
 
-def _losses_elsewhere(finding: Finding, switch: int) -> list[Clue]:
-    """The clues that a switch may have left since the fault began, and that the fault cannot have left."""
-    weights = zip(finding.inquiry.clues, finding.inquiry.weights[finding.fault.theory], strict=True)
-    unfit = (clue for clue, weight in weights if not weight and not clue.is_closed)
-    return [clue for clue in unfit if clue.at >= finding.clues[0].at and switch in clue.likely]
+class Links:
+    def __init__(self, site: Site, net: Network, passed_at: np.ndarray, passed_on_at: np.ndarray) -> None:
+        self._graph, self._net = site.graph, net
+        self._state = State(np.zeros(len(site.graph.peer), LINK), np.zeros(site.nodes, SWITCH), passed_at, passed_on_at)
+        self._hits, self._reviewed_at = np.zeros(4096, np.int32), 0.0
+        self.suspected: set[int] = set()  # ports
+        self.blocked: dict[int, float] = {}  # for each port, since when `dying` has been counted
+        self.refusing: set[int] = set()  # switches that end no IP-in-IP
+        self.policed: dict[int, float] = {}  # switches that drop some of it, and until when they are avoided
+        self.unreachable: set[int] = set()
+        self.dead: set[int] = set()  # ports
+
+    def note(self, rows: np.ndarray) -> None:
+        """Before the crossings that came with them are counted."""
+        self.suspected.update(self._hits[: _note(self._net, self._state, rows, self._hits)].tolist())
+
+    def note_routed(self, rows: np.ndarray) -> None:
+        if self.blocked:
+            _note_routed(self._net, self._state, rows)
+
+    def excuse(self, rows: np.ndarray, now: float, in_doubt: bool) -> None:
+        """For what is known to be shut or policed; and if `in_doubt`, for all that may be."""
+        _excuse(self._net, self._state, rows, now, in_doubt)
+
+    def hosts_police(self) -> np.ndarray:
+        return self._state.switches["excess"][:, BY_HOSTS] > POLICED_TAILS
+
+    def is_dead_switch(self, node: int) -> bool:
+        return node in self.unreachable and any(self._graph.peer[port] == node for port in self.dead)
+
+    def shut(self) -> list[int]:
+        return [port for port in self.blocked if self._net.is_shut[port]]
+
+    def review(self, now: float, reached_at: np.ndarray, routed_rates: np.ndarray) -> None:
+        """`routed_rates` are those through each node, each way: of the census, and of unmarked probes."""
+        (links, switches, passed_at, passed_on_at), graph = self._state, self._graph
+        switches["excess"] *= math.exp((self._reviewed_at - now) / TAILS_MEMORY_S)
+        switches["refusals"] *= passed_on_at < switches["refused_at"]
+        self._reviewed_at, self.refusing = now, set(np.flatnonzero(switches["refusals"] > DEATHS).tolist())
+        self.policed = {node: until for node, until in self.policed.items() if until > now}
+        self.policed |= dict.fromkeys(np.flatnonzero(switches["excess"][:, BY_SWITCH] > POLICED_TAILS).tolist(), now + POLICED_S)
+        for port in self.suspected | self.blocked.keys():
+            link = links[port]
+            is_idle = port not in self.blocked and now - link["lost_at"] > VERDICT_S
+            if passed_at[port] > link["lost_at"] or is_idle or graph.owner[port] in self.refusing:
+                self._clear(port, now)
+            elif link["deaths"] >= DEATHS and port not in self.blocked:
+                self.blocked[port], link["is_blocked"], link["dying"] = now, True, 0
+                switches[graph.owner[port]]["blocked_ports"] += 1
+        self.suspected -= self.blocked.keys()
+        into: dict[int, list[int]] = {}
+        for port in self.blocked:
+            into.setdefault(int(graph.peer[port]), []).append(port)
+        self.unreachable = {
+            node for node, ports in into.items()
+            if now - reached_at[node] > 2 * ALIVE_S and len(ports) >= min(2, width(graph, node, UPPER))
+        }  # fmt: skip
+        for node, ports in into.items():
+            for group in [ports] if node in self.unreachable else [[port] for port in ports]:
+                self._tell_dead_from_shut(group, now, routed_rates)
+
+    def _clear(self, port: int, now: float) -> None:
+        link = self._state.links[port]
+        if self.blocked.pop(port, None) is not None:
+            self._state.switches[self._graph.owner[port]]["blocked_ports"] -= 1
+            link["blocked_until"] = now
+        link["deaths"], link["is_blocked"], link["is_dead"] = 0, False, False
+        self._set_shut(port, False)
+        self.suspected.discard(port)
+        self.dead.discard(port)
+
+    def _set_shut(self, port: int, is_shut: bool) -> None:
+        self._net.is_shut[[port, self._graph.far_port[port]]] = is_shut
+
+    def _tell_dead_from_shut(self, ports: list[int], now: float, routed_rates: np.ndarray) -> None:
+        graph, links = self._graph, self._state.links
+        owners, peers = graph.owner[ports], graph.peer[ports]
+        lower, seconds = np.where(graph.level[peers] > graph.level[owners], peers, owners), now - np.array([self.blocked[port] for port in ports])
+        uplinks = graph.sides[2 * lower + LOWER] - graph.sides[2 * lower + UPPER]
+        expected, dying = (seconds / uplinks) @ routed_rates[lower], links["dying"][ports].sum(axis=0)
+        is_dead = bool((dying >= np.maximum(DEAD_SHARE * expected, DEATHS + 1)).any()) and seconds.max() > ALIVE_S / 2
+        is_over = seconds.max() > VERDICT_S
+        if is_dead or is_over:
+            is_dead = is_dead or (not self.dead.isdisjoint(ports) and bool((dying > DEAD_SHARE * expected / 4).any()))
+            for port in ports:
+                links[port]["is_dead"] = is_dead
+                (self.dead.add if is_dead else self.dead.discard)(port)
+                self._set_shut(port, not is_dead and graph.far_port[port] not in self.dead)
+        if is_over:
+            links["dying"][ports] = 0
+            self.blocked |= dict.fromkeys(ports, now)
 
 
-def _are_many(clues: Iterable[Clue], finding: Finding) -> bool:
-    return sum(clue.count for clue in clues) >= max(LEAST_PROBES, STRAY_SHARE * sum(c.count for c in finding.clues))
+@inner
+def _link_into(graph, entry):
+    return graph.far_port[entry["ports"][ENTERING]] if entry["ports"][ENTERING] != NONE else NONE
+
+
+@hot
+def _note(net, state, rows, hits):
+    found = 0
+    for seen in rows:
+        flags, path, first = seen["flags"], seen["path"], signed(seen["first"])
+        if not flags & UNMARKED and flags & (SCATTERED | TAIL):
+            entry, change = path[first], seen["probes"] * (1 if flags & TAIL else -2)
+            by = BY_SWITCH if seen["nic"] < 0 else BY_HOSTS
+            if entry["node"] != NONE and entry["weights"][INSIDE if seen["nic"] < 0 else HOST] == 1:
+                excess = state.switches[entry["node"]]["excess"]
+                excess[by] = max(excess[by] + change, -POLICED_TAILS)
+        if seen["nic"] >= 0 or flags & SCATTERED or flags & (UNMARKED | DEAD_FLOW) == UNMARKED:
+            continue
+        is_placed = flags & TAIL != 0
+        for hop in range(max(first, 1), min(seen["stop"], seen["hops"] - 1)):
+            entry, port = path[hop], signed(_link_into(net.graph, path[hop]))
+            link, switch, since = state.links[port], state.switches[entry["node"]], seen["sent_by"] - ALIVE_S
+            link_was_alive = state.passed_at[port] > since and link["blocked_until"] < since and not link["is_blocked"]
+            switch_was_alive = state.passed_on_at[entry["node"]] > since
+            entry["was_alive"] = LINK_BEFORE * link_was_alive | SWITCH_BEFORE * switch_was_alive
+            if is_placed:
+                continue
+            if not link_was_alive and entry["weights"][EATEN] > 0.5:
+                link["deaths"] = min(link["deaths"] + (not entry["large"]), DEATHS)
+                link["lost_at"], is_placed = max(link["lost_at"], seen["sent_by"]), True
+                hits[found], found = port, min(found + 1, len(hits) - 1)
+            elif not switch_was_alive and hop == first and entry["weights"][EATEN] == 0 and not entry["large"]:
+                leaving = signed(entry["ports"][LEAVING])  # one dead link must not pass for this
+                is_only = width(net.graph, entry["node"], side_of(net.graph, leaving)) == 1
+                switch["refusals"] += leaving != switch["refused_port"] or is_only
+                switch["refused_port"], switch["refused_at"] = leaving, max(switch["refused_at"], seen["sent_by"])
+    return found
+
+
+@hot
+def _note_routed(net, state, rows):
+    """A probe whose next hop is not known counts in equal shares for each blocked link that it may have taken."""
+    graph = net.graph
+    for seen in rows:
+        hop = (signed(seen["last"]) >> 1) + 1
+        node, side = signed(seen["path"][hop]["node"]), seen["path"][hop]["way"] & 1
+        if seen["nic"] < 0 or not seen["flags"] & (CENSUS | DEAD_FLOW) or not state.switches[node]["blocked_ports"]:
+            continue
+        known, choices = port_towards(graph, node, side, signed(seen["path"][hop + 1]["node"])), 0
+        for turn in range(2):
+            for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side + 1]):
+                link = state.links[port]
+                if not link["is_blocked"] or (seen["masked"] > LOUD and seen["masker"] != graph.peer[port] and not link["is_dead"]):
+                    continue
+                if port == known or (known == NONE and graph.peer[port] < len(graph.level) and visit(net, seen, hop + 1, signed(graph.peer[port]))[0]):
+                    choices += 1 - turn
+                    link["dying"][int(seen["flags"] & DEAD_FLOW != 0)] += turn * seen["probes"] / choices
+
+
+@hot
+def _excuse(net, state, rows, now, in_doubt):
+    for seen in rows:
+        if seen["nic"] >= 0 or seen["flags"] & SCATTERED:
+            continue
+        excused, path, is_recent = 0.0, seen["path"], now - seen["at"] < ALIVE_S
+        for hop in range(max(seen["first"], 1), min(seen["stop"], seen["hops"] - 1)):
+            entry, port = path[hop], signed(_link_into(net.graph, path[hop]))
+            switch = state.switches[entry["node"]]
+            if state.links[port]["is_dead"]:
+                break
+            entry["was_alive"] |= LINK_AFTER * (is_recent and state.passed_at[port] > seen["sent_by"])
+            entry["was_alive"] |= SWITCH_AFTER * (is_recent and state.passed_on_at[entry["node"]] > seen["sent_by"])
+            doubts = ~signed(entry["was_alive"]) * in_doubt
+            if state.links[port]["is_blocked"] or doubts & (LINK_BEFORE | LINK_AFTER):
+                excused += path[hop - 1]["weights"][INSIDE]
+            if switch["refusals"] > DEATHS or switch["excess"][BY_SWITCH] > 1.5 or doubts & (SWITCH_BEFORE | SWITCH_AFTER):
+                excused += entry["weights"][INSIDE]
+        seen["excused"] = excused

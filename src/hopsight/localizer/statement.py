@@ -1,83 +1,110 @@
-"""What an alert says of its finding."""
+"""A finding in the words of an alert, and back again."""
 
-import math
+import time
+from functools import lru_cache
+from typing import Literal
 
-from hopsight.localizer.blame import ACROSS
-from hopsight.localizer.boundaries import BEFORE, LIKELY, Clue, Symptom
-from hopsight.localizer.rechecks import recheck_rows
-from hopsight.localizer.verdict import Finding, Thresholds
-from hopsight.localizer.witnesses import Witness
+import numpy as np
+
+from hopsight.localizer.decide import Finding
+from hopsight.localizer.exposure import LEAVING
+from hopsight.localizer.hypotheses import (
+    ALL_WAYS,
+    ANY,
+    CHIP,
+    DOWNWARDS,
+    EAST_WEST,
+    FROM_ABOVE,
+    FROM_BELOW,
+    HYPOTHESIS,
+    PORT,
+    UPWARDS,
+    WHOLE,
+)
+from hopsight.localizer.observations import INSIDE, Network
+from hopsight.messages import SCATTERED, TAIL
 from hopsight.records import AlertEvent, Evidence, Kind, Loss
-from hopsight.topology.fabric import Fabric
+from hopsight.site import Site
+from hopsight.topology.graph import NONE, ports_of, side_of
 
-MOST_RECHECKS, MOST_RIVALS_NAMED = 6, 8
+Direction = Literal["down", "up", "across", "any"]
+DIRECTIONS: dict[int, Direction] = {FROM_ABOVE: "down", DOWNWARDS: "down", FROM_BELOW: "up", UPWARDS: "up", EAST_WEST: "across"}
+SIGNATURE = ["place", "ways", "stage"]
 
 
-def firing(fabric: Fabric, finding: Finding, listed: list[Witness], kind: Kind, at: float) -> AlertEvent:
-    def name(switch: int | None) -> str | None:
-        return fabric.names[switch] if switch is not None and switch >= 0 else None
+class Statements:
+    def __init__(self, site: Site, net: Network) -> None:
+        self._site, self._net = site, net
+        self._servers_below = lru_cache(maxsize=None)(self._count_servers)
 
-    evidence = [
-        Evidence(
-            probe_id=str(probe_id),
-            leg="probe" if clue.path.hops[clue.places[0].hop].outward else "reply",
-            last_seen=name(clue.boundary()[0]),
-            next=name(clue.boundary()[1]),
-            path=[name(hop.switch) for hop in clue.path.hops],
-            last_point=clue.found.point,
+    def _count_servers(self, node: int) -> int:
+        fabric = self._site.fabric
+        if node >= self._site.nodes:
+            return 1
+        if node >= fabric.first_tor:
+            is_below = fabric.nic_switch == node
+        else:
+            is_below = np.unpackbits(self._net.ancestors[node].view(np.uint8), bitorder="little")[fabric.nic_switch]
+        return len({fabric.nic_host[nic] for nic in np.flatnonzero(is_below).tolist()})
+
+    def event(self, finding: Finding, kind: Kind) -> AlertEvent:
+        site, graph, fit = self._site, self._site.graph, finding.hypothesis[0]
+        node, port = int(fit["node"]), int(fit["value"]) if fit["part"] == PORT else NONE
+        event = AlertEvent(
+            switch=site.name_of(node),
+            seq=0,
+            state="firing",
+            kind=kind,
+            severity="critical" if finding.is_critical else "warning",
+            at=time.time(),
+            chip=int(fit["value"]) if fit["part"] == CHIP else None,
+            servers_affected=self._servers_below(node),
+            traffic_class=None if fit["traffic"] == ANY else list(site.probing.classes)[fit["traffic"]],
+            large_packets=bool(fit["large"]),
+            congestion_ruled_out=bool((finding.listed["flags"] & (SCATTERED | TAIL)).any()),
+            direction=DIRECTIONS.get(int(fit["ways"]), "any"),
+            loss=_loss(fit),
+            evidence=[self._evidence(seen, hop, node) for seen, hop in zip(finding.listed, finding.hops, strict=True)],
+            ruled_out=[site.name_of(other) for other in finding.ruled_out if other < len(site.fabric)],
+            signature=list(fit[SIGNATURE].item()),
         )
-        for clue, probe_id in listed
-    ]
-    shown = finding.in_view
-    flows = dict.fromkeys((clue.path.trail.prober, clue.path.trail.flow) for clue in reversed(shown))
-    return AlertEvent(
-        switch=fabric.names[finding.switch],
-        seq=0,
-        state="firing",
-        kind=kind,
-        at=at,
-        peer=name(finding.peer),
-        maybe_wider=finding.maybe_wider,
-        chip=finding.chip,
-        direction=_direction(finding, shown),
-        loss=Loss.measured(finding.harmed, finding.crossed),
-        evidence=evidence,
-        eats_copies=finding.sides == {BEFORE} if len(finding.sides) == 1 else None,
-        ruled_out=_ruled_out(fabric, finding, shown),
-        recheck=recheck_rows(fabric, list(flows)[:MOST_RECHECKS]),
-    )
+        if port != NONE:
+            peer, side, listed = int(graph.peer[port]), side_of(graph, port), int(site.listed[port])
+            event.peer, event.direction = site.name_of(peer), "down" if side == (fit["stage"] == LEAVING) else "up"
+            event.interface = site.fabric.port_name[listed] or f"port {listed - site.fabric.port_start[node]}"
+            event.servers_affected = self._servers_below(peer if side else node)
+            event.ruled_out = [name for name in event.ruled_out if name != event.peer]
+        return event
+
+    def _evidence(self, seen: np.void, hop: int, node: int) -> Evidence:
+        """`hop` counts the prober as 0, as observations do."""
+        path, last, switches = seen["path"]["node"][: seen["hops"]].tolist(), int(seen["last"]), len(self._site.fabric)
+        path[hop] = node
+        names = [self._site.name_of(each) if 0 <= each < switches else None for each in path]
+        seen_at, leaves_for_host = (last >> 1) + 1, seen["nic"] >= 0 and hop == seen["outward_hops"]
+        return Evidence(
+            probe_id=str(seen["probe_id"]),
+            leg="reply" if seen["nic"] >= 0 and hop > seen["outward_hops"] else "probe",
+            last_seen=names[seen_at],
+            next=names[hop] if hop != seen_at else None if leaves_for_host else names[hop + 1],
+            path=names[1:-1],
+            last_point=last,
+        )
+
+    def hypothesis_of(self, event: AlertEvent) -> np.ndarray:
+        """What an alert that another localizer wrote stands for."""
+        site, hypothesis = self._site, np.zeros(1, HYPOTHESIS)
+        fit, node, classes = hypothesis[0], site.fabric.number[event.switch], list(site.probing.classes)
+        ports = [port for port in ports_of(site.graph, node) if site.name_of(site.graph.peer[port]) == event.peer]
+        fit["node"], fit["large"], fit["rate"] = node, event.large_packets, event.loss.estimate if event.loss else 1
+        fit["place"], fit["ways"], fit["stage"] = event.signature or (INSIDE, ALL_WAYS, 0)
+        fit["part"], fit["value"] = (PORT, ports[0]) if ports else (WHOLE, 0) if event.chip is None else (CHIP, event.chip)
+        fit["traffic"] = classes.index(event.traffic_class) if event.traffic_class in classes else ANY
+        fit["probes"], fit["events"] = 4, 1  # it may come in outages
+        return hypothesis
 
 
-def _direction(finding: Finding, shown: list[Clue]):
-    """What all the harmed probes had in common. A direction that no probe has tested is not claimed to be clean."""
-    hops = ([clue.path.hops[place.hop] for place in clue.places if place.weight >= LIKELY] for clue in shown)
-    each = [{(hop.from_below, hop.to_below) for hop in some if hop.switch == finding.switch} for some in hops]
-    # A tour that may have been lost on either of two crossings does not show that both ways are bad.
-    ways = set().union(*([some for some in each if len(some) == 1] or each))
-    if ways == {(True, True)}:
-        return "across" if _spares_through_traffic(finding) else "any"
-    down = not any(from_below for from_below, _ in ways) or all(to_below for _, to_below in ways)
-    up = all(from_below for from_below, _ in ways) or not any(to_below for _, to_below in ways)
-    return "any" if down == up else "down" if down else "up"  # a bounce comes down and goes up
-
-
-def _spares_through_traffic(finding: Finding) -> bool:
-    """A probe that goes across also enters from below and leaves downwards, so either fault would harm it too."""
-    inquiry, own = finding.inquiry, finding.inquiry.about(finding.switch)
-    across, wider = (inquiry.explain(own & ((inquiry.trait == ACROSS) == it_is), most=1)[0] for it_is in (True, False))
-    return across - wider >= Thresholds.detail
-
-
-def _ruled_out(fabric: Fabric, finding: Finding, shown: list[Clue]) -> list[str]:
-    mirror = [clue.path.by_switch[finding.switch] for clue in shown]
-    passed, missed = (sum(counts) for counts in zip(*mirror, strict=True))
-    reasons = ["busy or silent hosts: these probes were harmed at a hop boundary, not at a host"]
-    if finding.symptom is Symptom.LOSS:
-        reasons.append(f"lost mirror copies: {missed / passed:.1%} of its copies were missing, too few to explain this")
-        reasons.append("background loss: its peers lose far less")
-    rivals = set().union(*(clue.switches() for clue in shown)) - {finding.switch, finding.peer}
-    if names := sorted(fabric.names[rival] for rival in rivals if rival >= 0):
-        odds = f"10^{min(finding.margin / math.log(10), 99):.0f}"
-        neighbours = ", ".join(names[:MOST_RIVALS_NAMED])
-        reasons.append(f"its neighbours {neighbours}: faults there fit the evidence {odds} times worse")
-    return reasons
+def _loss(fit: np.void) -> Loss:
+    """Probes that were lost together say no more about the rate than one."""
+    interval = Loss.measured(fit["events"], fit["exposure"] * fit["events"] / fit["probes"])
+    return interval.model_copy(update={"lost": round(fit["probes"]), "of": round(fit["exposure"])})

@@ -6,19 +6,10 @@ class Allowance:
         self.per_second, self.capacity = per_second, per_second * seconds_saved
         self.level, self._at = self.capacity, 0.0
 
-    def refill(self, now: float, pace: float = 1.0) -> None:
-        self.level, self._at = min(self.capacity, self.level + pace * self.per_second * (now - self._at)), now
+    def refill(self, now: float) -> None:
+        self.level, self._at = min(self.capacity, self.level + self.per_second * (now - self._at)), now
 
     def resize(self, per_second: float) -> None:
         """It stays as full, or as overdrawn, as it was."""
         scale, self.per_second = per_second / self.per_second, per_second
         self.capacity, self.level = scale * self.capacity, scale * self.level
-
-    def covers(self, amount: float, reserve: float = 0.0) -> bool:
-        """Whether it could be spent and leave `reserve`, a share of the capacity, for more urgent needs."""
-        return self.level - min(amount, (1 - reserve) * self.capacity) >= reserve * self.capacity
-
-    def spend(self, amount: float, reserve: float = 0.0) -> bool:
-        if covered := self.covers(amount, reserve):
-            self.level -= amount
-        return covered

@@ -1,7 +1,7 @@
 """A prober's batches: each is committed to the ledger before any of it is sent, and reported when all is over.
 
-A watch batch is one round, committed with its plan. A focus batch is a range of IDs committed ahead of need, which
-rounds then fill as leads come up. So no pursuit waits for the ledger, and the ledger sees few writes.
+A baseline batch is one round, committed with its plan. A follow-up batch is a range of IDs committed ahead of need, which
+rounds then fill. So no follow-up waits for the ledger, and the ledger sees few writes.
 """
 
 import math
@@ -18,7 +18,7 @@ from hopsight.records import MAX_BATCH, NUMBER_BITS, Intent, batch_id, epoch_of
 from hopsight.shards import owners
 from hopsight.wire.tokens import ROUNDS_PER_BATCH
 
-RENEW_S = 0.9  # after this the next focus batch is asked for
+RENEW_S = 0.9  # after this the next follow-up batch is asked for
 REST_S, LONGEST_REST_S = 0.5, 60.0  # after a refusal
 
 
@@ -47,11 +47,11 @@ class Batch:
 
 
 class Batches:
-    def __init__(self, prober: int, post: Post, clerk: Clerk, focus_capacity: int, counters: Counter[str]) -> None:
+    def __init__(self, prober: int, post: Post, clerk: Clerk, follow_up_capacity: int, counters: Counter[str]) -> None:
         self._prober, self._post, self._clerk, self._counters = prober, post, clerk, counters
-        self.focus_capacity = focus_capacity
+        self.follow_up_capacity = follow_up_capacity
         self._committed: list[Batch] = []
-        self._for_focus: list[Batch] = []
+        self._for_follow_up: list[Batch] = []
         self._next_id: int | None = None
         self._asking, self._resting_until, self._report_at = False, 0.0, 0.0
         self._fenced_at, self._fenced_rest_s = -math.inf, REST_S
@@ -105,27 +105,26 @@ class Batches:
             self._fenced_rest_s = min(2 * self._fenced_rest_s, LONGEST_REST_S) if again else REST_S
             self._next_id, self._fenced_at, self._resting_until = None, refused_at, refused_at + self._fenced_rest_s
 
-    def keep_focus_room(self, now: float) -> None:
-        """Only when `ready`. A batch whose owner has died is no use for focus: its bursts would never be traced."""
+    def keep_follow_up_room(self, now: float) -> None:
+        """Only when `ready`. A batch whose owner has died is no use for follow-up: its probes would never be traced."""
         live = self._post.live(ANALYZER)
-        self._for_focus[:] = [
+        self._for_follow_up[:] = [
             batch
-            for batch in self._for_focus
+            for batch in self._for_follow_up
             if batch.has_room(1, now)
             and (batch.analyzers == live or batch.owners[0] == owners(live, self._prober, batch.id)[0])
         ]
-        newest = self._for_focus[-1] if self._for_focus else None
+        newest = self._for_follow_up[-1] if self._for_follow_up else None
         if (
             newest is None
             or now >= newest.asked_at + RENEW_S
             or len(newest.rounds) > ROUNDS_PER_BATCH - 6
             or newest.used > newest.capacity // 2
         ):
-            self.commit(Plan.of_bursts(self._prober, []), self.focus_capacity, now, self._for_focus.append)
+            self.commit(Plan.of(self._prober, []), self.follow_up_capacity, now, self._for_follow_up.append)
 
-    def room_for(self, probes: int, now: float, newest: bool = False) -> Batch | None:
-        """The oldest is filled first, but the newest leaves the most time to send."""
-        return next((batch for batch in self._for_focus[:: -1 if newest else 1] if batch.has_room(probes, now)), None)
+    def room_for(self, probes: int, now: float) -> Batch | None:
+        return next((batch for batch in self._for_follow_up if batch.has_room(probes, now)), None)
 
     def report_finished(self, now: float, sum_up: Callable[[Round], RoundReport]) -> None:
         if now < self._report_at:

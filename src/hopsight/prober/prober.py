@@ -4,263 +4,206 @@ import math
 from collections import Counter
 from dataclasses import replace
 from functools import partial
+from random import Random
 
 import numpy as np
 
 from hopsight import messages
-from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Post
-from hopsight.plan import Plan
+from hopsight.deadlines import REPORT_AFTER_S
+from hopsight.messages import ANALYZER, LOCALIZER, OVERDUE, PROBER, Clerk, Post
+from hopsight.plan import Avoided, Plan
+from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
 from hopsight.prober.batches import Batch, Batches
-from hopsight.prober.errands import Errands
-from hopsight.prober.flight import MAX_SLICES, Flights
-from hopsight.prober.known import KnownFaults
-from hopsight.prober.leads import GLANCE, Focus
-from hopsight.prober.lookout import Lookout
-from hopsight.prober.looks import LaterLooks
-from hopsight.prober.pacer import NOTICE_S, Pacer
-from hopsight.prober.pursuit import Pursuit
-from hopsight.prober.rows import Round, unanswered
-from hopsight.prober.sender import EARLY_S, QUICK_SLICE_S, SLICE_S, Sender, Wire
-from hopsight.prober.watch import WATCH_S, WatchPlanner
+from hopsight.prober.flight import Flights
+from hopsight.prober.followup import FollowUpPlanner
+from hopsight.prober.losses import LossDetector
+from hopsight.prober.pacer import Pacer
+from hopsight.prober.rows import SLICE_S, Round, unanswered
+from hopsight.prober.sender import Sender, Wire
+from hopsight.prober.tuning import BASELINE_SLICES, FOLLOW_UP_SLICES, LOOKS_S, SLICE_STEPS
+from hopsight.prober.writer import Writer
 from hopsight.records import MAX_BATCH
 from hopsight.site import Site
 
-BURST_SLICE, WATCH_SLICE = 2000, 40_000  # probes of one flow in a slice; probes that make a watch round's slices quick
-FOCUS_SHARE, LONG_ROUND_S = 0.6, 0.15  # of `max_rate`, for one round; what is long at that rate
-FOCUS_GAP_S = 0.04  # new leads gather for this long; evidence does not wait
-COMMIT_AHEAD_S, SETTLE_S = 0.3, 0.7
-MOST_SUSPECTS = 64  # from one slice
-HINTED_LOSS = 3 / GLANCE  # what the bursts are sized for when an analyzer points out a flow
-ADVICE_LIFE_S = 5.0
+COMMIT_AHEAD_S, SETTLE_S, ORDERS_LIFE_S = 0.3, 0.7, 1.5
+STALLED_SHARE = 0.05  # of a round's marked probes: with more still overdue, it is worth a third look and more
 
 
 class Prober:
     def __init__(self, site: Site, number: int, wire: Wire, post: Post, clerk: Clerk) -> None:
         self._site, self._number, self._wire, self._post = site, number, wire, post
-        fabric, tours = site.fabric, site.tours
-        self._flights = Flights(fabric, tours.table, site.probing, site.tokens, number)
-        self._lookout = Lookout(fabric, tours.table, self._flights)
-        self._later = LaterLooks(self._flights.ring)
-        self._planner = WatchPlanner(fabric, tours, site.rates)
-        self._pursuit = Pursuit(fabric, site.rates, site.promise.loss, site.tokens.seed(number))
-        self.counters: Counter[str] = self._pursuit.counters
-        self._batches = Batches(number, post, clerk, self._pursuit.purse.most_at_once, self.counters)
-        self._pacer = Pacer(site.probing.headroom)
-        self._sender = Sender(wire, self._flights, self._pacer, site.probing.max_rate, self.counters)
-        self._errands = Errands(self._pursuit, self._sender, self._later, post)
-        self._focus_rate = FOCUS_SHARE * site.probing.max_rate
-        self._top_up = np.zeros(len(fabric), np.float32)
-        self._rounds: dict[int, Round] = {}  # until they are reported
-        self._busy: dict[int, Round] = {}  # those still to be sent, looked over or concluded
-        self._ready_at = self._watch_ends_at = self._focused_at = self._reported_at = self._advised_at = 0.0
-        self._watched_s, self._full_round = 0.0, 1.0  # the latter in probes, had the last not been cut to catch up
+        self.counters: Counter[str] = Counter()
+        seed = site.tokens.seed(number) ^ int(wire.now() * 1000)
+        self._flights, self._writer, self._pacer = Flights(site, number), Writer(site, number), Pacer()
+        self._sender = Sender(wire, self._flights, self._writer, self.counters)
+        self._losses, self._baseline = LossDetector(site, self._flights), BaselinePlanner(site, Random(seed))
+        self._follow_up = FollowUpPlanner(site, self._baseline.nic_rate, seed, self.counters)
+        self._batches = Batches(number, post, clerk, min(MAX_BATCH, int(site.rates.follow_up) + 4096), self.counters)
+        self._dscp = np.array([(each.dscp, each.mark) for each in site.probing.classes.values()], np.uint8)
+        self._rounds: dict[int, Round] = {}  # until they are reported, and have had their last look
+        self._busy: list[Round] = []  # those still to be sent or looked over
+        self._orders, self._ordered_at = messages.Orders(self._follow_up.streams, Avoided(), False), -math.inf
+        self._baseline_until = self._follow_up_until = self._watched = 0  # in slices
+        self._ready_at = self._reported_at = 0.0
+        self._look_at, self._position = math.inf, 0
         self.winding_down = False  # it begins nothing new
 
     def has_reported_all(self) -> bool:
         return self._batches.all_reported
 
     def tick(self, letters: list[tuple[str, tuple]]) -> float:
-        """Returns when it next has something to do. Replies are read before letters: see messages.Heard."""
-        now, horizon = self._sender.hear(), self._flights.horizon
-        hiccups = self._flights.slow_tours + self._lookout.vanished_trains
-        self._pacer.observe(hiccups, self._flights.slowest_trip_s, horizon, now)
+        """Returns when it next has something to do. Replies are read before messages: see messages.Heard."""
+        now = self._sender.hear()
+        self._look_over(now)
         for sender, message in letters:
             self._read(sender, message, now)
-        for sent in list(self._busy.values()):
-            self._follow(sent, now)
-        for sent in self._later.due(now):
-            self._post.send(ANALYZER, sent.owner, messages.Sent(sent.first))
+        if now >= self._look_at:
+            self._ask_for_looks(now)
         self._plan(now)
-        due = [self._send(sent, now) for sent in list(self._busy.values()) if sent.ended_at == np.inf]
         self._batches.report_finished(now, self._sum_up)
-        if now - self._reported_at >= WATCH_S:
-            self._report_watch(now)
-        return min([now + SLICE_S, *due, *self._errands.due_after(now)])
-
-    def expecting(self) -> bool:
-        return self._errands.awaiting_traces
+        if now - self._reported_at >= BASELINE_S:
+            self._report_baseline(now)
+        number = self._sender.next_slice
+        sending = [sent for sent in self._busy if sent.first_slice <= number and sent.ended_at == math.inf]
+        return self._sender.send_slice(sending, now)
 
     def _read(self, sender: str, message: tuple, now: float) -> None:
-        in_charge = [sender] == self._post.live(LOCALIZER)[:1]
         match message:
-            case messages.Traced(first, paths) if sent := self._rounds.get(first) or self._later.get(first):
-                if sent.plan.has_evidence and self._sender.was_sound(sent):
-                    missing, _ = unanswered(sent.rows[: sent.plan.marked])
-                    self._post.send(ANALYZER, sender, messages.Heard(first, missing, self._sender.was_smooth(sent)))
-                elif sent.plan.has_evidence:
-                    self._errands.repeat(sent, now)
-                self._errands.conclude(sent, paths)
-                self._retire(sent)
-            case messages.Hints(flows):
-                for flow in flows:
-                    self._pursuit.suspect(flow, now, loss=HINTED_LOSS)
-            case messages.Order(bursts) if Plan.of_bursts(0, bursts).fits(self._site.fabric, self._site.tours.table):
-                self._pursuit.order(message, now)
-            case messages.Advice(losing, top_up, boost) if in_charge and len(top_up) == len(self._top_up):
-                self._pursuit.known = KnownFaults(self._site.fabric, losing)
-                self._top_up, self._planner.boost, self._advised_at = top_up, boost, now
+            case messages.Traced(first) if sent := self._rounds.get(first):
+                self._tell_heard(sent, now)
+            case messages.Orders(streams, avoided) if [sender] == self._post.live(LOCALIZER)[:1]:
+                if Plan(0, streams, avoided=avoided).fits(self._site.fabric, self._site.graph):
+                    self._orders, self._ordered_at = message, now
+                    self._follow_up.take_orders(streams, self._baseline.racks, self._position)
 
     # Before a round is sent
+
+    def _is_blind(self) -> bool:
+        """With no reply or no copy, nothing can be learnt from more than the census, which shows when that ends."""
+        return self._sender.is_deaf() or self._orders.deaf
 
     def _plan(self, now: float) -> None:
         if not self._post.live(ANALYZER):
             self._ready_at = now + SETTLE_S  # long enough to hear the other probers too, and take only our share
         if now < self._ready_at or self.winding_down:
             return
-        if now >= self._watch_ends_at - COMMIT_AHEAD_S and self._batches.ready(now):
-            plan = self._watch_plan(now)
-            self._batches.commit(plan, plan.count, now, partial(self._begin_watch, plan))
+        if now - self._ordered_at > ORDERS_LIFE_S:
+            self._orders, self._follow_up.streams = self._orders._replace(deaf=False), self._follow_up.streams[:0]
+        number = self._sender.next_slice
+        if (self._baseline_until - number) * SLICE_S <= COMMIT_AHEAD_S and self._batches.ready(now):
+            plan = self._baseline_plan()
+            self._batches.commit(plan, plan.count, now, partial(self._begin_baseline, plan))
         elif self._batches.ready(now):
-            self._batches.keep_focus_room(now)
-        gathered = now >= self._focused_at + FOCUS_GAP_S - EARLY_S
-        wanted = self._pursuit.urgent or (gathered and not self._pursuit.idle)
-        if wanted and self._batches.room_for(1, now) and not self._backed_up(now):
-            self._focused_at = now
-            for focus in self._pursuit.next_rounds(now):
-                self._begin_focus(focus, now)
+            self._batches.keep_follow_up_room(now)
+        if self._is_blind():
+            self._follow_up.drop_all()
+        elif number >= self._follow_up_until and not self._follow_up.is_idle and self._batches.room_for(1, now):
+            plan = self._plan_of(self._follow_up.segments(now, self._pacer.pace), FOLLOW_UP_SLICES)
+            self._follow_up_until = number + FOLLOW_UP_SLICES
+            if batch := self._batches.room_for(plan.count, now):
+                self._begin(batch, replace(plan, round=len(batch.rounds)), number)
 
-    def _backed_up(self, now: float) -> bool:
-        """Rounds that share a slow wire would all miss their deadlines, and one cut short is no evidence at all."""
-        unsent = sum(sent.unsent for sent in self._busy.values() if sent.plan.is_focus)
-        return unsent > self._focus_rate * LONG_ROUND_S or self._sender.is_clogged(now, for_focus=True)
+    def _plan_of(self, segments: np.ndarray, slices: int) -> Plan:
+        segments["dscp"] = self._dscp[segments["traffic"] % len(self._dscp), segments["marked"]]
+        topology = self._site.fabric.fingerprint
+        return Plan(self._number, segments, slices * SLICE_STEPS, self._orders.avoided, topology=topology)
 
-    def _behind_s(self, now: float) -> float:
-        """By the probes still to send, not by the clock: a round that was cut down to catch up has done its part."""
-        unsent = sum(sent.unsent for sent in self._busy.values() if not sent.plan.is_focus)
-        return max(0.0, WATCH_S * unsent / self._full_round - max(0.0, self._watch_ends_at - now))
-
-    def _watch_plan(self, now: float) -> Plan:
-        probers, top_up = self._post.live(PROBER), self._top_up * (not self._pacer.congested)
+    def _baseline_plan(self) -> Plan:
+        probers = self._post.live(PROBER)
+        self._position = probers.index(self._post.name)
         self._pacer.share_out(len(probers))
-        self._pursuit.purse.share_out(len(probers))
-        if self._site.rates.capped:
-            cost = float(top_up.sum()) * WATCH_S / len(probers)
-            self._pursuit.purse.probes.refill(now)
-            top_up = top_up * self._pursuit.purse.probes.spend(cost, reserve=0.8)
-        most = min(MAX_BATCH - 4096, 0.9 * self._site.probing.max_rate * WATCH_S)
-        self._planner.sticky = self._pursuit.swamped
-        pace = self._pacer.pace_to_catch_up(self._behind_s(now), WATCH_S)
-        segments = self._planner.segments(probers.index(self._post.name), len(probers), top_up, most, pace)
-        self._full_round = max(1.0, float(segments["count"].sum()) * self._pacer.pace / pace)
-        return Plan(
-            self._number, self._pursuit.random.getrandbits(56), segments, topology=self._site.fabric.fingerprint
-        )
+        self._follow_up.share_out(len(probers))
+        pace = 0.0 if self._is_blind() else self._pacer.pace
+        segments = self._baseline.segments(self._position, len(probers), self._orders.avoided, pace)
+        most, unmarked = min(MAX_BATCH, self._site.probing.max_rate * BASELINE_S), segments["marked"] == 0
+        room = max(0.0, most - segments["runs"][~unmarked].sum())  # it is short of that only if others have failed
+        segments["runs"][unmarked] = segments["runs"][unmarked] * min(1.0, room / max(segments["runs"][unmarked].sum(), 1))
+        return self._plan_of(segments[segments["runs"] > 0], BASELINE_SLICES)
 
-    def _begin_watch(self, plan: Plan, batch: Batch) -> None:
-        now = self._wire.now()
-        if now > self._watch_ends_at + WATCH_S:
-            self._lookout.forget()
-        starts_at = max(now, self._watch_ends_at)
-        self._watch_ends_at = starts_at + WATCH_S
-        slice_s = QUICK_SLICE_S if plan.count * SLICE_S / WATCH_S > WATCH_SLICE else SLICE_S
-        self._begin(batch, plan, round(WATCH_S / slice_s), slice_s, starts_at)
+    def _begin_baseline(self, plan: Plan, batch: Batch) -> None:
+        first_slice = max(self._baseline_until, self._sender.next_slice)
+        self._baseline_until = first_slice + BASELINE_SLICES
+        if sent := self._begin(batch, plan, first_slice):
+            sent.is_baseline = True
 
-    def _begin_focus(self, focus: Focus, now: float) -> None:
-        plan = replace(Plan.of_bursts(self._number, focus.bursts), topology=self._site.fabric.fingerprint)
-        seconds, longest = plan.count / self._focus_rate, max(burst.probes for burst in focus.bursts)
-        slices = min(MAX_SLICES, math.ceil(max(longest / BURST_SLICE, seconds / QUICK_SLICE_S)))
-        batch = self._batches.room_for(plan.count, now, newest=seconds > LONG_ROUND_S)
-        slice_s, again = max(QUICK_SLICE_S, seconds / slices), len(focus.looks_s) > 1
-        if batch and (sent := self._begin(batch, replace(plan, round=len(batch.rounds)), slices, slice_s, now, again)):
-            self._errands.begin(sent, focus)
-        else:
-            self._pursuit.shed(len(focus.leads))
-
-    def _begin(
-        self, batch: Batch, plan: Plan, slices: int, slice_s: float, starts_at: float, again: bool = False
-    ) -> Round | None:
-        first = batch.id + batch.used
-        rows = self._flights.claim(first, plan) if plan.count else None
-        if rows is None:
+    def _begin(self, batch: Batch, plan: Plan, first_slice: int) -> Round | None:
+        sent = self._flights.claim(batch.id + batch.used, plan) if plan.count else None
+        if sent is None:
             return None
-        owner, own_drops = batch.owners[0], self._sender.own_drops()
-        sent = Round(first, plan, slices, rows, slice_s, batch.deadline, starts_at, owner, own_drops)
-        self._rounds[first] = self._busy[first] = sent
+        sent.first_slice, sent.deadline, sent.owner = first_slice, batch.deadline, batch.owners[0]
+        sent.own_drops, self._rounds[sent.first] = self._sender.own_drops(), sent
+        self._busy.append(sent)
         batch.rounds.append(sent)
         batch.used += plan.count
         if plan.marked:
-            self._post.send(ANALYZER, sent.owner, messages.Expect(first, plan.encode(), again))
+            self._post.send(ANALYZER, sent.owner, messages.Expect(sent.first, plan.encode()))
         return sent
-
-    # While it is sent
-
-    def _send(self, sent: Round, now: float) -> float:
-        """Sends the next slice if it is due. Returns when the one after that is."""
-        due, next_at = sent.next_due_at, self._sender.send_slice(sent, now)
-        if sent.ended_at == np.inf:
-            return next_at
-        if sent.slices_sent < sent.slices:  # it was cut short
-            self._retire(sent)
-        elif sent.plan.is_focus:
-            self._errands.note_sent(sent)
-        else:
-            self._watch_ends_at += max(0.0, sent.ended_at - due - WATCH_S)
-        return np.inf
 
     # Afterwards
 
-    def _follow(self, sent: Round, now: float) -> None:
-        if sent.plan.is_focus:
-            is_over = self._errands.follow(sent, now)
-        else:
-            while sent.looked_over < sent.slices_sent and self._next_slice_is_back(sent, now):
-                self._look_over(sent, now)
-            is_over = sent.looked_over == sent.slices
-        if is_over:
-            self._retire(sent)
+    def _look_over(self, now: float) -> None:
+        for sent in list(self._busy):
+            while sent.looked_over < sent.slices_sent and self._sender.is_back(sent.first_slice + sent.looked_over, now):
+                self._losses.look_over(sent)
+                self._watched += sent.is_baseline
+            if sent.ended_at < math.inf and sent.looked_over == sent.slices_sent:
+                self._busy.remove(sent)
+                if sent.plan.marked and self._sender.was_sound(sent):
+                    sent.look_at = self._look_at = now
+                if not sent.is_baseline and sent.plan.count > sent.plan.marked:
+                    self._tell_localizers(messages.Boosted(self._follow_up.crossings_of(sent.plan)))
+        self._follow_up.note_lost(self._losses.settle(now))
 
-    def _next_slice_is_back(self, sent: Round, now: float) -> bool:
-        return self._sender.is_back(sent, sent.looked_over, sent.slices, NOTICE_S, now)
+    def _ask_for_looks(self, now: float) -> None:
+        for sent in list(self._rounds.values()):
+            if sent.look_at <= now:
+                self._post.send(ANALYZER, sent.owner, messages.Sent(sent.first))
+                sent.looks, sent.look_at = sent.looks + 1, math.inf
+        self._look_at = min((sent.look_at for sent in self._rounds.values()), default=math.inf)
 
-    def _look_over(self, sent: Round, now: float) -> None:
-        suspects, overflow = self._lookout.look_over(sent, now)
-        sent.looked_over, self._watched_s = sent.looked_over + 1, self._watched_s + sent.slice_s
-        if not len(suspects):
+    def _tell_heard(self, sent: Round, now: float) -> None:
+        if not self._sender.was_sound(sent):
             return
-        if self._pursuit.swamped:
-            suspects = self._lookout.thinned(suspects, self._pursuit.known.loud)
-        taken = suspects[:: len(suspects) // MOST_SUSPECTS + 1]
-        self._pursuit.shed(overflow + len(suspects) - len(taken))
-        for _, target, port, payload in taken.tolist():
-            self._pursuit.suspect(self._lookout.flow(target, port, payload), now)
-
-    def _retire(self, sent: Round) -> None:
-        self._errands.forget(sent)
-        self._busy.pop(sent.first, None)
+        states = sent.rows["state"][: sent.plan.marked].copy()
+        overdue, wait_s = np.count_nonzero(states == OVERDUE), (*LOOKS_S, math.inf)[min(sent.looks, len(LOOKS_S))]
+        again = overdue > (STALLED_SHARE * len(states) if sent.looks > 1 else 0)
+        again &= wait_s < (REPORT_AFTER_S if sent.is_baseline else math.inf)
+        if again:
+            sent.look_at = sent.ended_at + wait_s
+            self._look_at = min(self._look_at, sent.look_at)
+        self._post.send(ANALYZER, sent.owner, messages.Heard(sent.first, states, now - sent.started_at, bool(again)))
 
     def _sum_up(self, sent: Round) -> messages.RoundReport:
-        missing, late = unanswered(sent.rows)
-        self._retire(sent)
-        self._later.release(sent.first)
-        del self._rounds[sent.first]
+        sent.is_reported = True
         sound, smooth = self._sender.was_sound(sent), self._sender.was_smooth(sent)
-        return messages.RoundReport(sent.first, sent.plan.encode(), missing, late, sound, smooth)
+        report = messages.RoundReport(sent.first, sent.plan.encode(), *unanswered(sent.rows), sound, smooth)
+        if sent.is_baseline or sent.look_at == math.inf:
+            self._release(sent)
+        return report
 
-    def _report_watch(self, now: float) -> None:
+    def _release(self, sent: Round) -> None:
+        self._flights.ring.release(sent.first)
+        del self._rounds[sent.first]
+        self._busy = [other for other in self._busy if other is not sent]
+
+    def _report_baseline(self, now: float) -> None:
         elapsed, self._reported_at = now - self._reported_at, now
-        self._pacer.review(
-            self._flights.take_round_trip_s(), self._behind_s(now), self._sender.take_replies() / elapsed
-        )
-        self._pursuit.purse.fit(self._pacer.wire_rate)
-        self._pursuit.age(elapsed, self._pacer.congested)
+        for sent in [sent for sent in self._rounds.values() if sent.is_reported and now > sent.ended_at + LOOKS_S[-1] + 1]:
+            self._release(sent)
+        self._pacer.review(self._sender.delay_s(now))
         self.counters["pace_percent"] = round(100 * self._pacer.pace)
-        if now - self._advised_at > ADVICE_LIFE_S:
-            self._pursuit.known = KnownFaults(self._site.fabric)
         self.counters["replies_overflowed"] = self._wire.overflows()
-        counts = self._lookout.take_counts(self._planner.racks, now)
+        racks, followed, is_deaf = self._baseline.racks, self._follow_up.take_followed(), self._sender.is_deaf()
+        answered, hosts, silent = self._losses.take_counts(racks, now)
+        answered *= followed[racks.start : racks.stop, None, None]
+        loopbacks = (self._writer.loopbacks * (followed[-1] * (not is_deaf))).astype(np.float32)
         # Whole slices are counted, so their time is the truer measure unless some were never sent.
-        seconds = np.float32(self._watched_s if abs(self._watched_s - elapsed) < 4 * SLICE_S else elapsed)
-        racks, sweeps, solos = (count / seconds for count in counts)
-        watch = messages.Watch(
-            float(seconds),
-            self._planner.racks.start,
-            racks,
-            sweeps,
-            solos,
-            self._pacer.pace,
-            self._pursuit.followed,
-            dict(self.counters),
+        seconds = self._watched * SLICE_S if abs(self._watched * SLICE_S - elapsed) < 4 * SLICE_S else elapsed
+        self._writer.loopbacks[:], self._watched = 0, 0
+        self._tell_localizers(
+            messages.Baseline(seconds, racks.start, answered, loopbacks, hosts, silent, is_deaf, dict(self.counters))
         )
-        self._watched_s = 0.0
+
+    def _tell_localizers(self, message: tuple) -> None:
         for localizer in messages.active_localizers(self._post):
-            self._post.send(LOCALIZER, localizer, watch)
+            self._post.send(LOCALIZER, localizer, message)

@@ -9,6 +9,7 @@ from hopsight.prober.prober import Prober
 from hopsight.runtime import Node
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.outline import check_prober
+from hopsight.wire.pacing import wake_punctually
 from hopsight.wire.tap import Tap, only_tcp_port
 from hopsight.wire.trains import TrainReceiver, TrainSender
 from hopsight.wire.uplinks import Uplink, UplinkSender
@@ -22,7 +23,7 @@ class UdpWire:
     def __init__(self, prober: settings.Prober) -> None:
         receiver = TrainReceiver(str(prober.replies))
         self.send, self.receive, self.overflows = (
-            TrainSender(str(prober.gateway)).send,
+            TrainSender(str(prober.gateway), paced=True).send,
             receiver.receive,
             receiver.overflows,
         )
@@ -45,6 +46,7 @@ class InterfaceWire:
 def run(config: settings.Config, name: str) -> None:
     own, node = config.probers[name], Node(config, PROBER, name)
     site = node.site
+    wake_punctually()
     check_prober(config, name, site.fabric)
     wire = InterfaceWire(config, name, site.fabric) if own.uplinks else UdpWire(own)
     prober = Prober(site, site.fabric.prober_names.index(name), wire, node.mailbox, node.clerk())
@@ -55,4 +57,4 @@ def run(config: settings.Config, name: str) -> None:
         prober.winding_down = node.topology.outdated
         return prober.tick(letters)
 
-    node.serve(tick, prober.counters, prober.expecting, prober.has_reported_all)
+    node.serve(tick, prober.counters, lambda: False, prober.has_reported_all)

@@ -1,127 +1,147 @@
-"""Writes a round's probes as packets, a bufferful at a time, and notes each in its row."""
+"""Writes the probes of one slice as packets, in the order of their steps, and notes each in its row."""
 
 from collections.abc import Iterator
+from functools import lru_cache
 
 import numpy as np
 
-from hopsight.config import Probing
 from hopsight.jit import hot, signed, step
-from hopsight.plan import RACKS, ROUTES, Plan, aim, fitted_payload, port_of, share, sticky_port
-from hopsight.prober.rows import FLIGHT, Round, row_out
+from hopsight.messages import OUT
+from hopsight.plan import BASELINE, STEP_S, Avoided, Plan, aim, key_of, payload_of, port_of, runs_before
+from hopsight.prober.rows import FLIGHT, STEPS_KEPT, Round
+from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.records import INDEX_BITS, batch_of
-from hopsight.topology.fabric import Fabric
-from hopsight.topology.routes import LENGTH, NIC, WAYPOINTS
-from hopsight.wire.probe import ID_BYTES, IP_BYTES, MTU, TCP_BYTES, write_layer, write_syn
-from hopsight.wire.tokens import Tokens, encipher, slot_of
+from hopsight.site import Site
+from hopsight.topology.graph import NONE, WAYS
+from hopsight.topology.routes import MAX_HOPS, way_at
+from hopsight.wire.probe import IP_BYTES, MTU, TCP_BYTES, write_layer, write_syn
+from hopsight.wire.tokens import encipher, slot_of
 from hopsight.wire.trains import TRAIN, Packets
 
-BUFFER_BYTES, BLOCK = 384 << 10, 1024  # the buffer stays in a core's second cache, and a block's columns in its first
-TARGETS, PORTS, TOKENS = range(3)
+BUFFER_BYTES, BLOCK = 768 << 10, 256  # the buffer stays in a core's second cache
+# For each segment of the rounds under way. `base` is its first probe's index in its round, and `origin` the step at
+# which that round began. It is written only in each `every`-th step. Its runs are `written` up to there.
+JOB = np.dtype([(name, "i8") for name in ("first", "base", "offset", "stamp", "origin", "steps", "every", "lane", "written")])
 
 
 class Writer:
-    def __init__(self, fabric: Fabric, tours: np.ndarray, probing: Probing, tokens: Tokens, prober: int) -> None:
-        self._fabric, self._tours, self._tokens = fabric, tours, tokens
-        self._sender = int(fabric.prober_address[prober]), probing.dscp, probing.port
-        self._data, self._trains = np.zeros(BUFFER_BYTES + 2 * MTU, np.uint8), np.zeros(4 * BLOCK, TRAIN)
-        self._columns = np.zeros((3, BLOCK), np.uint32)
+    def __init__(self, site: Site, prober: int) -> None:
+        self._site = site
+        self._sender = int(site.fabric.prober_address[prober]), site.probing.port
+        self._data, self._trains = np.zeros(BUFFER_BYTES + 2 * MTU, np.uint8), np.zeros(4096, TRAIN)
+        self._scratch = np.zeros(BLOCK, np.uint32), np.zeros(MAX_HOPS, np.int32)
+        self._left = lru_cache(maxsize=2)(self._stack)
+        self._rounds: list[int] = []
+        # Unmarked loopbacks of the baseline that were sent, by node, way and class, since someone last cleared it.
+        self.loopbacks = np.zeros((site.nodes, WAYS, site.classes), np.int32)
 
-    def next_slice(self, sent: Round) -> Iterator[tuple[Packets, int]]:
-        """Each bufferful comes with its number of probes, and is valid until the next is taken."""
-        return self._write(sent, 0, sent.plan.count, 0, sent.plan.round)
+    def _stack(self, *lanes: Avoided) -> tuple[np.ndarray, ...]:
+        return tuple(map(np.array, zip(*map(self._site.routing.left, lanes), strict=True)))
+
+    def _jobs_of(self, sent: Round, lane: int) -> np.ndarray:
+        plan, jobs = sent.plan, np.zeros(len(sent.plan.segments), JOB)
+        stamp = slot_of(sent.first, plan.round) << INDEX_BITS | self._site.tokens.mask(sent.first)
+        jobs[:] = sent.first, 0, sent.offset, stamp, sent.first_slice * SLICE_STEPS, plan.steps, 1 + sent.is_baseline, lane, NONE
+        jobs["base"] = np.cumsum(plan.counts) - plan.counts
+        return jobs
+
+    def slice(self, rounds: list[Round], number: int, rows: np.ndarray, due_at: float) -> Iterator[tuple[Packets, int]]:
+        """Each bufferful comes with its number of probes, and is valid until the next is taken. A train's
+        `arrived_at` is when it should leave."""
+        if self._rounds != [sent.first for sent in rounds]:
+            self._rounds = [sent.first for sent in rounds]
+            self._segments = _join([sent.plan.segments for sent in rounds])
+            self._jobs = _join([self._jobs_of(sent, lane) for lane, sent in enumerate(rounds)])
+        left, done, visits = self._left(*(sent.plan.avoided for sent in rounds)), 0, SLICE_STEPS * len(self._jobs)
+        while done < visits:
+            done, probes, trains = self._write(self._segments, self._jobs, left, number, done, rows, due_at)
+            if probes:
+                yield Packets(self._data, self._trains[:trains]), probes
+
+    def _write(
+        self, segments: np.ndarray, jobs: np.ndarray, left: tuple, number: int, done: int, rows: np.ndarray, at: float
+    ) -> tuple[int, int, int]:
+        site = self._site
+        return _write_steps(
+            site.graph, *left, segments, jobs, number * SLICE_STEPS, done, at, *self._sender, site.tokens.keys,
+            site.fabric.nic_address, site.fabric.address, rows, self.loopbacks, *self._scratch, self._data, self._trains,
+        )  # fmt: skip
 
     def packet_as_sent(self, plan: Plan, probe_id: int) -> bytes:
         """One probe of a sealed batch, written again by the code that sent it."""
         batch = batch_of(probe_id)
-        index, whole = probe_id - batch, Round(batch, plan, 1, np.empty(plan.count, FLIGHT))
-        (data, trains), _ = next(self._write(whole, index, index + 1, *plan.round_of(index)))
-        return data[: trains[0]["size"]].tobytes()
+        start, part = plan.part_at(probe_id - batch)
+        index = probe_id - batch - start
+        number = int(np.searchsorted(np.cumsum(part.counts), index, side="right"))
+        row, job = part.segments[[number]], self._jobs_of(Round(batch + start, part, np.zeros(0)), 0)[[number]]
+        run = (index - int(job["base"][0])) // int(row["run"][0])
+        row["key"], row["runs"], row["run"] = key_of.py_func(row[0], run), 1, 1
+        job["base"], job["offset"], job["steps"] = index, -index, SLICE_STEPS
+        self._write(row, job, self._left(part.avoided), 0, 0, np.zeros(1, FLIGHT), 0.0)
+        return self._data[: self._trains[0]["size"]].tobytes()
 
-    def _write(self, sent: Round, start: int, stop: int, origin: int, number: int) -> Iterator[tuple[Packets, int]]:
-        """Tokens are made from the round's `number` in its batch, and count from the index `origin`."""
-        plan, fabric, rows = sent.plan, self._fabric, sent.rows.view(np.int64)
-        stamp = slot_of(sent.first + origin, number) << INDEX_BITS | self._tokens.mask(sent.first + origin)
-        while start < stop:
-            start, probes, trains = _write_share(
-                plan.segments, plan.seed, sent.slices_sent, sent.slices, start, stop, sent.first, origin, stamp,
-                *self._sender, self._tokens.keys, fabric.rack_start, fabric.nic_address, fabric.address,
-                plan.route_table(self._tours), rows, self._columns, self._data, self._trains,
-            )  # fmt: skip
-            if probes:
-                yield Packets(self._data, self._trains[:trains]), probes
+
+def _join(tables: list[np.ndarray]) -> np.ndarray:
+    """As bytes, which NumPy joins many times faster than records."""
+    return np.concatenate([table.view(np.uint8) for table in tables]).view(tables[0].dtype)
 
 
 @hot
-def _write_share(
-    segments, seed, part, parts, start, stop, first, origin, stamp, source, mark, closed_port,
-    keys, rack_start, nics, switches, routes, rows, columns, data, trains,
+def _write_steps(
+    graph, is_open, is_usable, segments, jobs, first_step, done, due_at, source, closed_port, keys,
+    nics, switches, rows, loopbacks, tokens, route, data, trains,
 ):  # fmt: skip
-    """One of `parts` equal shares of each segment, from index `start` until the buffer is full.
-    Returns the index at which to go on, and the probes and trains written."""
-    at = base = probes = filled = 0
-    for segment in segments:
-        low, high = share(segment, base, part, parts)
-        low, high, routed = max(low, start), min(high, stop), segment["kind"] == ROUTES
-        payload, dscp = signed(segment["payload"]), mark * signed(segment["marked"])
-        while low < high:
-            longest = MTU if routed else IP_BYTES + TCP_BYTES + payload
-            count = min(high - low, BLOCK, (BUFFER_BYTES - at) // longest, len(trains) - filled)
-            if count <= 0:
-                return low, probes, filled
-            targets, ports, tokens = columns[TARGETS, :count], columns[PORTS, :count], columns[TOKENS, :count]
-            aim(segment, low - base, rack_start, targets)
-            _take_off(segment["port"], seed, low, origin, stamp, part, targets, ports, tokens, rows[low : low + count])
-            for i in range(count if segment["kind"] == RACKS and segment["port"] else 0):
-                ports[i] = sticky_port(segment["port"], targets[i])
-                rows[low + i] = row_out(signed(targets[i]), signed(ports[i]), part)
-            encipher(keys, tokens)
-            if routed:
-                for i in range(count):
-                    route = signed(targets[i])
-                    nic, layers = signed(routes[route, NIC]), signed(routes[route, LENGTH])
-                    size = IP_BYTES * (layers + 1) + TCP_BYTES + fitted_payload(payload, layers)
-                    rows[low + i] = row_out(nic if nic >= 0 else -1 - route, signed(ports[i]), part)
+    """Visits each job in each step, from visit `done` until the buffer is full. Odd steps take the jobs backwards, so
+    that a policer's tokens do not always go to the same ones. Returns where to go on, and the probes and trains."""
+    at = probes = filled = shape = 0
+    for visit in range(done, SLICE_STEPS * len(jobs)):
+        turn, number = divmod(visit, len(jobs))
+        number = len(jobs) - 1 - number if turn & 1 else number
+        job, row = jobs[number], segments[number]
+        if turn % job["every"]:
+            continue
+        own_step, run, lane = first_step + turn - job["origin"], signed(row["run"]), job["lane"]
+        if job["written"] == NONE:
+            job["written"] = runs_before(row, own_step, job["steps"])
+        stop, longest = runs_before(row, own_step + job["every"], job["steps"]), _longest(row)
+        while job["written"] < stop:
+            runs = min(stop - job["written"], BLOCK // run, (BUFFER_BYTES - at) // (longest * run))
+            if runs <= 0 or filled == len(trains):
+                return visit, probes, filled
+            index, start = job["base"] + job["written"] * run, at
+            for i in range(runs * run):
+                tokens[i] = (index + i) ^ job["stamp"]
+            encipher(keys, tokens[: runs * run])
+            size = layers = 0
+            for i in range(runs):
+                key = key_of(row, job["written"] + i)
+                nic, layers = aim(graph, is_open[lane], is_usable[lane], row, key, route)
+                port, payload, dscp = port_of(row, key), payload_of(row, layers), signed(row["dscp"])
+                size, target = IP_BYTES * (layers + 1) + TCP_BYTES + payload, source if layers else signed(nics[nic])
+                for hop in range(layers if row["purpose"] == BASELINE and not row["marked"] else 0):
+                    loopbacks[route[hop], way_at(graph, route, layers, hop), row["traffic"]] += run
+                for probe in range(i * run, (i + 1) * run):
                     for layer in range(layers):
-                        waypoint = signed(switches[routes[route, WAYPOINTS + layer]])
+                        waypoint = signed(switches[route[layer]])
                         write_layer(data, at + IP_BYTES * layer, size - IP_BYTES * layer, dscp, source, waypoint)
                     write_syn(
-                        data, at + IP_BYTES * layers, first + low + i, signed(tokens[i]),
-                        fitted_payload(payload, layers), dscp, source, signed(nics[nic]) if nic >= 0 else source,
-                        signed(ports[i]), closed_port,
+                        data, at + IP_BYTES * layers, job["first"] + index + probe, signed(tokens[probe]), payload,
+                        dscp, source, target, port, closed_port,
                     )  # fmt: skip
-                    at, filled = at + size, _couple(trains, filled, at, size, 1)
-            else:
-                if payload == ID_BYTES:  # the same with a constant, for a loop with nothing in it but the header
-                    _to_hosts(data, at, first + low, ID_BYTES, dscp, source, closed_port, nics, targets, ports, tokens)
-                else:
-                    _to_hosts(data, at, first + low, payload, dscp, source, closed_port, nics, targets, ports, tokens)
-                at, filled = at + count * longest, _couple(trains, filled, at, longest, count)
-            low, probes = low + count, probes + count
-        base += segment["count"]
-    return stop, probes, filled
+                    flight, at = rows[job["offset"] + index + probe], at + size
+                    flight["nic"], flight["step"] = nic, (first_step + turn) % STEPS_KEPT
+                    flight["port"], flight["state"] = port, OUT
+            # A train's packets are alike, which lets whatever reads them do so in bulk.
+            before, shape = shape, ((turn * 2 + signed(row["marked"])) * 2 * MAX_HOPS + layers) * 2 * MTU + size
+            if shape != before:
+                train, filled = trains[filled], filled + 1
+                train["offset"], train["size"], train["count"] = start, size, 0
+                train["arrived_at"] = due_at + turn * STEP_S
+            trains[filled - 1]["count"] += runs * run
+            job["written"], probes = job["written"] + runs, probes + runs * run
+    return SLICE_STEPS * len(jobs), probes, filled
 
 
 @step
-def _take_off(fixed_port, seed, low, origin, stamp, part, targets, ports, tickets, rows):
-    for i in range(len(rows)):
-        port = port_of(fixed_port, seed, low + i)
-        ports[i], tickets[i], rows[i] = port, (low + i - origin) ^ stamp, row_out(signed(targets[i]), port, part)
-
-
-@step
-def _to_hosts(data, at, first, payload, dscp, source, closed_port, nics, targets, ports, tokens):
-    for i in range(len(targets)):
-        write_syn(
-            data, at + i * (IP_BYTES + TCP_BYTES + payload), first + i, signed(tokens[i]), payload, dscp,
-            source, signed(nics[targets[i]]), signed(ports[i]), closed_port,
-        )  # fmt: skip
-
-
-@step
-def _couple(trains, filled, at, size, count):
-    """Adds packets to the last train, or to a new one if they are of another size. Returns how many trains."""
-    if not filled or trains[filled - 1]["size"] != size:
-        trains[filled]["offset"], trains[filled]["size"], trains[filled]["count"] = at, size, 0
-        filled += 1
-    trains[filled - 1]["count"] += count
-    return filled
+def _longest(row):
+    return MTU if row["large"] else IP_BYTES * (MAX_HOPS + 2) + TCP_BYTES

@@ -25,10 +25,11 @@ class Fabric:
     mac: np.ndarray  # int64
     erspan: np.ndarray  # int8; 0 without a mirror session
     egress: np.ndarray  # int8, EGRESS_*
-    port_start: np.ndarray  # int32; switch s has rows port_start[s]:port_start[s + 1] of the three below
+    port_start: np.ndarray  # int32; switch s has rows port_start[s]:port_start[s + 1] of the four below
     port_kind: np.ndarray  # int8, TO_*
     port_peer: np.ndarray  # int32; the number of a switch, NIC or prober
     port_chip: np.ndarray  # int8
+    port_name: list[str]  # empty where the file names no interface
     nic_address: np.ndarray  # uint32
     nic_switch: np.ndarray  # int32
     nic_host: list[str]
@@ -95,6 +96,12 @@ class Fabric:
             peers, chips = self.port_peer[ports][linked], self.port_chip[ports][linked]
             found[switch] = dict(zip(peers.tolist(), chips.tolist(), strict=True))
         return found
+
+
+@step
+def mirrors_egress(egress, hop, outward_hops, hops):
+    """Whether a switch with that setting copies a probe, or its reply, as it leaves that hop."""
+    return egress == EGRESS_ALL or (egress == EGRESS_EDGE and (hop == outward_hops - 1 or hop == hops - 1))
 
 
 def address_table(addresses: np.ndarray) -> np.ndarray:

@@ -55,6 +55,7 @@ def build_fabric(described: TopologyFile) -> Fabric:
         port_kind=np.array([kind for kind, _ in ports], np.int8),
         port_peer=np.array([peer for _, peer in ports], np.int32),
         port_chip=np.array([chip for s in switches for chip in _chips(s)], np.int8),
+        port_name=[name for s in switches for name in s.interfaces or [""] * len(s.ports)],
         nic_address=_addresses({f"hosts.{host}: {address}": address for host, address, _ in nics}),
         nic_switch=np.array([switch for _, _, switch in nics], np.int32),
         nic_host=[host for host, _, _ in nics],

@@ -20,11 +20,3 @@ class Multipath:
         for upper, lower, share in reversed(self._links):
             rate += np.bincount(upper, rate[lower] * share, len(rate))
         return rate
-
-    def survival(self, dead: list[int]) -> np.ndarray:
-        """The share of flows that get to each switch and back, while neighbours still send to the `dead`."""
-        doomed = np.zeros(self._switches)
-        doomed[dead] = 1
-        for upper, lower, share in self._links:
-            doomed = np.minimum(1, doomed + np.bincount(lower, doomed[upper] * share, len(doomed)))
-        return (1 - doomed) ** 2

@@ -1,95 +1,110 @@
-"""Routes: paths pinned switch by switch with IP-in-IP, so that every hop is known before the probe is sent.
+"""Routes of loopback probes: pinned switch by switch with IP-in-IP, from a prober back to itself.
 
-A tour is a route that ends back at the prober, and so needs no host. A solo tour tests one switch in every
-direction. A sweep crosses several siblings east-west, bouncing off a switch below between each two.
+A route is not stored. It follows from its kind, its first switch and a key, so every probe can take another one and
+any machine can work it out again.
+
+- A zigzag goes down to its switch, and then up one level and down to a sibling, again and again. It tests the lower
+  level's ports towards the probers, and the upper level east-west.
+- A crossing goes through its switch three times: down to a neighbour, across to another, and up.
 """
-
-from collections import Counter, defaultdict
-from collections.abc import Sequence
-from random import Random
 
 import numpy as np
 
-from hopsight.topology.fabric import Fabric
+from hopsight.jit import kernel, step
+from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, port_towards, side_of
+from hopsight.wire.octets import mix
 
 MAX_HOPS = 16
-# A route is a row of int32: how many waypoints, the NIC at its end or -1, and then the waypoints.
-LENGTH, NIC, WAYPOINTS = 0, 1, 2
-SOLO_VARIANTS, SWEEPS_PER_SWITCH = 8, 8
 
 
-def route_table(routes: Sequence[tuple[int, Sequence[int]]]) -> np.ndarray:
-    rows = [(len(path), nic, *path, *(-1,) * (MAX_HOPS - len(path))) for nic, path in routes]
-    return np.array(rows, np.int32).reshape(-1, WAYPOINTS + MAX_HOPS)
+def most_visits(level: int) -> int:
+    """How many switches of that level one zigzag can reach."""
+    return (MAX_HOPS + 1 - 2 * level) // 2
 
 
-def waypoints_of(row: np.ndarray) -> tuple[int, ...]:
-    return tuple(row[WAYPOINTS : WAYPOINTS + row[LENGTH]].tolist())
+@kernel
+def open_ports(graph, avoided_ports, avoided_switches):
+    """Which ports a route may leave by, and which switches it may visit: those with a way home."""
+    nodes = len(graph.level)
+    is_open, is_usable = np.ones(len(graph.peer), np.bool_), np.ones(nodes, np.bool_)
+    for port in avoided_ports:
+        is_open[port] = False
+        if graph.far_port[port] != NONE:
+            is_open[graph.far_port[port]] = False
+    for switch in avoided_switches:
+        is_usable[switch] = False
+    for node in range(nodes):  # in order of level, so the neighbours above have been settled
+        has_way_home = graph.level[node] <= 0
+        for port in range(graph.sides[2 * node + UPPER], graph.sides[2 * node + UPPER + 1]):
+            has_way_home |= is_open[port] and is_usable[graph.peer[port]]
+        is_usable[node] &= has_way_home
+    for port in range(len(is_open)):
+        is_open[port] &= graph.peer[port] < nodes and is_usable[graph.peer[port]]
+    return is_open, is_usable
 
 
-def pick(choices: Sequence[int], random: Random) -> int:
-    """Unlike Random.choice, the same in every version of Python: all machines must build the same tours."""
-    return choices[int(random.random() * len(choices))]
+@step
+def _neighbour(graph, is_open, node, side, via, bits):
+    """The one by `via` if that port is there, or else one drawn evenly from those that are open."""
+    first, count = np.int64(graph.sides[2 * node + side]), np.int64(graph.sides[2 * node + side + 1])
+    count -= first
+    if first <= via < first + count:
+        return np.int64(graph.peer[via])
+    place = 0
+    for attempt in range(count + 3):
+        place = (mix(bits + attempt) & 0xFFFFFFFF) * count >> 32 if attempt < 3 else (place + 1) % count
+        if is_open[first + place]:
+            break
+    return np.int64(graph.peer[first + place])
 
 
-def climb(fabric: Fabric, switch: int, random: Random) -> list[int]:
-    """A way from a switch, itself included, up to the probers."""
-    path = [switch]
-    while above := fabric.above[path[-1]]:
-        path.append(pick(above, random))
-    return path
+@step
+def walk(graph, is_open, switch, visits, via, key, route):
+    """Fills in `route` and returns its length. With 0 `visits` it is a crossing. It uses the switch's port `via`,
+    unless that is NONE. For a port below, even keys go down it first and odd keys second."""
+    level, bits, here = np.int64(graph.level[switch]), mix(key) >> 2, np.int64(switch)
+    for hop in range(level, 0, -1):
+        route[hop], bits = here, bits + 1024
+        here = _neighbour(graph, is_open, here, UPPER, via, bits)
+    route[0], length, here = here, level + 1, np.int64(switch)
+    for turn in range(visits - 1 if visits else 2):
+        bits += 2048
+        if visits:
+            route[length] = _neighbour(graph, is_open, here, UPPER, NONE, bits)
+            here = _neighbour(graph, is_open, np.int64(route[length]), LOWER, NONE, bits + 1024)
+        else:
+            own_turn = via != NONE and side_of(graph, via) == LOWER and turn == key & 1
+            route[length] = _neighbour(graph, is_open, here, LOWER, via if own_turn else NONE, bits)
+        route[length + 1], length = here, length + 2
+    for _ in range(level):
+        bits += 2048
+        here = _neighbour(graph, is_open, here, UPPER, via, bits)
+        route[length], length = here, length + 1
+    return length
 
 
-def tour_through(fabric: Fabric, middle: Sequence[int], random: Random) -> list[int]:
-    return [*climb(fabric, middle[0], random)[:0:-1], *middle, *climb(fabric, middle[-1], random)[1:]]
+@step
+def way_at(graph, route, hops, hop):
+    level = graph.level[route[hop]]
+    from_below = hop > 0 and graph.level[route[hop - 1]] > level
+    return 2 * from_below + (hop + 1 < hops and graph.level[route[hop + 1]] > level)
 
 
-class Tours:
-    """Rows s * SOLO_VARIANTS onwards are switch s's solo tours. After all of those come each level's sweeps."""
+@step
+def way_of_hop(graph, path, outward_hops, hops, hop):
+    """For any probe's path: a loopback's has only outward hops. Hops -1 and `hops` are its prober."""
+    if hop < 0 or hop == hops or outward_hops < hops:
+        return DOWN if hop < outward_hops else UP
+    return way_at(graph, path, hops, hop)
 
-    def __init__(self, fabric: Fabric, longest_sweep: int = MAX_HOPS) -> None:
-        self._fabric, self._random = fabric, Random(0)
-        self._chip_pairs: Counter[tuple[int, int, int]] = Counter()
-        tours = [self._solo(switch, variant) for switch in range(len(fabric)) for variant in range(SOLO_VARIANTS)]
-        self.sweeps: list[range] = []
-        self.crossings_per_sweep: list[int] = []
-        for level in range(fabric.levels - 1):
-            crossings, first = min(longest_sweep, (MAX_HOPS - 2 * level - 3) // 2), len(tours)
-            for siblings in self._sibling_groups(level):
-                for start in range(len(siblings) * SWEEPS_PER_SWITCH):
-                    middle = self._across([siblings[(start + i) % len(siblings)] for i in range(crossings)])
-                    tours.append(tour_through(fabric, middle, self._random))
-            self.sweeps.append(range(first, len(tours)))
-            self.crossings_per_sweep.append(crossings)
-        self.table = route_table([(-1, tour) for tour in tours])
 
-    def _solo(self, switch: int, variant: int) -> list[int]:
-        if self._fabric.below[switch]:  # home by the way that it came, so that a dead switch above spoils few of them
-            way_up = climb(self._fabric, switch, self._random)[1:]
-            return [*way_up[::-1], *self._across([switch]), *way_up]
-        above = self._fabric.above[switch]
-        entry, leaving = above[variant % len(above)], above[(variant + 1) % len(above)]
-        return tour_through(self._fabric, [entry, switch, leaving], self._random)
-
-    def _sibling_groups(self, level: int) -> list[list[int]]:
-        groups = defaultdict(list)
-        for switch in np.flatnonzero(self._fabric.level == level).tolist():
-            groups[tuple(self._fabric.below[switch])].append(switch)
-        return list(groups.values())
-
-    def _across(self, siblings: list[int]) -> list[int]:
-        middle = [siblings[0], pick(self._fabric.below[siblings[0]], self._random)]
-        for switch in siblings:
-            middle += [switch, self._way_out(switch, middle[-1])]
-        return [*middle, siblings[-1]]
-
-    def _way_out(self, switch: int, entry: int) -> int:
-        """The neighbour below that makes the least used pair of line chips with the entry's."""
-        below, chips = self._fabric.below[switch], self._fabric.chips.get(switch)
-        start = int(self._random.random() * len(below))
-        choices = [below[(start + i) % len(below)] for i in range(min(len(below), 16))]
-        if not chips:
-            return choices[choices[0] == entry and len(choices) > 1]
-        way_out = min(choices, key=lambda choice: self._chip_pairs[switch, chips[entry], chips[choice]])
-        self._chip_pairs[switch, chips[entry], chips[way_out]] += 1
-        return way_out
+@step
+def ports_of_hop(graph, path, outward_hops, hops, hop, node, way, prober, nic):
+    """The ports by which the probe enters and leaves `node`, if that is at the hop; NONE where they are not known."""
+    behind = NONE if hop < 0 else prober if hop == 0 else np.int64(path[hop - 1])
+    ahead = NONE if hop == hops else prober if hop == hops - 1 else np.int64(path[hop + 1])
+    if nic >= 0 and hop == outward_hops:
+        behind = len(graph.level) + nic
+    elif nic >= 0 and hop == outward_hops - 1:
+        ahead = len(graph.level) + nic
+    return port_towards(graph, node, way >> 1, behind), port_towards(graph, node, way & 1, ahead)

@@ -39,6 +39,18 @@ def read_erspan(data, at, end):
 
 
 @step
+def read_clock(data, at):
+    """The switch's clock in the ERSPAN III copy at `at`, in tenths of a millisecond; 0 if its unit is not standard."""
+    gre = at + 4 * (get8(data, at) & 15)
+    flags = get16(data, gre)
+    header = gre + 4 + 4 * ((flags & GRE_CHECKSUM != 0) + (flags & GRE_KEY != 0) + (flags & GRE_SEQUENCE != 0))
+    clock, granularity = get32(data, header + 4), get8(data, header + 11) >> 1 & 3
+    if granularity == 0:
+        return clock
+    return clock // 1000 if granularity == 1 else clock // 100_000 if granularity == 2 else 0
+
+
+@step
 def source_mac(data, frame):
     return get64(data, frame + 4) & MAC_MASK
 

@@ -15,6 +15,7 @@ import numpy as np
 
 from hopsight.config import split_address
 from hopsight.jit import hot
+from hopsight.wire.pacing import send_on_time
 
 TRAIN = np.dtype([("offset", "i8"), ("size", "i4"), ("count", "i4"), ("arrived_at", "f8")])
 
@@ -29,7 +30,7 @@ libc.recvmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.c
 
 class Packets(NamedTuple):
     data: np.ndarray  # uint8
-    trains: np.ndarray  # TRAIN; `arrived_at` is the kernel's stamp, on the monotonic clock
+    trains: np.ndarray  # TRAIN; `arrived_at` is the kernel's stamp on the monotonic clock, or when to send it
 
 
 def pack(packets: list[bytes], arrived_at: float = 0.0) -> Packets:
@@ -58,7 +59,7 @@ def message_table(count: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
 
 
 @hot
-def _describe(trains, train, done, base, max_segments, messages, vectors, control):
+def _describe(trains, train, done, base, max_segments, messages, vectors, control, times):
     """Fills messages from packet `done` of `train` on. Returns how many, and where to go on."""
     filled = 0
     while train < len(trains) and filled < len(messages):
@@ -67,7 +68,7 @@ def _describe(trains, train, done, base, max_segments, messages, vectors, contro
         if count > 0:
             vectors[filled, 0], vectors[filled, 1] = base + trains[train]["offset"] + done * size, count * size
             control[filled, 0], control[filled, 1], control[filled, 2] = 18, UDP_SEGMENT << 32 | 17, size
-            messages[filled, 5] = 24 if count > 1 else 0
+            messages[filled, 5], times[filled] = 24 if count > 1 else 0, trains[train]["arrived_at"]
             filled += 1
         done += count
         if count == left:
@@ -76,7 +77,9 @@ def _describe(trains, train, done, base, max_segments, messages, vectors, contro
 
 
 class TrainSender:
-    def __init__(self, address: str) -> None:
+    def __init__(self, address: str, paced: bool = False) -> None:
+        """If `paced`, sending blocks until each train's time."""
+        self._paced, self._times, self._timespec = paced, np.zeros(SEND_BATCH), np.zeros(2, np.int64)
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
         self.socket.connect(split_address(address))
@@ -88,11 +91,16 @@ class TrainSender:
         """Whether the kernel took them all."""
         train, done, base, whole = 0, 0, packets.data.ctypes.data, True
         while train < len(packets.trains):
-            filled, *following = _describe(packets.trains, train, done, base, self._max_segments, *self._table)
+            filled, *following = _describe(packets.trains, train, done, base, self._max_segments, *self._table, self._times)
             sent = 0
             while sent < filled:
+                if self._paced:
+                    sent = send_on_time(self.socket.fileno(), self._table[0], self._times, sent, filled, self._timespec)
+                    if sent == filled:
+                        break
+                # Below, a refused message is tried once more, which shows why it was refused.
                 at = self._messages_at + 8 * MESSAGE_WORDS * sent
-                taken = libc.sendmmsg(self.socket.fileno(), at, filled - sent, 0)
+                taken = libc.sendmmsg(self.socket.fileno(), at, 1 if self._paced else filled - sent, 0)
                 if taken < 0 and ctypes.get_errno() == errno.EINVAL and self._max_segments > 64:
                     self._max_segments = 64  # the limit before Linux 6.9
                     whole, following = (whole, [train, done]) if sent == 0 else (False, following)
@@ -168,5 +176,6 @@ class TrainReceiver:
 def rehearse() -> None:
     """Compiles this file's loops."""
     messages, vectors, control = message_table(1)
-    _describe(np.zeros(0, TRAIN), 0, 0, 0, 1, messages, vectors, control)
+    _describe(np.zeros(0, TRAIN), 0, 0, 0, 1, messages, vectors, control, np.zeros(1))
+    send_on_time(0, messages, np.zeros(1), 0, 0, np.zeros(2, np.int64))
     _read_back(0, messages, control, 0.0, np.zeros(0, TRAIN))

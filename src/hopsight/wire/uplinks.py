@@ -15,8 +15,9 @@ import numpy as np
 from hopsight.jit import hot, signed
 from hopsight.wire.erspan import IPV4
 from hopsight.wire.octets import get8, get32, mix
+from hopsight.wire.pacing import send_on_time
 from hopsight.wire.probe import IP_IN_IP
-from hopsight.wire.trains import MESSAGE_WORDS, SEND_BATCH, TRAIN, Packets, libc, message_table
+from hopsight.wire.trains import SEND_BATCH, TRAIN, Packets, message_table
 
 SIOCGIFFLAGS, IFF_RUNNING = 0x8913, 0x40
 LINK_CHECK_S, BUCKETS = 0.25, 4096
@@ -30,7 +31,7 @@ class Uplink(NamedTuple):
 
 
 @hot
-def _address(data, trains, train, done, base, neighbours, by_bucket, link_addresses, messages, vectors):
+def _address(data, trains, train, done, base, neighbours, by_bucket, link_addresses, messages, vectors, times):
     """Fills a message for each packet from number `done` of `train` on. Returns how many, and where to go on."""
     filled = 0
     while train < len(trains) and filled < len(messages):
@@ -45,7 +46,7 @@ def _address(data, trains, train, done, base, neighbours, by_bucket, link_addres
             if neighbours[candidate] == destination:
                 uplink = candidate
         messages[filled, 0], vectors[filled, 0], vectors[filled, 1] = link_addresses[uplink], base + at, size
-        filled, done = filled + 1, done + 1
+        times[filled], filled, done = trains[train]["arrived_at"], filled + 1, done + 1
     return filled, train, done
 
 
@@ -59,23 +60,23 @@ class UplinkSender:
         self._links = np.frombuffer(b"".join(map(_link_address, uplinks)), np.uint8)
         self._link_addresses = self._links.ctypes.data + SOCKADDR_LL.size * np.arange(len(uplinks))
         self._messages, self._vectors, _ = message_table(SEND_BATCH)
+        self._times, self._timespec = np.zeros(SEND_BATCH), np.zeros(2, np.int64)
         self._messages[:, 1], self._messages[:, 4] = SOCKADDR_LL.size, 0
 
     def send(self, packets: Packets) -> bool:
-        """Whether the kernel took them all."""
+        """Whether the kernel took them all. It blocks until each train's time."""
         if time.monotonic() - self._checked_at > LINK_CHECK_S:
             self._check_links()
-        train, done, whole, first = 0, 0, True, self._messages.ctypes.data
+        train, done, whole = 0, 0, True
         while train < len(packets.trains):
             filled, train, done = _address(
                 *packets, train, done, packets.data.ctypes.data, self._neighbours, self._by_bucket,
-                self._link_addresses, self._messages, self._vectors,
+                self._link_addresses, self._messages, self._vectors, self._times,
             )  # fmt: skip
             sent = 0
             while sent < filled:
-                taken = libc.sendmmsg(self.socket.fileno(), first + 8 * MESSAGE_WORDS * sent, filled - sent, 0)
-                whole &= taken == filled - sent
-                sent += max(taken, 1)
+                sent = send_on_time(self.socket.fileno(), self._messages, self._times, sent, filled, self._timespec)
+                whole, sent = whole and sent == filled, sent + 1
         return whole
 
     def _check_links(self) -> None:
@@ -106,4 +107,4 @@ def _link_address(uplink: Uplink) -> bytes:
 def rehearse() -> None:
     """Compiles this file's loop."""
     none, (messages, vectors, _) = np.zeros(0, np.int64), message_table(1)
-    _address(np.zeros(0, np.uint8), np.zeros(0, TRAIN), 0, 0, 0, none, none, none, messages, vectors)
+    _address(np.zeros(0, np.uint8), np.zeros(0, TRAIN), 0, 0, 0, none, none, none, messages, vectors, np.zeros(1))

@@ -1,0 +1,212 @@
+"""The one place that decides whether a suspect is at fault, and if not yet, says what it is waiting for."""
+
+import math
+from dataclasses import dataclass, field
+from enum import Enum
+
+import numpy as np
+
+from hopsight.localizer import hypotheses, rivals
+from hopsight.localizer.exposure import Exposure
+from hopsight.localizer.hypotheses import PORT, WHOLE, Problem
+from hopsight.localizer.observations import EATEN, HOST, INSIDE, Network, Window
+from hopsight.localizer.tuning import (
+    ALERT_ODDS,
+    BACKGROUND_SHARE,
+    CHANGE_ODDS,
+    CRITICAL_ODDS,
+    GROUP_COST,
+    LEAST_EVENTS,
+    PART_ODDS,
+    PURITY,
+    QUIET_SHARE,
+    RIVAL_ODDS,
+    SCALES_S,
+)
+from hopsight.site import Site
+from hopsight.topology.graph import NONE, WAYS, ports_of
+
+PROMISING_ODDS, ENDED_ODDS = 3.0, 4.0
+LISTED, SCALES_KEPT = 6, 3.5  # probes in an alert; beyond so many of a time scale, a loss has faded away
+
+
+class Wait(Enum):
+    """Why a suspect has no alert."""
+
+    no_located_loss = "probes that cross it are being lost, but none has yet been traced to it"
+    more_losses = "probes have been traced to it, but too few to rule out ordinary background loss"
+    rival = "its losses could as well be a neighbour's, or its hosts'"
+    group = "its losses could as well be those of all its neighbours on one side"
+    some_links = "the losses are on only some of its links, and may be their far ends'"
+    sure_probes = "too few of the lost probes are surely its own to be listed"
+    ended = "the loss has stopped"
+    severity = "it is losing probes, and more are being sent to tell whether that is critical"
+    mirror = "it is losing probes, but its mirror is not working"
+    maintenance = "it is losing probes, but it is in maintenance"
+
+
+@dataclass
+class Finding:
+    hypothesis: np.ndarray  # one HYPOTHESIS
+    at: float
+    is_critical: bool
+    may_be_critical: bool
+    listed: np.ndarray  # OBSERVATION
+    hops: list[int]  # at which each of those met the fault
+    ruled_out: list[int]
+
+
+@dataclass
+class Verdict:
+    wait: Wait | None = Wait.no_located_loss
+    finding: Finding | None = None
+    odds: float = -math.inf
+    lead: np.ndarray | None = None  # its likeliest HYPOTHESIS
+    others: list[int] = field(default_factory=list)  # nodes that must be probed too, to tell them from the suspect
+
+
+class Evidence:
+    """The marked probes: those that were lost, and how many got through."""
+
+    def __init__(self, site: Site, net: Network, now: float) -> None:
+        self._site, self.net, self.window, self.exposure = site, net, Window(), Exposure(site, now)
+        self._chips = int(site.graph.chip.max()) + 1
+
+    def rows(self, scale: int, now: float) -> np.ndarray:
+        return self.window.since(now - SCALES_KEPT * SCALES_S[scale])
+
+    def pose(self, nodes: np.ndarray, congested: bool, scale: int, now: float) -> tuple[Problem, np.ndarray]:
+        counts, fade = self.exposure.counts[:, scale], self.exposure.fade(now)[scale]
+        return rivals.pose(
+            self.net, self.rows(scale, now), nodes, congested, counts, fade, self._site.classes, self._chips,
+            SCALES_S[scale], now,
+        )  # fmt: skip
+
+    def exposure_of(self, hypothesis: np.ndarray, scale: int, now: float) -> float:
+        graph, classes, counts = self._site.graph, self._site.classes, self.exposure.counts[:, scale]
+        by_chip = np.zeros((2, self._chips, WAYS, classes, 2))
+        hypotheses.exposure_by_chip(graph, counts, classes, int(hypothesis["node"][0]), by_chip)
+        return float(hypotheses.exposure_of(graph, counts, classes, by_chip, hypothesis[0]) * self.exposure.fade(now)[scale])
+
+
+@dataclass
+class Question:
+    node: int
+    now: float
+    is_suspect: np.ndarray  # for each node
+    is_known: np.ndarray
+    has_mirror: np.ndarray
+    congested: bool = False  # it is about the losses that full queues made
+    current: np.ndarray | None = None  # the hypothesis of its open alert
+
+
+def decide(site: Site, evidence: Evidence, question: Question, scales: int = len(SCALES_S)) -> Verdict:
+    """By the shortest time scale that settles it. Failing that, by the one that says most."""
+    best, latest = Verdict(), None
+    for scale in range(scales):
+        problem, rows = evidence.pose(np.array([question.node]), question.congested, scale, question.now)
+        latest = latest or problem
+        if not len(rows):
+            continue
+        verdict = _AtScale(site, evidence, question, scale).verdict(problem, rows, latest)
+        if verdict.finding and (verdict.finding.is_critical or not verdict.finding.may_be_critical):
+            return verdict
+        if not best.finding and (verdict.finding or verdict.odds > best.odds):
+            best = verdict
+    return best
+
+
+@dataclass
+class _AtScale:
+    site: Site
+    evidence: Evidence
+    question: Question
+    scale: int
+
+    def verdict(self, problem: Problem, rows: np.ndarray, latest: Problem) -> Verdict:
+        question, alerting = self.question, self.site.alerting
+        hypothesis, window = self._likeliest(problem), self.evidence.rows(self.scale, question.now)
+        fit = hypothesis[0]
+        least_rate = 3 * BACKGROUND_SHARE * alerting.warning if not question.congested else 0.7 * alerting.congestion
+        if fit["odds"] < PROMISING_ODDS or fit["rate"] < least_rate:
+            return Verdict()
+        if self._has_ended(hypothesis, latest):
+            return Verdict(Wait.ended)
+        side, by_port = rivals.shared_boundary(problem, window, rows, fit) if not question.congested else (NONE, None)
+        verdict = Verdict(Wait.more_losses, odds=float(fit["odds"]), lead=hypothesis)
+        if side != NONE:
+            against = rivals.odds_against_group(problem, window, fit, side, question.is_known, SCALES_S[self.scale], question.now)
+            if against + GROUP_COST < RIVAL_ODDS:
+                verdict.others = self.site.graph.peer[ports_of(self.site.graph, question.node, side)].tolist()
+        if fit["odds"] < ALERT_ODDS or fit["events"] < LEAST_EVENTS:
+            return verdict
+        if verdict.others:
+            verdict.wait = Wait.group
+        elif side != NONE and rivals.odds_for_some_links(problem, fit, side, by_port) > 0:
+            verdict.wait = Wait.some_links
+        else:
+            self._weigh_rivals(hypothesis, window, verdict)
+        return verdict
+
+    def _likeliest(self, problem: Problem) -> np.ndarray:
+        """A link or a chip is named only on clear evidence, and an open alert is changed only on clearer."""
+        question = self.question
+        places = 1 << INSIDE if question.congested else 1 << INSIDE | 1 << EATEN
+        best = hypotheses.search(problem, 0, problem.anyway, places, NONE)
+        odds = best["odds"] - PART_ODDS * (best["part"] != WHOLE)
+        hypothesis = best[[WHOLE if question.congested else int(odds.argmax())]]
+        if question.current is not None:
+            current = question.current.copy()
+            if hypotheses.weigh(problem, 0, current[0], problem.anyway, 0.0) + CHANGE_ODDS > odds.max():
+                return current
+        return hypothesis
+
+    def _has_ended(self, hypothesis: np.ndarray, latest: Problem) -> bool:
+        """Whether the last moments' probes lost far fewer than its rate would."""
+        if self.scale == 0:
+            return False
+        lately, fit = hypothesis.copy(), hypothesis[0]
+        hypotheses.weigh(latest, 0, lately[0], latest.anyway, 0.0)
+        expected = self.evidence.exposure_of(hypothesis, 0, self.question.now) * fit["events"] / fit["exposure"]
+        seen = float(lately["events"][0]) + 1e-9
+        return seen < expected / 3 and expected - seen - seen * math.log(expected / seen) > ENDED_ODDS
+
+    def _weigh_rivals(self, hypothesis: np.ndarray, window: np.ndarray, verdict: Verdict) -> None:
+        question, graph, fit = self.question, self.site.graph, hypothesis[0]
+        nodes = rivals.find_rivals(self.evidence.net, window, question.node, question.congested, question.is_suspect)
+        problem, rows = self.evidence.pose(nodes, question.congested, self.scale, question.now)
+        far_port = int(graph.far_port[fit["value"]]) if fit["part"] == PORT else NONE
+        far_port = far_port if far_port != NONE and question.has_mirror[graph.owner[far_port]] else NONE
+        places = 1 << INSIDE if question.congested else 1 << INSIDE | 1 << EATEN | 1 << HOST
+        with_it, _, masked = rivals.explain(problem, hypothesis, places, far_port, question.is_known)
+        without, others, _ = rivals.explain(problem, hypothesis[:0], places, far_port, question.is_known)
+        if with_it - without < RIVAL_ODDS or hypotheses.weigh(problem, 0, fit, masked, 0.0) < ALERT_ODDS:
+            verdict.wait, verdict.others = Wait.rival, [n for n in others["node"].tolist() if n != question.node]
+            return
+        limit = self.site.alerting.congestion if question.congested else self.site.alerting.critical
+        is_loud = hypotheses.weigh(problem, 0, hypothesis.copy()[0], masked, QUIET_SHARE * limit) >= CRITICAL_ODDS
+        listed, hops = self._sure_probes(problem, window, rows, fit, masked)
+        if len(listed) < LEAST_EVENTS or (question.congested and not is_loud):
+            verdict.wait = Wait.sure_probes
+        elif question.now - listed["at"].max() > 1 + min(SCALES_S[self.scale] / 3, 5):
+            verdict.wait, verdict.odds = Wait.ended, -math.inf
+        else:
+            at_host = fit["part"] == PORT and graph.far_port[fit["value"]] == NONE
+            may_be_critical = fit["rate"] > 2 * QUIET_SHARE * limit and not at_host and not question.congested
+            verdict.wait, ruled_out = None, nodes[1:5].tolist()
+            verdict.finding = Finding(hypothesis, question.now, is_loud and may_be_critical, may_be_critical, listed, hops, ruled_out)
+
+    def _sure_probes(
+        self, problem: Problem, window: np.ndarray, rows: np.ndarray, fit: np.void, masked: np.ndarray
+    ) -> tuple[np.ndarray, list[int]]:
+        """The newest of those that it is surest to have lost. Background loss at that place is its own too."""
+        own = fit["rate"] * hypotheses.column(problem, 0, fit, False)
+        background = 0.9 * BACKGROUND_SHARE * self.site.alerting.warning * problem.events / problem.probes
+        doubt = 1 - own / (own + np.maximum(masked - background, 1e-12))
+        sure = np.flatnonzero(doubt < 1 - PURITY)
+        best = sure[np.argsort(np.maximum(doubt[sure], (1 - PURITY) / 4), kind="stable")]
+        chosen = np.unique(np.concatenate([sure[:1], best[: LISTED - 1]]))
+        touches = problem.touches[: problem.starts[1]]
+        weights = touches["weights"][:, fit["place"]] * (fit["ways"] >> touches["way"] & 1)
+        hops = [int(touches["hop"][np.argmax(weights * (touches["row"] == row))]) for row in chosen.tolist()]
+        return window[rows[chosen]], hops

@@ -1,0 +1,110 @@
+"""Turns the switches that need a closer look into streams of marked probes, within the fleet's allowance."""
+
+from collections import defaultdict, deque
+from random import Random
+
+import numpy as np
+
+from hopsight.localizer.links import Links
+from hopsight.localizer.observations import Network
+from hopsight.localizer.tuning import SLOWEST_SHARE
+from hopsight.messages import UNMARKED
+from hopsight.plan import NICS, RACKS, RUN, SEGMENT, SWITCHES, segment
+from hopsight.site import Site
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, WAYS, side_of
+
+FOCUS = 0.7  # of a switch's probes go to the ways, classes and sizes that are suspected; the rest tell them from others
+FLOWS_KEPT, RACKS_BELOW = 8, 6
+TEST_RATES = {"suspected": 100, "dead": 200, "blocked": 10}  # probes a second, for one link
+
+
+class Orders:
+    def __init__(self, site: Site, net: Network, links: Links) -> None:
+        self._site, self._net, self._links, self._random = site, net, links, Random(0)
+        self._flows: defaultdict[int, deque[tuple[int, int]]] = defaultdict(lambda: deque(maxlen=FLOWS_KEPT))
+        self._share = np.ones(site.nodes)  # of the rate that is asked for, which each switch can take
+        self._borders = int(np.count_nonzero(site.fabric.level == 0))
+        self.can_pin = np.ones(site.nodes, bool)
+        self.clear()
+
+    def clear(self) -> None:
+        self._rows: list[tuple] = []
+        self.left = self._site.rates.marked
+
+    def streams(self) -> np.ndarray:
+        streams = np.array(self._rows, SEGMENT)
+        return streams[streams["runs"] > 0]
+
+    def pace(self, is_overrun: np.ndarray, seconds: float) -> None:
+        """Slows down where a mirror or a rack's hosts cannot keep up, and speeds up again slowly."""
+        self._share = np.clip(self._share * np.where(is_overrun, 0.1, 1.4) ** seconds, SLOWEST_SHARE, 1)
+
+    def note_flows(self, rows: np.ndarray) -> None:
+        """Where no probe can be pinned to a switch, the flows that were lost through it are the way to reach it."""
+        if self.can_pin.all():
+            return
+        for seen in rows[(rows["nic"] >= 0) & (rows["flags"] & UNMARKED != 0)][:64]:
+            for node in seen["path"]["node"][: seen["hops"]].tolist():
+                if node != NONE and not self.can_pin[node]:
+                    self._flows[node].append((int(seen["nic"]), int(seen["port"])))
+
+    def test_links(self) -> None:
+        """Each test goes down the link and back up it."""
+        graph, links = self._site.graph, self._links
+        for port in sorted(links.suspected | links.blocked.keys()):
+            state = "dead" if port in links.dead else "blocked" if port in links.blocked else "suspected"
+            upwards = graph.far_port[port] if side_of(graph, port) == LOWER else port
+            self._add(SWITCHES, graph.owner[upwards], min(TEST_RATES[state], self.left / 20), visits=1, via=upwards)
+        for node in sorted(links.refusing):
+            self._add(SWITCHES, node, TEST_RATES["blocked"], visits=1)
+
+    def everywhere(self) -> np.ndarray:
+        return np.ones((WAYS, self._site.classes, 2))
+
+    def follow(self, node: int, rate: float, suspected: np.ndarray, port: int = NONE, hosts_only: bool = False) -> bool:
+        """Whether there was room for it. `suspected` is by way, class and size. Half go by `port`, if there is one."""
+        fabric, graph = self._site.fabric, self._site.graph
+        rate = min(rate * self._share[node], self.left)
+        if rate < 1 or node in self._links.unreachable:
+            return False
+        shares = FOCUS * suspected / max(suspected.sum(), 1e-9)
+        is_tor = fabric.first_tor <= node < len(fabric)
+        routed, pinned = np.zeros(shares.shape[1:]), shares.sum(axis=0)
+        if is_tor:
+            routed, pinned = shares[DOWN].copy(), shares[BOUNCE]
+            routed[:, 0] += shares[UP].sum(axis=1)
+            routed += (1 - FOCUS) / 2 / routed.size
+        pinned = (pinned + (1 - FOCUS) / (1 + is_tor) / pinned.size) * (not hosts_only)
+        if not self.can_pin[node]:
+            routed, pinned = routed + pinned * (not is_tor), pinned * (0.05 if node in self._links.policed else 0)
+        scale, via_nic = rate / max(routed.sum() + pinned.sum(), 1e-9), port != NONE and graph.far_port[port] == NONE
+        for traffic, large in np.ndindex(*routed.shape):
+            shape = {"traffic": traffic, "large": bool(large), "run": RUN}
+            if share := scale * routed[traffic, large]:
+                self._route(node, share / (1 + via_nic), shape)
+                if via_nic:
+                    self._add(NICS, graph.peer[port] - self._site.nodes, share / 2, **shape)
+            share, by_port = scale * pinned[traffic, large], port != NONE and not via_nic
+            if node >= len(fabric):
+                self._add(SWITCHES, 0, share, span=self._borders, visits=1, **shape)
+            for via in (NONE, port)[: 1 + by_port] if node < len(fabric) else ():
+                self._add(SWITCHES, node, share / (1 + by_port), visits=int(is_tor), via=via, **shape)
+        return True
+
+    def _route(self, node: int, rate: float, shape: dict) -> None:
+        fabric = self._site.fabric
+        if fabric.first_tor <= node < len(fabric):
+            self._add(RACKS, node - fabric.first_tor, rate, **shape)
+            return
+        flows, racks = self._flows.get(node, ()), np.arange(len(fabric) - fabric.first_tor)
+        if node < fabric.first_tor:
+            racks = np.flatnonzero(np.unpackbits(self._net.ancestors[node].view(np.uint8), bitorder="little")[fabric.first_tor :])
+        for nic, port in flows:
+            self._add(NICS, nic, rate / 2 / len(flows), port=port, **shape)
+        for rack in self._random.choices(racks.tolist(), k=RACKS_BELOW):
+            self._add(RACKS, rack, rate / (1 + bool(flows)) / RACKS_BELOW, **shape)
+
+    def _add(self, kind: int, first: int, rate: float, run: int = 1, **shape: int) -> None:
+        runs = int(rate / run + self._random.random())
+        self._rows.append(segment(kind, int(first), runs, run=run, **shape))  # type: ignore[arg-type]
+        self.left -= rate

@@ -1,0 +1,72 @@
+"""The steady probes: one prober's share of them, half a second at a time.
+
+Marked: the census of every NIC, and loopbacks that test each mirror. Unmarked, in each class of traffic: large and
+small probes to each rack's hosts, and large zigzags through each level.
+"""
+
+import math
+from itertools import pairwise
+from random import Random
+
+import numpy as np
+
+from hopsight.plan import BASELINE, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
+from hopsight.prober.rows import SLICE_S
+from hopsight.prober.tuning import BASELINE_SLICES, LARGE_CENSUS_SHARE
+from hopsight.site import Site
+from hopsight.topology.routes import most_visits
+
+BASELINE_S = BASELINE_SLICES * SLICE_S
+BASELINE_SHARE = 0.6  # of `nic_cap`, at most; the rest is for follow-up and for catching up
+
+
+def share_of(items: range, position: int, probers: int) -> range:
+    return items[len(items) * position // probers : len(items) * (position + 1) // probers]
+
+
+class BaselinePlanner:
+    def __init__(self, site: Site, random: Random) -> None:
+        self._site, self._random = site, random
+        fabric, rates = site.fabric, site.rates
+        self._due: dict[tuple, float] = {}  # each stream's next key, with the fraction
+        self._levels = [range(*ends) for ends in pairwise(np.searchsorted(fabric.level, range(fabric.levels + 1)).tolist())]
+        nics, wanted = np.diff(fabric.rack_start), site.classes * (rates.large + rates.small)
+        room = nics * max(0.0, BASELINE_SHARE * site.probing.nic_cap - rates.census)
+        self._rack_rate = np.minimum(wanted, room)
+        self.nic_rate = rates.census + self._rack_rate / nics  # for each rack
+        self.racks = range(0)
+
+    def segments(self, position: int, probers: int, avoided: Avoided, pace: float) -> np.ndarray:
+        """`pace`, from 0 to 1, holds back the unmarked probes: the small ones first, since they only buy speed."""
+        site, self._rows = self._site, list[tuple]()
+        fabric, rates, is_usable = site.fabric, site.rates, site.routing.left(avoided)[1]
+        self.racks = share_of(range(len(self._rack_rate)), position, probers)
+        nics = range(fabric.rack_start[self.racks.start], fabric.rack_start[self.racks.stop])
+        levels = [(level, on) for level, on in enumerate(self._levels) if is_usable[on.start : on.stop].any()]
+        for traffic in range(site.classes):
+            for large, share in ((False, 1 - LARGE_CENSUS_SHARE), (True, LARGE_CENSUS_SHARE)):
+                self._add(NICS, nics, share * rates.census * len(nics) / site.classes, True, traffic, large)
+        for _, switches in levels:
+            self._add(SWITCHES, switches, rates.mirror_tests * len(switches) / probers, True, 0, False, 1)
+
+        edges = self.racks.start + 1 + np.flatnonzero(np.diff(self._rack_rate[self.racks.start : self.racks.stop]))
+        alike = [range(*ends) for ends in pairwise([self.racks.start, *edges.tolist(), self.racks.stop]) if self.racks]
+        for large in (False, True):
+            for racks in alike:
+                room = self._rack_rate[racks.start] / site.classes
+                rate = min(room, rates.large) * math.sqrt(pace) if large else max(0.0, room - rates.large) * pace
+                for traffic in range(site.classes):
+                    self._add(RACKS, racks, rate * len(racks), False, traffic, large)
+        for level, switches in levels:
+            rate, visits = rates.zigzags[level] * math.sqrt(pace) / probers, most_visits(level) if level else 1
+            for traffic in range(site.classes):
+                self._add(SWITCHES, switches, rate, False, traffic, True, visits)
+        return np.array(self._rows, SEGMENT)
+
+    def _add(self, kind: int, items: range, rate: float, marked: bool, traffic: int, large: bool, visits: int = 0) -> None:
+        stream = kind, items.start, marked, traffic, large
+        key = int(due := self._due.get(stream) or self._random.getrandbits(36))
+        self._due[stream] = due + rate * BASELINE_S
+        if items and (runs := int(self._due[stream]) - key):
+            shape = {"marked": marked, "traffic": traffic, "large": large, "visits": visits}
+            self._rows.append(segment(kind, items.start, runs, span=len(items), purpose=BASELINE, key=key, **shape))  # type: ignore[arg-type]

@@ -1,0 +1,116 @@
+"""Tells lost probes from silent hosts.
+
+A busy host, or one that is off, leaves a stretch of probes unanswered. So a probe is called lost only if its NIC
+answered promptly just before it and just after it, and has had as long as its slow replies lately took. Loopbacks
+count as one more NIC, so a prober that is cut off finds nothing lost.
+"""
+
+import numpy as np
+
+from hopsight.jit import hot, signed
+from hopsight.messages import CHANGED, LOST, OUT, OVERDUE, PROMPT, UNSENT
+from hopsight.plan import BASELINE, NICS, RACKS, REPEAT, SEGMENT, SWITCHES, item_of, key_of, runs_before
+from hopsight.prober.flight import Flights
+from hopsight.prober.rows import SLICES_KEPT, Round
+from hopsight.prober.tuning import LONGEST_GAP_S, SILENT_S, SLICE_STEPS
+from hopsight.site import Site
+
+MOST_PENDING, LONGEST_WAIT_S = 1 << 16, 1.3  # a round's rows are kept for longer than that
+SENT, ANSWERED, ANSWERED_SLOWLY = range(3)
+# An overdue probe whose NIC had just been answering, at `before`. `flow` is a segment that sends it again.
+PENDING = np.dtype([("row", "i8"), ("sent_at", "f8"), ("before", "f8"), ("flow", SEGMENT)])
+
+
+class LossDetector:
+    def __init__(self, site: Site, flights: Flights) -> None:
+        self._site, self._flights = site, flights
+        fabric, rates = site.fabric, site.rates
+        self._rack_of = (fabric.nic_switch - fabric.first_tor).astype(np.int32)
+        racks, self._pending, self._waiting = len(fabric) - fabric.first_tor, np.zeros(MOST_PENDING, PENDING), 0
+        self._lost = np.zeros(MOST_PENDING, SEGMENT)
+        self._answered, self._hosts = np.zeros((racks, site.classes, 2), np.int32), np.zeros((racks, 3), np.int32)
+        self._probed_since = np.full(racks, np.inf)
+        slowest = rates.census + site.classes * (rates.large + rates.small) / np.diff(fabric.rack_start).max()
+        self._longest_gap_s = max(LONGEST_GAP_S, 3.5 / slowest)  # a lost probe, its two neighbours, and some slack
+
+    def look_over(self, sent: Round) -> None:
+        """At the round's next slice, which has had its time."""
+        flights, site, plan = self._flights, self._site, sent.plan
+        self._waiting = _look_over(
+            site.graph, site.routing.left(plan.avoided)[1], plan.segments, plan.steps, sent.looked_over * SLICE_STEPS,
+            sent.offset, flights.ring.rows, flights.sent_at[(sent.first_slice + sent.looked_over) % SLICES_KEPT],
+            self._longest_gap_s, flights.nics, self._rack_of, self._answered, self._hosts, self._pending, self._waiting,
+        )  # fmt: skip
+        sent.looked_over += 1
+
+    def settle(self, now: float) -> np.ndarray:
+        """The flows of the unmarked probes that are now known to be lost."""
+        flights = self._flights
+        self._waiting, lost = _settle(
+            self._pending, self._waiting, flights.ring.rows, flights.nics, self._longest_gap_s, now, self._lost
+        )
+        return self._lost[:lost]
+
+    def take_counts(self, racks: range, now: float) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """The `racks`, `hosts` and `silent_nics` of messages.Baseline, since the last call."""
+        nics, starts = self._flights.nics, self._site.fabric.rack_start[racks.start : racks.stop + 1]
+        mine = slice(racks.start, racks.stop)
+        answered, hosts, own = self._answered[mine].astype(np.float32), self._hosts[mine].copy(), nics[starts[0] : starts[-1]]
+        hosts[:, ANSWERED_SLOWLY] = np.add.reduceat(own["slow"], starts[:-1] - starts[0]) if racks else 0
+        self._probed_since = np.where(self._hosts[:, ANSWERED].any() * self._hosts[:, SENT], np.minimum(self._probed_since, now), np.inf)
+        since = np.maximum(np.maximum(own["prompt_at"], own["slow_at"]), np.repeat(self._probed_since[mine], np.diff(starts)))
+        self._answered[:], self._hosts[:], nics["slow"] = 0, 0, 0
+        return answered, hosts, (starts[0] + np.flatnonzero(now - since > SILENT_S)).astype(np.int32)
+
+
+@hot
+def _look_over(
+    graph, is_usable, segments, steps, first_step, offset, rows, sent_at, longest_gap_s, nics, rack_of,
+    answered, hosts, pending, waiting,
+):  # fmt: skip
+    for row in segments:
+        run, counts = signed(row["run"]), row["purpose"] == BASELINE and not row["marked"]
+        low, high = runs_before(row, first_step, steps), runs_before(row, first_step + SLICE_STEPS, steps)
+        for at in range(offset + low * run, offset + high * run):
+            flight = rows[np.uint64(at)]
+            nic, state = signed(flight["nic"]), flight["state"]
+            if nic >= 0 and row["purpose"] == BASELINE:
+                hosts[rack_of[nic], SENT] += 1
+                hosts[rack_of[nic], ANSWERED] += state >= PROMPT
+                answered[rack_of[nic], row["traffic"], row["large"]] += counts and state >= PROMPT
+            if state == UNSENT or PROMPT <= state < CHANGED:
+                nics[nic]["prompt_at"] = max(nics[nic]["prompt_at"], sent_at * (state != UNSENT))
+                continue
+            flight["state"] = OVERDUE if state == OUT else state
+            if sent_at - nics[nic]["prompt_at"] > longest_gap_s or waiting == len(pending) or row["purpose"] == REPEAT:
+                continue
+            entry, waiting, key = pending[waiting], waiting + 1, key_of(row, (at - offset) // run)
+            entry["row"], entry["sent_at"], entry["before"], entry["flow"] = at, sent_at, nics[nic]["prompt_at"], row
+            flow = entry["flow"]
+            flow["first"], flow["span"], flow["key"], flow["stride"] = item_of(graph, is_usable, row, key), 1, key, 0
+            flow["kind"] = NICS if row["kind"] == RACKS else row["kind"]
+        offset += signed(row["runs"]) * run
+    return waiting
+
+
+@hot
+def _settle(pending, waiting, rows, nics, longest_gap_s, now, lost):
+    kept = found = 0
+    for entry in pending[:waiting]:
+        flight, age_s = rows[entry["row"]], now - entry["sent_at"]
+        if age_s > LONGEST_WAIT_S or PROMPT <= flight["state"] < CHANGED:
+            continue
+        heard, patience_s = nics[-1 if entry["flow"]["kind"] == SWITCHES else entry["flow"]["first"]], 0.0
+        for slow in (heard, nics[-1]):  # slow loopbacks mean that the wire itself is slow
+            patience_s = max(patience_s, 1.5 * slow["slowest_s"] * (now - slow["slow_at"] < 1))
+        if heard["prompt_at"] > entry["sent_at"] and entry["before"] < np.inf:
+            if heard["prompt_at"] - entry["before"] > longest_gap_s:
+                continue
+            entry["before"] = np.inf  # it has been heard on both sides
+        if entry["before"] < np.inf or age_s < patience_s:
+            pending[kept], kept = entry, kept + 1
+            continue
+        flight["state"] = LOST if flight["state"] == OVERDUE else flight["state"]
+        if not entry["flow"]["marked"]:
+            lost[found], found = entry["flow"], found + 1
+    return kept, found

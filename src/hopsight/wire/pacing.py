@@ -1,0 +1,45 @@
+"""Sends each train at its own time, with no Python between one and the next."""
+
+import ctypes
+
+import numpy as np
+from numba import types
+
+from hopsight.jit import hot, step
+
+CLOCK_MONOTONIC, TIMER_ABSTIME, PR_SET_TIMERSLACK = 1, 1, 29
+MESSAGE_BYTES = 64  # an mmsghdr
+
+_sleep = types.ExternalFunction("clock_nanosleep", types.int32(types.int32, types.int32, types.intp, types.intp))
+_clock = types.ExternalFunction("clock_gettime", types.int32(types.int32, types.intp))
+_send = types.ExternalFunction("sendmmsg", types.int32(types.int32, types.intp, types.uint32, types.int32))
+
+
+def wake_punctually() -> None:
+    """By default the kernel may wake a thread 50 microseconds late, to save waking twice."""
+    ctypes.CDLL(None).prctl(PR_SET_TIMERSLACK, 1000)
+
+
+@step
+def _now(timespec):
+    _clock(CLOCK_MONOTONIC, timespec.ctypes.data)
+    return timespec[0] + timespec[1] * 1e-9
+
+
+@hot
+def send_on_time(socket, messages, times, start, stop, timespec):
+    """Sends messages from `start`, none before its time. Returns the first that the kernel refused, or `stop`."""
+    while start < stop:
+        now = _now(timespec)
+        if times[start] > now:
+            now = times[start]
+            timespec[0], timespec[1] = int(now), int((now - int(now)) * 1e9)
+            _sleep(CLOCK_MONOTONIC, TIMER_ABSTIME, timespec.ctypes.data, 0)
+        due = start + 1
+        while due < stop and times[due] <= now:
+            due += 1
+        taken = _send(socket, np.int64(messages.ctypes.data) + MESSAGE_BYTES * start, due - start, 0)
+        if taken <= 0:
+            break
+        start += taken
+    return start
