@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import os
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -11,24 +12,29 @@ import numba
 import numpy as np
 
 PACKAGE = Path(__file__).parent
-SHARED = ("jit.py", "memory.py", "wire/*.py", "topology/fabric.py")
-SHARED_BY_ROLES = ("topology/graph.py", "topology/routes.py", "plan.py", "messages.py", "ring.py", "shards.py")
+IMPORT = re.compile(rb"^from (hopsight[\w.]*) import", re.MULTILINE)
 
 
 @functools.cache
-def _cache_folder(folder: Path) -> str:
+def _sources(file: Path) -> frozenset[Path]:
+    """The file and, if it has compiled code, all that it imports: those whose loops and constants it may inline."""
+    source = file.read_bytes()
+    modules = IMPORT.findall(source) if b"from hopsight.jit import" in source and file.stem != "jit" else []
+    files = (PACKAGE.parent / f"{module.decode().replace('.', '/')}.py" for module in modules)
+    return frozenset({file}.union(*(_sources(imported) for imported in files if imported.exists())))
+
+
+@functools.cache
+def _cache_folder(file: Path) -> str:
     """Numba checks only a function's own file, so a change to any code that it may inline moves its cache."""
-    patterns = SHARED if "lab" in folder.parts[len(PACKAGE.parts) :] else SHARED + SHARED_BY_ROLES
-    files = {path for pattern in patterns for path in PACKAGE.glob(pattern)}
-    files |= {path for path in folder.glob("*.py") if path.stem == "tuning" or b"hopsight.jit" in path.read_bytes()}
-    stamp = hashlib.sha256(b"".join(path.read_bytes() for path in sorted(files)))
+    stamp = hashlib.sha256(b"".join(path.read_bytes() for path in sorted(_sources(file))))
     stamp.update(str(numba.config.BOUNDSCHECK).encode())
     home = PACKAGE / "__pycache__" if os.access(PACKAGE, os.W_OK) else Path.home() / ".cache" / "hopsight"
     return str(Path(os.environ.get("NUMBA_CACHE_DIR", home)) / f"kernels-{stamp.hexdigest()[:12]}")
 
 
 def _cached(function: Callable[..., Any], **options: bool) -> Any:
-    numba.config.CACHE_DIR = _cache_folder(Path(function.__code__.co_filename).parent)
+    numba.config.CACHE_DIR = _cache_folder(Path(function.__code__.co_filename))
     return numba.njit(cache=True, nogil=True, error_model="numpy", **options)(function)
 
 

@@ -29,7 +29,9 @@ class Site:
         cls, fabric: Fabric, promise: Promise, probing: Probing, secret: bytes, alerting: Alerting | None = None
     ) -> "Site":
         (graph, listed), rates = build_graph(fabric), plan_rates(promise, probing, fabric)
-        return cls(fabric, graph, listed, Routing(graph), promise, alerting or Alerting(), probing, rates, Tokens(secret))
+        return cls(
+            fabric, graph, listed, Routing(graph), promise, alerting or Alerting(), probing, rates, Tokens(secret)
+        )
 
     @property
     def nodes(self) -> int:

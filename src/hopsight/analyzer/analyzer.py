@@ -61,7 +61,7 @@ class Analyzer:
                 self._join.add(message.records)
                 self._backlog_s = max(self._backlog_s, min(message.backlog_s, LONGEST_WAIT_S))
         if now >= self._shuffle_at:
-                self._shuffle_at = now + SHUFFLE_S * self._read_copies(now)
+            self._shuffle_at = now + SHUFFLE_S * self._read_copies(now)
         for sender, message in letters:
             match message:
                 case messages.Sent(first) if first in self._owned:
@@ -157,7 +157,10 @@ class Analyzer:
     def _judge_marked(self, owned: Owned, report: messages.RoundReport, outcomes: np.ndarray, offset: int) -> bytes:
         """Fills in the outcomes of the marked probes with no reply, and returns their paths."""
         fabric, traces, is_baseline = self._site.fabric, owned.traces, owned.plan.segments["purpose"][0] == BASELINE
-        lost, changed = report.missing[report.missing < len(traces)], np.flatnonzero(traces["changed"]).astype(np.uint32)
+        lost, changed = (
+            report.missing[report.missing < len(traces)],
+            np.flatnonzero(traces["changed"]).astype(np.uint32),
+        )
         if not (is_baseline or len(lost) or len(changed)):
             return b""
         unanswered, (passed, missed) = np.zeros(len(traces), bool), np.zeros((2, len(fabric)), np.uint32)

@@ -107,7 +107,10 @@ def _count_hops(look, row, index, first_hop, last_hop, probes):
         node = signed(path[hop]) if 0 <= hop < hops else look.prober
         if node == NONE or (hop == outward - 1 and trace["told"] & TOR_COUNTED):
             continue
-        way, large = way_of_hop(graph, path, outward, hops, hop), int(row["large"] != 0 and hop < outward + (outward == hops))
+        way, large = (
+            way_of_hop(graph, path, outward, hops, hop),
+            int(row["large"] != 0 and hop < outward + (outward == hops)),
+        )
         entry = leaving = NONE
         if by_port:
             entry, leaving = ports_of_hop(graph, path, outward, hops, hop, node, way, look.prober, signed(trace["nic"]))
@@ -143,7 +146,13 @@ def _note_loss(look, row, run, index, flags, last, limit, first, loss):
     trace = look.traces[index]
     loss["probe_id"], loss["nic"], loss["port"] = first + index, trace["nic"], port_of(row, key_of(row, run))
     loss["flags"] = flags | CENSUS * (row["purpose"] == BASELINE and trace["nic"] >= 0)
-    loss["traffic"], loss["large"], loss["run"], loss["probes"], loss["events"] = row["traffic"], row["large"], row["run"], 1, 1
+    loss["traffic"], loss["large"], loss["run"], loss["probes"], loss["events"] = (
+        row["traffic"],
+        row["large"],
+        row["run"],
+        1,
+        1,
+    )
     loss["outward_hops"], loss["hops"], loss["last"], loss["limit"] = trace["outward_hops"], trace["hops"], last, limit
     for hop in range(trace["hops"]):
         loss["path"][hop] = trace["path"][hop]
@@ -160,7 +169,9 @@ def _weigh_unanswered(look, row, index, start, stop):
     if is_at_tor or states[index] == LOST or (trace["nic"] >= 0 and not is_outward):
         hop = outward - 1 if is_at_tor else (last + 1) >> 1
         is_near = is_at_tor and last >= 2 * outward - 4
-        pattern = loss_pattern(traces, seen, states, index, start, stop, min(hop, (last + 1) >> 1), is_near, look.erspan[tor] == 3)
+        pattern = loss_pattern(
+            traces, seen, states, index, start, stop, min(hop, (last + 1) >> 1), is_near, look.erspan[tor] == 3
+        )
         return pattern, last, 2 * outward - 2 + (last == 2 * outward - 2) if is_at_tor else end
     if is_outward and is_new and row["purpose"] == BASELINE and last >= 2 * outward - 2:
         _tally(look, tor, DELIVERED if last & 1 else UNDELIVERED, 1)
@@ -234,7 +245,9 @@ def _sum_up(look, segments, steps, first):
                     found += 1
                 continue
             for index in range(start, stop):
-                is_whole = is_whole and states[index] >= PROMPT and not traces[index]["told"] and not traces[index]["changed"]
+                is_whole = (
+                    is_whole and states[index] >= PROMPT and not traces[index]["told"] and not traces[index]["changed"]
+                )
             if is_whole:
                 _count_hops(look, row, start, -1, end >> 1, size)
             for index in range(start, stop):

@@ -46,20 +46,32 @@ class Alerting:
                 faults[node], is_changed = Fault(hypothesis, event.kind == "congestion", -np.inf, said=event.at), True
         for node in faults.keys() - set(alerted):
             fault = faults[node]
-            if is_standby or fault.finding is None or (fault.clean_odds >= CLEAN_ODDS and not self._writer.is_writing(self._site.name_of(node))):
+            if (
+                is_standby
+                or fault.finding is None
+                or (fault.clean_odds >= CLEAN_ODDS and not self._writer.is_writing(self._site.name_of(node)))
+            ):
                 del faults[node]
         if is_changed or len(faults) != before:
             faults.refresh()
 
     def write(self, now: float) -> None:
-        inference, self.held = self._inference, {node: wait for node, wait in self.held.items() if node in self._inference.faults}
+        inference, self.held = (
+            self._inference,
+            {node: wait for node, wait in self.held.items() if node in self._inference.faults},
+        )
         for node, fault in inference.faults.items():
             if node >= len(self._site.fabric) or self._writer.is_writing(name := self._site.name_of(node)):
                 continue
             said, finding = self._writer.open(name), fault.finding
             if finding and now - finding.at < FINDING_LIFE_S:
                 self._tell(fault, finding, said, now)
-            elif said and fault.is_gone and now - fault.probed_at < 1 and not inference.screen.nodes["odds"][node, LOUDER] > 1:
+            elif (
+                said
+                and fault.is_gone
+                and now - fault.probed_at < 1
+                and not inference.screen.nodes["odds"][node, LOUDER] > 1
+            ):
                 self.resolve(name, now)
 
     def resolve(self, name: str, now: float, note: str | None = None) -> None:
@@ -85,12 +97,16 @@ class Alerting:
                 return
         if self._writer.write(event, now):
             self._written_at[node] = now
-            log.info(event.state, switch=event.switch, kind=kind, severity=event.severity, peer=event.peer, loss=fault.rate)
+            log.info(
+                event.state, switch=event.switch, kind=kind, severity=event.severity, peer=event.peer, loss=fault.rate
+            )
 
     def _hold(self, fault: Fault, finding: Finding, kind: Kind, said: AlertEvent | None, now: float) -> Wait | None:
         mirrors, node = self._inference.mirrors, fault.node
         # A dead switch takes its mirror with it. One whose mirror stopped before it died was not covered.
-        died_in_view = kind == "down" and mirrors.has_session[node] and mirrors.copied_at[node] > mirrors.reached_at[node] - 1
+        died_in_view = (
+            kind == "down" and mirrors.has_session[node] and mirrors.copied_at[node] > mirrors.reached_at[node] - 1
+        )
         if not (mirrors.is_working(node, now) or died_in_view):
             return Wait.mirror
         if not said and self._writer.in_maintenance(self._site.name_of(node)):
@@ -112,7 +128,9 @@ class Alerting:
 
     @staticmethod
     def _is_news(event: AlertEvent, said: AlertEvent, finding: Finding, since_s: float) -> bool:
-        if (said.severity, event.severity) == ("warning", "critical") or (said.kind == "congestion") != (event.kind == "congestion"):
+        if (said.severity, event.severity) == ("warning", "critical") or (said.kind == "congestion") != (
+            event.kind == "congestion"
+        ):
             return event.kind != "congestion"
         assert event.loss is not None
         ratio = event.loss.estimate / (said.loss.estimate if said.loss else 1)

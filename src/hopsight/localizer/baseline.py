@@ -40,12 +40,20 @@ class Baselines:
         rates = np.zeros((site.nodes, WAYS, site.classes, 2), np.float32)
         by_rack, is_probed = np.zeros((len(self.hosts), site.classes, 2)), np.zeros(len(self.hosts))
         for name, baseline in self.fresh(now).items():
-            racks, seconds = slice(baseline.first_rack, baseline.first_rack + len(baseline.racks)), max(baseline.seconds, 0.1)
+            racks, seconds = (
+                slice(baseline.first_rack, baseline.first_rack + len(baseline.racks)),
+                max(baseline.seconds, 0.1),
+            )
             by_rack[racks] += baseline.racks / seconds
             is_probed[racks] += (baseline.hosts[:, SENT].sum() > 0) and not baseline.deaf
             rates[..., 1] += baseline.loopbacks / seconds
             own, routed = rates[len(fabric) + fabric.prober_names.index(name)], baseline.racks.sum(axis=0) / seconds
-            own[[DOWN, UP], :, 1] = baseline.loopbacks[: fabric.first_tor][fabric.level[: fabric.first_tor] == 0][:, [BOUNCE, DOWN]].sum(axis=(0, 1)) / seconds
+            own[[DOWN, UP], :, 1] = (
+                baseline.loopbacks[: fabric.first_tor][fabric.level[: fabric.first_tor] == 0][:, [BOUNCE, DOWN]].sum(
+                    axis=(0, 1)
+                )
+                / seconds
+            )
             own[DOWN] += routed
             own[UP, :, 0] += routed.sum(axis=1)
         self.routed[:, 1] = 0

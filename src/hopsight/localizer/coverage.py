@@ -70,7 +70,11 @@ class Surveyor:
             (Reason.loss_not_located, np.flatnonzero(floors > site.promise.loss)),
             (Reason.too_few_probes, np.flatnonzero(is_thin | is_unproven)),
             (Reason.masked, np.flatnonzero(inference.is_masked[:switches] & self._is_short_of_marked())),
-            (Reason.hosts_not_answering, site.fabric.first_tor + np.flatnonzero(inference.baselines.is_short_of_replies() & is_thin[site.fabric.first_tor :])),
+            (
+                Reason.hosts_not_answering,
+                site.fabric.first_tor
+                + np.flatnonzero(inference.baselines.is_short_of_replies() & is_thin[site.fabric.first_tor :]),
+            ),
             (Reason.hosts_not_answering, flagged["hosts_overloaded"]),
             (Reason.loss_not_located, np.flatnonzero((now - self._unlocated_at < LINGER_S) | faults.is_known)),
             (Reason.last_hop_loss, flagged["last_hop_loss"]),
@@ -84,7 +88,11 @@ class Surveyor:
         ):
             reasons[which] = reason
         blindness = self.blindness(now)
-        notices = [Notice(kind="blind", switch="", text=BLIND.format(blindness))] if blindness else self._notices.all(flagged, maintenance, now)
+        notices = (
+            [Notice(kind="blind", switch="", text=BLIND.format(blindness))]
+            if blindness
+            else self._notices.all(flagged, maintenance, now)
+        )
         is_unobserved = np.array([reason.coverage == "unobserved" for reason in Reason])[reasons[:switches]]
         names = {node: site.name_of(node) for node in faults if node < switches}
         cells = inference.screen.cells[:switches][~faults.is_known[:switches]]
@@ -124,7 +132,11 @@ class Surveyor:
         is_ambiguous = np.zeros(site.nodes, bool)
         for node, suspect in inference.suspects.items():
             is_stuck = now - suspect.waiting_since > NOTICE_AFTER_S and not faults.is_known[node]
-            if is_stuck or (screen.nodes["odds"][node, LOUDER] and now - suspect.since > SEVERITY_WAIT_S and suspect.verdict.odds > -math.inf):
+            if is_stuck or (
+                screen.nodes["odds"][node, LOUDER]
+                and now - suspect.since > SEVERITY_WAIT_S
+                and suspect.verdict.odds > -math.inf
+            ):
                 self._unlocated_at[[node, *suspect.verdict.others * is_stuck]] = now
             is_ambiguous[node] = is_stuck and bool(suspect.verdict.others)
         is_switch, is_quiet = np.arange(site.nodes) < len(fabric), np.ones(site.nodes, bool)

@@ -86,7 +86,9 @@ class Evidence:
         graph, classes, counts = self._site.graph, self._site.classes, self.exposure.counts[:, scale]
         by_chip = np.zeros((2, self._chips, WAYS, classes, 2))
         hypotheses.exposure_by_chip(graph, counts, classes, int(hypothesis["node"][0]), by_chip)
-        return float(hypotheses.exposure_of(graph, counts, classes, by_chip, hypothesis[0]) * self.exposure.fade(now)[scale])
+        return float(
+            hypotheses.exposure_of(graph, counts, classes, by_chip, hypothesis[0]) * self.exposure.fade(now)[scale]
+        )
 
 
 @dataclass
@@ -135,7 +137,9 @@ class _AtScale:
         side, by_port = rivals.shared_boundary(problem, window, rows, fit) if not question.congested else (NONE, None)
         verdict = Verdict(Wait.more_losses, odds=float(fit["odds"]), lead=hypothesis)
         if side != NONE:
-            against = rivals.odds_against_group(problem, window, fit, side, question.is_known, SCALES_S[self.scale], question.now)
+            against = rivals.odds_against_group(
+                problem, window, fit, side, question.is_known, SCALES_S[self.scale], question.now
+            )
             if against + GROUP_COST < RIVAL_ODDS:
                 verdict.others = self.site.graph.peer[ports_of(self.site.graph, question.node, side)].tolist()
         if fit["odds"] < ALERT_ODDS or fit["events"] < LEAST_EVENTS:
@@ -194,7 +198,9 @@ class _AtScale:
             at_host = fit["part"] == PORT and graph.far_port[fit["value"]] == NONE
             may_be_critical = fit["rate"] > 2 * QUIET_SHARE * limit and not at_host and not question.congested
             verdict.wait, ruled_out = None, nodes[1:5].tolist()
-            verdict.finding = Finding(hypothesis, question.now, is_loud and may_be_critical, may_be_critical, listed, hops, ruled_out)
+            verdict.finding = Finding(
+                hypothesis, question.now, is_loud and may_be_critical, may_be_critical, listed, hops, ruled_out
+            )
 
     def _sure_probes(
         self, problem: Problem, window: np.ndarray, rows: np.ndarray, fit: np.void, masked: np.ndarray

@@ -47,7 +47,8 @@ def _add(graph, crossings, growth, sent_at, counts, passed_at, by_way):
             by_way[port - len(graph.peer), 2 * (slot & 1) + other_side, traffic, key & 1] += probes
         elif slot & 1 == ENTERING:
             by_way[graph.owner[port], 2 * side_of(graph, port) + other_side, traffic, key & 1] += probes
-            if (far := graph.far_port[port]) != NONE:
+            far = graph.far_port[port]
+            if far != NONE:
                 passed_at[far] = max(passed_at[far], sent_at)
 
 

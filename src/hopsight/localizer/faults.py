@@ -118,7 +118,9 @@ def _met(net, seen, hop, hypothesis):
     entry, node = seen["path"][hop], hypothesis["node"]
     chance, entering, leaving = visit(net, seen, hop, node)
     if chance:
-        chance *= share_met(net.graph, hypothesis, signed(entry["way"]), seen["traffic"], entry["large"], entering, leaving)
+        chance *= share_met(
+            net.graph, hypothesis, signed(entry["way"]), seen["traffic"], entry["large"], entering, leaving
+        )
     return chance, weight_at(net, entry, node, hypothesis["place"])
 
 
@@ -138,7 +140,10 @@ def _attribute(net, rows, hypotheses, place_of, tracks, are_new, congestion_floo
                     if not chance * weight or track["is_congestion"] != is_congested:
                         continue
                     if turn:
-                        own, others = chance * weight, congestion_floor if is_congested else anyway(seen, hypothesis["node"])
+                        own, others = (
+                            chance * weight,
+                            congestion_floor if is_congested else anyway(seen, hypothesis["node"]),
+                        )
                         track["gain"] += seen["probes"] * math.log1p(track["sought"] * own / others)
                         track["lost"] += seen["probes"] * (track["sought"] * own > others)
                         continue

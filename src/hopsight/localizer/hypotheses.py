@@ -65,7 +65,9 @@ def exposure_by_chip(graph, counts, classes, node, out):
             for stage in (ENTERING, LEAVING):
                 side = way & 1 if stage else way >> 1
                 if not width(graph, node, side):  # a prober's ports all face one way
-                    out[stage, 0, way, cell >> 1, cell & 1] = unplaced(graph, counts, classes, node, way, cell >> 1, cell & 1)
+                    out[stage, 0, way, cell >> 1, cell & 1] = unplaced(
+                        graph, counts, classes, node, way, cell >> 1, cell & 1
+                    )
                 for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side + 1]):
                     probes = at_port(graph, counts, classes, port, stage, way, cell >> 1, cell & 1)
                     out[stage, graph.chip[port], way, cell >> 1, cell & 1] += probes
@@ -120,7 +122,9 @@ def exposure_of(graph, counts, classes, by_chip, hypothesis):
 @inner
 def _met(graph, hypothesis, touch):
     way, ports = signed(touch["way"]), touch["ports"]
-    return touch["chance"] * share_met(graph, hypothesis, way, touch["traffic"], touch["large"], signed(ports[0]), signed(ports[1]))
+    return touch["chance"] * share_met(
+        graph, hypothesis, way, touch["traffic"], touch["large"], signed(ports[0]), signed(ports[1])
+    )
 
 
 @kernel
@@ -137,7 +141,9 @@ def column(problem, slot, hypothesis, is_certain):
 
 @inner
 def _cost(graph, hypothesis):
-    cost = TRAIT_COST * ((hypothesis["traffic"] != ANY) + hypothesis["large"]) + EATEN_COST * (hypothesis["place"] == EATEN)
+    cost = TRAIT_COST * ((hypothesis["traffic"] != ANY) + hypothesis["large"]) + EATEN_COST * (
+        hypothesis["place"] == EATEN
+    )
     if hypothesis["part"] == PORT:
         return cost + 1 + math.log(width(graph, hypothesis["node"], side_of(graph, hypothesis["value"])))
     return cost + CHIP_COST * (hypothesis["part"] == CHIP)
@@ -163,7 +169,9 @@ def weigh(problem, slot, hypothesis, anyway, least_rate):
     hypothesis["odds"] = -hypothesis["cost"]
     if not count:
         return hypothesis["odds"]
-    exposure = problem.fade * exposure_of(problem.graph, problem.counts, problem.classes, problem.by_chip[slot], hypothesis)
+    exposure = problem.fade * exposure_of(
+        problem.graph, problem.counts, problem.classes, problem.by_chip[slot], hypothesis
+    )
     # A probe is counted at a hop by that hop's copy, or by a later one.
     exposure = exposure + lost if hypothesis["place"] == EATEN else max(exposure, lost)
     rate, own_probes, own_events = min(1.0, probes[:count].sum() / exposure), 0.0, 0.0
@@ -178,7 +186,9 @@ def weigh(problem, slot, hypothesis, anyway, least_rate):
     if rate > least_rate:
         hypothesis["odds"] -= (rate - least_rate) * exposure * own_events / own_probes
         for at in range(count):
-            hypothesis["odds"] += events[at] * math.log((nulls[at] + rate * chances[at]) / (nulls[at] + least_rate * chances[at]))
+            hypothesis["odds"] += events[at] * math.log(
+                (nulls[at] + rate * chances[at]) / (nulls[at] + least_rate * chances[at])
+            )
     return hypothesis["odds"]
 
 
@@ -205,7 +215,9 @@ def _try_parts(problem, slot, anyway, banned_port, trial, best):
         return
     hits = np.zeros(2 * (stop - first))
     for touch in problem.touches[problem.starts[slot] : problem.starts[slot + 1]]:
-        news = problem.events[touch["row"]] * min(1.0, touch["weights"][hypothesis["place"]] * touch["chance"] / anyway[touch["row"]] / 100)
+        news = problem.events[touch["row"]] * min(
+            1.0, touch["weights"][hypothesis["place"]] * touch["chance"] / anyway[touch["row"]] / 100
+        )
         for stage in (ENTERING, LEAVING):
             if NONE != touch["ports"][stage] != banned_port:
                 hits[2 * (touch["ports"][stage] - first) + stage] += news

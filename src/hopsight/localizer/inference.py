@@ -64,7 +64,15 @@ class Inference:
         mirrors.count(evidence.tallies, sent_at)
         if len(evidence.losses):
             background = BACKGROUND_SHARE * site.alerting.warning
-            rows = observe(self.net, evidence.losses, len(site.fabric), mirrors.usual_copy_loss, background, now, sent_at + evidence.seconds)
+            rows = observe(
+                self.net,
+                evidence.losses,
+                len(site.fabric),
+                mirrors.usual_copy_loss,
+                background,
+                now,
+                sent_at + evidence.seconds,
+            )
             self._add_losses(rows, now)
         mirrors.settle(evidence.tallies, sent_at)
         self.evidence.exposure.add(evidence.crossings, sent_at, now, self.screen.marked)
@@ -90,7 +98,9 @@ class Inference:
             thin = mirrors.missing(NOW) - np.minimum(mirrors.missing(USUALLY), 0.2) > 0.2
             self._orders.pace(thin | self.links.hosts_police(), min(seconds, 1))
             mirrors.fade(now)
-            self.faults.follow(self.evidence, {n for n in self.links.unreachable if not self.links.is_dead_switch(n)}, now)
+            self.faults.follow(
+                self.evidence, {n for n in self.links.unreachable if not self.links.is_dead_switch(n)}, now
+            )
         if now - self._rates_at >= 2 * SLOW_PASS_S:
             self._rates_at = now
             self._take_rates(now)
@@ -125,7 +135,14 @@ class Inference:
             in_full, has_news[node] = now - suspect.in_full_at > 0.5, False
             suspect.decided_at, suspect.in_full_at = now, now if in_full else suspect.in_full_at
             is_fault = fault is not None and not fault.is_congestion
-            question = Question(node, now, is_suspect, faults.is_known, has_mirror, current=fault.hypothesis if fault and is_fault else None)
+            question = Question(
+                node,
+                now,
+                is_suspect,
+                faults.is_known,
+                has_mirror,
+                current=fault.hypothesis if fault and is_fault else None,
+            )
             verdict = decide(self._site, self.evidence, question, len(SCALES_S) - (not in_full))
             if not verdict.finding and not is_fault and node in congested and verdict.odds < 0:
                 question.congested = True
@@ -133,7 +150,9 @@ class Inference:
             if in_full or verdict.odds > 0:
                 suspect.verdict = verdict
             is_stuck = verdict.wait in (Wait.rival, Wait.group, Wait.some_links, Wait.sure_probes)
-            suspect.waiting_since = min(suspect.waiting_since, now) if is_stuck else math.inf if in_full else suspect.waiting_since
+            suspect.waiting_since = (
+                min(suspect.waiting_since, now) if is_stuck else math.inf if in_full else suspect.waiting_since
+            )
             if verdict.finding and (fault := self._accept(verdict.finding, question.congested, now)):
                 found.append(fault)
         return found
@@ -141,12 +160,20 @@ class Inference:
     def _accept(self, finding: Finding, is_congestion: bool, now: float) -> Fault | None:
         graph, faults, fault = self._site.graph, self.faults, Fault(finding.hypothesis, is_congestion, now, finding)
         far_port = graph.far_port[fault.port] if fault.port != NONE else NONE
-        if far_port != NONE and (far := faults.get(int(graph.owner[far_port]))) and far.port == far_port and far.is_losing:
+        if (
+            far_port != NONE
+            and (far := faults.get(int(graph.owner[far_port])))
+            and far.port == far_port
+            and far.is_losing
+        ):
             return None  # its other end already stands for the link
         if (old := faults.get(fault.node)) and old.is_congestion == is_congestion:
             is_same = old.is_losing and old.hypothesis[["part", "value"]] == finding.hypothesis[["part", "value"]]
             fault.found_at, fault.lost, fault.probed = old.found_at if is_same else now, old.lost, old.probed
-            if old.hypothesis[["ways", "part", "stage", "value", "traffic", "large"]] == finding.hypothesis[["ways", "part", "stage", "value", "traffic", "large"]]:
+            if (
+                old.hypothesis[["ways", "part", "stage", "value", "traffic", "large"]]
+                == finding.hypothesis[["ways", "part", "stage", "value", "traffic", "large"]]
+            ):
                 old.hypothesis, old.finding, old.found_at, fault = finding.hypothesis, finding, fault.found_at, old
         faults[fault.node] = fault
         faults.refresh()
@@ -165,21 +192,32 @@ class Inference:
         kept = min(0.4 * orders.left, sum(self._recheck_rate(fault, now) for fault in faults.values()))
         orders.left -= kept
         is_followed, suspects = np.zeros(self._site.nodes, bool), self.suspects
-        promising = sorted((n for n in suspects if suspects[n].verdict.odds > 0 and not faults.is_known[n]), key=lambda n: now - suspects[n].since)
+        promising = sorted(
+            (n for n in suspects if suspects[n].verdict.odds > 0 and not faults.is_known[n]),
+            key=lambda n: now - suspects[n].since,
+        )
         for node in dict.fromkeys([*promising, *screen.suspects(LOUDER)]):
             suspect = suspects.get(node)
             rate = FULL_RATE / (4 if suspect and now - suspect.waiting_since > SEVERITY_WAIT_S else 1)
             is_followed[node] = orders.follow(node, rate, self._suspected_cells(node))
             others = suspect.verdict.others if suspect else []
             for other in others[int(now) % (len(others) // MOST_OTHERS + 1) :: len(others) // MOST_OTHERS + 1]:
-                orders.follow(other, 0.6 * rate / min(len(others), MOST_OTHERS), self._suspected_cells(node).max(axis=0)[None] * orders.everywhere())
+                orders.follow(
+                    other,
+                    0.6 * rate / min(len(others), MOST_OTHERS),
+                    self._suspected_cells(node).max(axis=0)[None] * orders.everywhere(),
+                )
         orders.left += kept
         for node, fault in faults.items():
             if not is_followed[node] or fault.port != NONE:
                 orders.follow(node, self._recheck_rate(fault, now), self._cells_of(fault), fault.port)
         self._watch(is_followed)
         for node in screen.suspects(QUIETER):
-            if not is_followed[node] and not faults.is_known[node] and orders.left > FULL_RATE + self._site.rates.marked / 3:
+            if (
+                not is_followed[node]
+                and not faults.is_known[node]
+                and orders.left > FULL_RATE + self._site.rates.marked / 3
+            ):
                 is_followed[node] = orders.follow(node, FULL_RATE / 2, self._suspected_cells(node))
         for node in self.links.unreachable:
             screen.forget(node)
@@ -188,11 +226,17 @@ class Inference:
 
     def _avoid(self) -> None:
         links, switches = self.links, len(self._site.fabric)
-        loud = [f for f in self.faults.values() if f.rate >= LOUD and self.faults.is_known[f.node] and f.node < switches]
+        loud = [
+            f for f in self.faults.values() if f.rate >= LOUD and self.faults.is_known[f.node] and f.node < switches
+        ]
         unpinned = {*links.refusing, *links.policed, *links.unreachable}
         ports = {*links.blocked, *(fault.port for fault in loud if fault.port != NONE)}
-        self._avoided = Avoided(tuple(sorted(ports)), tuple(sorted(unpinned | {f.node for f in loud if f.port == NONE})))
-        self._orders.can_pin = self._site.routing.left(Avoided(tuple(sorted(links.blocked)), tuple(sorted(unpinned))))[1]
+        self._avoided = Avoided(
+            tuple(sorted(ports)), tuple(sorted(unpinned | {f.node for f in loud if f.port == NONE}))
+        )
+        self._orders.can_pin = self._site.routing.left(Avoided(tuple(sorted(links.blocked)), tuple(sorted(unpinned))))[
+            1
+        ]
 
     def _watch(self, is_followed: np.ndarray) -> None:
         """Marked probes stand in for unmarked ones where those say little."""
@@ -201,7 +245,9 @@ class Inference:
         is_short[fabric.first_tor : len(fabric)] = self.baselines.is_short_of_replies()
         cells = orders.everywhere()
         cells[UP] = 0
-        watched = np.flatnonzero((is_short | self.is_masked)[: len(fabric)] & ~(is_followed | self.faults.is_known)[: len(fabric)])
+        watched = np.flatnonzero(
+            (is_short | self.is_masked)[: len(fabric)] & ~(is_followed | self.faults.is_known)[: len(fabric)]
+        )
         rate = min(WATCH_RATE * self._site.classes, max(orders.left / (len(watched) + 1), WATCH_RATE / 4))
         for node in watched.tolist():
             on_hosts = node >= fabric.first_tor
@@ -211,8 +257,13 @@ class Inference:
         if fault.clean_odds >= MOST_CLEAN_ODDS - 1:
             return RECHECK_RATE / 5
         finding = fault.finding
-        is_unsettled = now - fault.found_at < 1 or (finding and finding.may_be_critical and not finding.is_critical and now - fault.found_at < 10)
-        return min(max(FULL_RATE if is_unsettled and fault.rate < LOUD else 0, RECHECK_RATE, 1 / self.faults.sought(fault)), FULL_RATE)
+        is_unsettled = now - fault.found_at < 1 or (
+            finding and finding.may_be_critical and not finding.is_critical and now - fault.found_at < 10
+        )
+        return min(
+            max(FULL_RATE if is_unsettled and fault.rate < LOUD else 0, RECHECK_RATE, 1 / self.faults.sought(fault)),
+            FULL_RATE,
+        )
 
     def _suspected_cells(self, node: int) -> np.ndarray:
         active = self.screen.cells["is_active"][node].astype(float)
@@ -231,5 +282,7 @@ def _cells_of(hypothesis: np.ndarray, classes: int) -> np.ndarray:
     """Small probes are cheaper, unless it spares them."""
     fit, cells = hypothesis[0], np.zeros((WAYS, classes, 2))
     traffic = slice(None) if fit["traffic"] == ANY else fit["traffic"]
-    cells[:, traffic, fit["large"]] = (fit["ways"] >> np.arange(WAYS) & 1)[:, None] if fit["traffic"] == ANY else fit["ways"] >> np.arange(WAYS) & 1
+    cells[:, traffic, fit["large"]] = (
+        (fit["ways"] >> np.arange(WAYS) & 1)[:, None] if fit["traffic"] == ANY else fit["ways"] >> np.arange(WAYS) & 1
+    )
     return cells

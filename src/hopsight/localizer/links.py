@@ -25,7 +25,14 @@ BY_SWITCH, BY_HOSTS = 0, 1
 
 # For each port, as the way out of its node. `dying` counts routed probes: of the census, and repeats.
 LINK = np.dtype(
-    [("lost_at", "f8"), ("blocked_until", "f8"), ("dying", "f4", 2), ("deaths", "u1"), ("is_blocked", "?"), ("is_dead", "?")],
+    [
+        ("lost_at", "f8"),
+        ("blocked_until", "f8"),
+        ("dying", "f4", 2),
+        ("deaths", "u1"),
+        ("is_blocked", "?"),
+        ("is_dead", "?"),
+    ],
     align=True,
 )
 # `excess` is how many more losses ended a run than random loss explains, which is the mark of a policer.
@@ -82,7 +89,9 @@ class Links:
         switches["refusals"] *= passed_on_at < switches["refused_at"]
         self._reviewed_at, self.refusing = now, set(np.flatnonzero(switches["refusals"] > DEATHS).tolist())
         self.policed = {node: until for node, until in self.policed.items() if until > now}
-        self.policed |= dict.fromkeys(np.flatnonzero(switches["excess"][:, BY_SWITCH] > POLICED_TAILS).tolist(), now + POLICED_S)
+        self.policed |= dict.fromkeys(
+            np.flatnonzero(switches["excess"][:, BY_SWITCH] > POLICED_TAILS).tolist(), now + POLICED_S
+        )
         for port in self.suspected | self.blocked.keys():
             link = links[port]
             is_idle = port not in self.blocked and now - link["lost_at"] > VERDICT_S
@@ -119,7 +128,10 @@ class Links:
     def _tell_dead_from_shut(self, ports: list[int], now: float, routed_rates: np.ndarray) -> None:
         graph, links = self._graph, self._state.links
         owners, peers = graph.owner[ports], graph.peer[ports]
-        lower, seconds = np.where(graph.level[peers] > graph.level[owners], peers, owners), now - np.array([self.blocked[port] for port in ports])
+        lower, seconds = (
+            np.where(graph.level[peers] > graph.level[owners], peers, owners),
+            now - np.array([self.blocked[port] for port in ports]),
+        )
         uplinks = graph.sides[2 * lower + LOWER] - graph.sides[2 * lower + UPPER]
         expected, dying = (seconds / uplinks) @ routed_rates[lower], links["dying"][ports].sum(axis=0)
         is_dead = bool((dying >= np.maximum(DEAD_SHARE * expected, DEATHS + 1)).any()) and seconds.max() > ALIVE_S / 2
@@ -187,9 +199,15 @@ def _note_routed(net, state, rows):
         for turn in range(2):
             for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side + 1]):
                 link = state.links[port]
-                if not link["is_blocked"] or (seen["masked"] > LOUD and seen["masker"] != graph.peer[port] and not link["is_dead"]):
+                if not link["is_blocked"] or (
+                    seen["masked"] > LOUD and seen["masker"] != graph.peer[port] and not link["is_dead"]
+                ):
                     continue
-                if port == known or (known == NONE and graph.peer[port] < len(graph.level) and visit(net, seen, hop + 1, signed(graph.peer[port]))[0]):
+                if port == known or (
+                    known == NONE
+                    and graph.peer[port] < len(graph.level)
+                    and visit(net, seen, hop + 1, signed(graph.peer[port]))[0]
+                ):
                     choices += 1 - turn
                     link["dying"][int(seen["flags"] & DEAD_FLOW != 0)] += turn * seen["probes"] / choices
 
@@ -210,6 +228,10 @@ def _excuse(net, state, rows, now, in_doubt):
             doubts = ~signed(entry["was_alive"]) * in_doubt
             if state.links[port]["is_blocked"] or doubts & (LINK_BEFORE | LINK_AFTER):
                 excused += path[hop - 1]["weights"][INSIDE]
-            if switch["refusals"] > DEATHS or switch["excess"][BY_SWITCH] > 1.5 or doubts & (SWITCH_BEFORE | SWITCH_AFTER):
+            if (
+                switch["refusals"] > DEATHS
+                or switch["excess"][BY_SWITCH] > 1.5
+                or doubts & (SWITCH_BEFORE | SWITCH_AFTER)
+            ):
                 excused += entry["weights"][INSIDE]
         seen["excused"] = excused

@@ -105,8 +105,15 @@ class Localizer:
         if now - self._active_since < WARM_UP_S or self._publisher.busy:
             return
         fabric, writer, self._published_at = self._site.fabric, self._writer, now
-        alerted, maintenance = self._alerting.alerted(), [fabric.number[name] for name in sorted(writer.maintenance) if name in fabric.number]
-        waits = {node: wait for node, wait in (self._waits | self._alerting.held).items() if node < len(fabric) and node not in alerted}
+        alerted, maintenance = (
+            self._alerting.alerted(),
+            [fabric.number[name] for name in sorted(writer.maintenance) if name in fabric.number],
+        )
+        waits = {
+            node: wait
+            for node, wait in (self._waits | self._alerting.held).items()
+            if node < len(fabric) and node not in alerted
+        }
         view = self._surveyor.report(alerted, maintenance, waits, now)
         self._publisher.publish(replace(view, nodes=self._publisher.nodes(dict(self.counters))), now)
         if self._post.live(PROBER) == sorted(fabric.prober_names):  # so none still probes by another topology

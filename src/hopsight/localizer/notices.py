@@ -41,10 +41,17 @@ class Notices:
             self._hosts(now),
             self._moved(),
             self._probers(),
-            (self._notice("maintenance", node, "it is in maintenance, so its loss raises no alert") for node in maintenance),
+            (
+                self._notice("maintenance", node, "it is in maintenance, so its loss raises no alert")
+                for node in maintenance
+            ),
         ]
         found = [notice for kind in kinds for notice in islice(kind, MOST_NOTICES)]
-        return found + [self._notice(kind, node, texts[kind]) for kind, nodes in flagged.items() for node in nodes[:MOST_NOTICES].tolist()]
+        return found + [
+            self._notice(kind, node, texts[kind])
+            for kind, nodes in flagged.items()
+            for node in nodes[:MOST_NOTICES].tolist()
+        ]
 
     def _links(self) -> Iterator[Notice]:
         site, links, is_known = self._site, self._inference.links, self._inference.faults.is_known
@@ -53,7 +60,9 @@ class Notices:
             yield self._notice("out_of_service", node, "all of its links are shut, and routing goes round it")
         for upper, lower in sorted(ends):
             if links.unreachable.isdisjoint((upper, lower)):
-                yield self._notice("link_shut", upper, f"its link to {site.name_of(lower)} is shut, and routing goes round it")
+                yield self._notice(
+                    "link_shut", upper, f"its link to {site.name_of(lower)} is shut, and routing goes round it"
+                )
         for node in sorted({*links.refusing, *links.policed} - links.unreachable):
             does = "does not end" if node in links.refusing else "polices"
             if not is_known[node]:
@@ -68,13 +77,19 @@ class Notices:
             by_tor[moved.get(nic, tor)].append(nic)
         for tor, nics in sorted(by_tor.items(), key=lambda item: -len(item[1])):
             delivered, undelivered = inference.mirrors.tallies[LATELY, tor, [DELIVERED, UNDELIVERED]].tolist()
-            if inference.faults.is_known[tor] and inference.faults[tor].rate > 0.5 or delivered + undelivered < len(nics):
+            if (
+                inference.faults.is_known[tor]
+                and inference.faults[tor].rate > 0.5
+                or delivered + undelivered < len(nics)
+            ):
                 continue
             hosts = _listed(list(dict.fromkeys(fabric.nic_host[nic] for nic in nics)))
             if fabric.egress[tor] == EGRESS_NONE:
                 yield self._notice("hosts_off", tor, f"{hosts}: off or not answering, so those ports are not tested")
             elif undelivered > 0.3 * len(nics) + 0.1 * delivered:
-                yield self._notice("hosts_off", tor, f"{hosts}: off, since nothing leaves for them; those ports are not tested")
+                yield self._notice(
+                    "hosts_off", tor, f"{hosts}: off, since nothing leaves for them; those ports are not tested"
+                )
             else:
                 yield self._notice("hosts_silent", tor, f"{hosts}: probes reach them, and they do not answer")
 
@@ -82,10 +97,14 @@ class Notices:
         fabric = self._site.fabric
         for nic, tor in sorted({pair for found in self._inference.mirrors.moved.values() for pair in found}):
             listed = fabric.names[fabric.nic_switch[nic]]
-            yield self._notice("host_moved", tor, f"{fabric.nic_host[nic]} is under it, but the topology has it under {listed}")
+            yield self._notice(
+                "host_moved", tor, f"{fabric.nic_host[nic]} is under it, but the topology has it under {listed}"
+            )
 
     def _probers(self) -> Iterator[Notice]:
         faults = self._inference.faults
         for node in range(len(self._site.fabric), self._site.nodes):
             if faults.is_known[node]:
-                yield self._notice("prober_loss", node, f"its own NIC or machine loses about {faults[node].rate:.2%} of probes")
+                yield self._notice(
+                    "prober_loss", node, f"its own NIC or machine loses about {faults[node].rate:.2%} of probes"
+                )

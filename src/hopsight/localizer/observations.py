@@ -96,7 +96,12 @@ def observe(net, losses, switches, usual_copy_loss, background, now, sent_by):
         is_located = not flags & UNMARKED or flags & DEAD_FLOW != 0
         last, prober = signed(loss["last"]) if is_located else -1, switches + signed(loss["prober"])
         seen["at"], seen["sent_by"], seen["probe_id"], seen["masker"] = now, sent_by, loss["probe_id"], NONE
-        seen["probes"], seen["events"], seen["nic"], seen["port"] = loss["probes"], loss["events"], loss["nic"], loss["port"]
+        seen["probes"], seen["events"], seen["nic"], seen["port"] = (
+            loss["probes"],
+            loss["events"],
+            loss["nic"],
+            loss["port"],
+        )
         seen["flags"], seen["traffic"], seen["outward_hops"], seen["last"] = flags, loss["traffic"], outward, last
         seen["first"], seen["hops"] = 0 if last < 0 else (last + 3) >> 1, hops + 2
         seen["stop"] = (signed(loss["limit"]) >> 1) + 2
@@ -139,7 +144,15 @@ def _weigh(net, loss, seen, last, prober, is_located, usual_copy_loss, backgroun
     if loss["nic"] >= 0 and last == 2 * outward - 1:  # its ToR's hop is over, but its host is a place of that hop
         entry, seen["first"] = seen["path"][outward], outward
         entry["ports"][0], entry["ports"][1] = ports_of_hop(
-            net.graph, loss["path"], outward, hops, outward - 1, signed(entry["node"]), DOWN, prober, signed(loss["nic"])
+            net.graph,
+            loss["path"],
+            outward,
+            hops,
+            outward - 1,
+            signed(entry["node"]),
+            DOWN,
+            prober,
+            signed(loss["nic"]),
         )
     seen["background"] = background * max(1.0, inside) * loss["events"] / loss["probes"]
     if not loss["flags"] & (SCATTERED | TAIL | CONGESTED | UNMARKED):

@@ -98,7 +98,9 @@ class Orders:
             return
         flows, racks = self._flows.get(node, ()), np.arange(len(fabric) - fabric.first_tor)
         if node < fabric.first_tor:
-            racks = np.flatnonzero(np.unpackbits(self._net.ancestors[node].view(np.uint8), bitorder="little")[fabric.first_tor :])
+            racks = np.flatnonzero(
+                np.unpackbits(self._net.ancestors[node].view(np.uint8), bitorder="little")[fabric.first_tor :]
+            )
         for nic, port in flows:
             self._add(NICS, nic, rate / 2 / len(flows), port=port, **shape)
         for rack in self._random.choices(racks.tolist(), k=RACKS_BELOW):

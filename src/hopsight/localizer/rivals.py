@@ -113,7 +113,9 @@ def pose(net, window, nodes, congested, counts, fade, classes, chips, scale_s, n
         faded = math.exp((seen["at"] - now) / scale_s)
         probes[row], events[row], nulls[row] = faded * seen["probes"], faded * seen["events"], anyway(seen, nodes[0])
     scratch = np.zeros((4, count))
-    return Problem(net.graph, counts, fade, classes, nodes, by_chip, starts, touches, probes, events, nulls, scratch), rows
+    return Problem(
+        net.graph, counts, fade, classes, nodes, by_chip, starts, touches, probes, events, nulls, scratch
+    ), rows
 
 
 @inner
@@ -208,7 +210,9 @@ def shared_boundary(problem, window, rows, hypothesis):
                 events[ports[stage] - first] += share
     side = np.argmax(by_side)
     is_shared = by_side[side] > 0.7 * total and hypothesis["part"] != PORT and graph.level[node] + side > 0
-    return (side if is_shared else NONE), events[graph.sides[2 * node + side] - first : graph.sides[2 * node + side + 1] - first]
+    return (side if is_shared else NONE), events[
+        graph.sides[2 * node + side] - first : graph.sides[2 * node + side + 1] - first
+    ]
 
 
 @kernel
@@ -251,7 +255,9 @@ def odds_for_some_links(problem, hypothesis, side, events):
     graph, stage = problem.graph, LEAVING if hypothesis["place"] == INSIDE else ENTERING
     first, exposures = signed(graph.sides[2 * hypothesis["node"] + side]), np.zeros(len(events))
     for at in range(len(events)):
-        exposures[at] = problem.fade * port_exposure(graph, problem.counts, problem.classes, hypothesis, first + at, stage)
+        exposures[at] = problem.fade * port_exposure(
+            graph, problem.counts, problem.classes, hypothesis, first + at, stage
+        )
         if hypothesis["part"] and hypothesis["stage"] == stage and graph.chip[first + at] != hypothesis["value"]:
             exposures[at] = 0
     order = np.argsort(-events / (exposures + events + 1e-9))

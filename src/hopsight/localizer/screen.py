@@ -22,7 +22,9 @@ RECENT_S, PATH_MEMORY_S, MARKS_MEMORY_S = 1.5, 20.0, 4.0
 
 # `odds` is 1 at the threshold. `gain` and `probes` have come since the last pass, on top of the steady `rate`.
 # For the bound on its loss, `lost` of `of` are unexplained. `recent` is the rate of all its probes.
-CELL = np.dtype([*((name, "f4") for name in ("odds", "gain", "probes", "rate", "lost", "of", "recent")), ("is_active", "i4")])
+CELL = np.dtype(
+    [*((name, "f4") for name in ("odds", "gain", "probes", "rate", "lost", "of", "recent")), ("is_active", "i4")]
+)
 QUIET_CELL = np.dtype([("odds", "f4"), ("gain", "f4"), ("is_active", "i4")])
 # Of the unmarked probes through a node, `lost` of `of` were lost somewhere. For each test, `usual` is how much of that
 # follow-up has shown not to be its own. The others fade faster: the losses in which a known fault would hide its own,
@@ -109,7 +111,9 @@ def _add_losses(rows, screened, hop_loss, cells, quiet_cells, nodes):
             if is_marked or not node["is_followed"]:
                 cell["gain"] += probes * math.log1p(own / louder)
                 cell["lost"] += probes * own_share(own, louder)
-                quiet_cells[entry["node"], entry["way"]]["gain"] += probes * math.log1p(screened[QUIETER] * weight / quieter)
+                quiet_cells[entry["node"], entry["way"]]["gain"] += probes * math.log1p(
+                    screened[QUIETER] * weight / quieter
+                )
 
 
 @hot
@@ -135,8 +139,15 @@ def _move(cell, prior, change, stuck):
 
 @hot
 def _advance(seconds, screened, thresholds, marked, cells, quiet_cells, nodes):
-    bound, recent, path = math.exp(-seconds / BOUND_S), math.exp(-seconds / RECENT_S), math.exp(-seconds / PATH_MEMORY_S)
-    stuck, marks = (math.exp(-seconds / STUCK_S[0]), math.exp(-seconds / STUCK_S[1])), math.exp(-seconds / MARKS_MEMORY_S)
+    bound, recent, path = (
+        math.exp(-seconds / BOUND_S),
+        math.exp(-seconds / RECENT_S),
+        math.exp(-seconds / PATH_MEMORY_S),
+    )
+    stuck, marks = (
+        (math.exp(-seconds / STUCK_S[0]), math.exp(-seconds / STUCK_S[1])),
+        math.exp(-seconds / MARKS_MEMORY_S),
+    )
     for number in range(len(nodes)):
         node, louder, quieter, all_unmarked = nodes[number], 0.0, 0.0, 0.0
         for way in range(WAYS):
@@ -147,15 +158,26 @@ def _advance(seconds, screened, thresholds, marked, cells, quiet_cells, nodes):
                 if not (unmarked or own or cell["gain"] or cell["of"] > 1e-3 or cell["is_active"]):
                     continue
                 counted = own + unmarked * (not node["is_followed"])
-                louder = max(louder, _move(cell, seconds / thresholds[LOUDER], cell["gain"] - screened[LOUDER] * counted, stuck[LOUDER]))
-                cell["of"], cell["recent"] = cell["of"] * bound + unmarked + own, cell["recent"] * recent + (unmarked + own) / RECENT_S
+                louder = max(
+                    louder,
+                    _move(cell, seconds / thresholds[LOUDER], cell["gain"] - screened[LOUDER] * counted, stuck[LOUDER]),
+                )
+                cell["of"], cell["recent"] = (
+                    cell["of"] * bound + unmarked + own,
+                    cell["recent"] * recent + (unmarked + own) / RECENT_S,
+                )
                 # However much was once lost, that must not outlast the promise's time.
                 cell["lost"] = min(cell["lost"] * bound, 2 * screened[LOUDER] * cell["of"])
                 cell["probes"], marked[number, way, at >> 1, at & 1] = 0, 0
                 tested, all_unmarked = tested + counted, all_unmarked + unmarked
             quiet = quiet_cells[number, way]
             if tested or quiet["gain"] or quiet["is_active"]:
-                quieter = max(quieter, _move(quiet, seconds / thresholds[QUIETER], quiet["gain"] - screened[QUIETER] * tested, stuck[QUIETER]))
+                quieter = max(
+                    quieter,
+                    _move(
+                        quiet, seconds / thresholds[QUIETER], quiet["gain"] - screened[QUIETER] * tested, stuck[QUIETER]
+                    ),
+                )
         node["lost"], node["of"] = node["lost"] * path, node["of"] * path + all_unmarked
         node["hidden"], node["dead_flows"] = node["hidden"] * marks, node["dead_flows"] * marks
         node["congested"], node["at_hosts"] = node["congested"] * marks, node["at_hosts"] * marks

@@ -28,7 +28,13 @@ from hopsight.site import Site
 from hopsight.topology.graph import NONE, ports_of, side_of
 
 Direction = Literal["down", "up", "across", "any"]
-DIRECTIONS: dict[int, Direction] = {FROM_ABOVE: "down", DOWNWARDS: "down", FROM_BELOW: "up", UPWARDS: "up", EAST_WEST: "across"}
+DIRECTIONS: dict[int, Direction] = {
+    FROM_ABOVE: "down",
+    DOWNWARDS: "down",
+    FROM_BELOW: "up",
+    UPWARDS: "up",
+    EAST_WEST: "across",
+}
 SIGNATURE = ["place", "ways", "stage"]
 
 
@@ -98,7 +104,9 @@ class Statements:
         ports = [port for port in ports_of(site.graph, node) if site.name_of(site.graph.peer[port]) == event.peer]
         fit["node"], fit["large"], fit["rate"] = node, event.large_packets, event.loss.estimate if event.loss else 1
         fit["place"], fit["ways"], fit["stage"] = event.signature or (INSIDE, ALL_WAYS, 0)
-        fit["part"], fit["value"] = (PORT, ports[0]) if ports else (WHOLE, 0) if event.chip is None else (CHIP, event.chip)
+        fit["part"], fit["value"] = (
+            (PORT, ports[0]) if ports else (WHOLE, 0) if event.chip is None else (CHIP, event.chip)
+        )
         fit["traffic"] = classes.index(event.traffic_class) if event.traffic_class in classes else ANY
         fit["probes"], fit["events"] = 4, 1  # it may come in outages
         return hypothesis

@@ -29,7 +29,9 @@ class BaselinePlanner:
         self._site, self._random = site, random
         fabric, rates = site.fabric, site.rates
         self._due: dict[tuple, float] = {}  # each stream's next key, with the fraction
-        self._levels = [range(*ends) for ends in pairwise(np.searchsorted(fabric.level, range(fabric.levels + 1)).tolist())]
+        self._levels = [
+            range(*ends) for ends in pairwise(np.searchsorted(fabric.level, range(fabric.levels + 1)).tolist())
+        ]
         nics, wanted = np.diff(fabric.rack_start), site.classes * (rates.large + rates.small)
         room = nics * max(0.0, BASELINE_SHARE * site.probing.nic_cap - rates.census)
         self._rack_rate = np.minimum(wanted, room)
@@ -63,7 +65,9 @@ class BaselinePlanner:
                 self._add(SWITCHES, switches, rate, False, traffic, True, visits)
         return np.array(self._rows, SEGMENT)
 
-    def _add(self, kind: int, items: range, rate: float, marked: bool, traffic: int, large: bool, visits: int = 0) -> None:
+    def _add(
+        self, kind: int, items: range, rate: float, marked: bool, traffic: int, large: bool, visits: int = 0
+    ) -> None:
         stream = kind, items.start, marked, traffic, large
         key = int(due := self._due.get(stream) or self._random.getrandbits(36))
         self._due[stream] = due + rate * BASELINE_S

@@ -59,7 +59,9 @@ class FollowUpPlanner:
         kind, first = streams["kind"], streams["first"]
         rack = np.where(kind == NICS, self._rack_of[first * (kind == NICS)], first)
         by_all = (kind == SWITCHES) & (self._site.graph.level[first * (kind == SWITCHES)] == 0)
-        mine = np.where(kind == SWITCHES, first % self._probers == position, (racks.start <= rack) & (rack < racks.stop))
+        mine = np.where(
+            kind == SWITCHES, first % self._probers == position, (racks.start <= rack) & (rack < racks.stop)
+        )
         self.streams = streams[mine | by_all]
         self.streams["runs"] = np.ceil(self.streams["runs"] / np.where(by_all, self._probers, 1)[mine | by_all])
 

@@ -55,10 +55,18 @@ class LossDetector:
         """The `racks`, `hosts` and `silent_nics` of messages.Baseline, since the last call."""
         nics, starts = self._flights.nics, self._site.fabric.rack_start[racks.start : racks.stop + 1]
         mine = slice(racks.start, racks.stop)
-        answered, hosts, own = self._answered[mine].astype(np.float32), self._hosts[mine].copy(), nics[starts[0] : starts[-1]]
+        answered, hosts, own = (
+            self._answered[mine].astype(np.float32),
+            self._hosts[mine].copy(),
+            nics[starts[0] : starts[-1]],
+        )
         hosts[:, ANSWERED_SLOWLY] = np.add.reduceat(own["slow"], starts[:-1] - starts[0]) if racks else 0
-        self._probed_since = np.where(self._hosts[:, ANSWERED].any() * self._hosts[:, SENT], np.minimum(self._probed_since, now), np.inf)
-        since = np.maximum(np.maximum(own["prompt_at"], own["slow_at"]), np.repeat(self._probed_since[mine], np.diff(starts)))
+        self._probed_since = np.where(
+            self._hosts[:, ANSWERED].any() * self._hosts[:, SENT], np.minimum(self._probed_since, now), np.inf
+        )
+        since = np.maximum(
+            np.maximum(own["prompt_at"], own["slow_at"]), np.repeat(self._probed_since[mine], np.diff(starts))
+        )
         self._answered[:], self._hosts[:], nics["slow"] = 0, 0, 0
         return answered, hosts, (starts[0] + np.flatnonzero(now - since > SILENT_S)).astype(np.int32)
 

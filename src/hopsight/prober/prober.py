@@ -117,7 +117,9 @@ class Prober:
         segments = self._baseline.segments(self._position, len(probers), self._orders.avoided, pace)
         most, unmarked = min(MAX_BATCH, self._site.probing.max_rate * BASELINE_S), segments["marked"] == 0
         room = max(0.0, most - segments["runs"][~unmarked].sum())  # it is short of that only if others have failed
-        segments["runs"][unmarked] = segments["runs"][unmarked] * min(1.0, room / max(segments["runs"][unmarked].sum(), 1))
+        segments["runs"][unmarked] = segments["runs"][unmarked] * min(
+            1.0, room / max(segments["runs"][unmarked].sum(), 1)
+        )
         return self._plan_of(segments[segments["runs"] > 0], BASELINE_SLICES)
 
     def _begin_baseline(self, plan: Plan, batch: Batch) -> None:
@@ -143,7 +145,9 @@ class Prober:
 
     def _look_over(self, now: float) -> None:
         for sent in list(self._busy):
-            while sent.looked_over < sent.slices_sent and self._sender.is_back(sent.first_slice + sent.looked_over, now):
+            while sent.looked_over < sent.slices_sent and self._sender.is_back(
+                sent.first_slice + sent.looked_over, now
+            ):
                 self._losses.look_over(sent)
                 self._watched += sent.is_baseline
             if sent.ended_at < math.inf and sent.looked_over == sent.slices_sent:
@@ -188,7 +192,9 @@ class Prober:
 
     def _report_baseline(self, now: float) -> None:
         elapsed, self._reported_at = now - self._reported_at, now
-        for sent in [sent for sent in self._rounds.values() if sent.is_reported and now > sent.ended_at + LOOKS_S[-1] + 1]:
+        for sent in [
+            sent for sent in self._rounds.values() if sent.is_reported and now > sent.ended_at + LOOKS_S[-1] + 1
+        ]:
             self._release(sent)
         self._pacer.review(self._sender.delay_s(now))
         self.counters["pace_percent"] = round(100 * self._pacer.pace)

@@ -21,7 +21,9 @@ from hopsight.wire.trains import TRAIN, Packets
 BUFFER_BYTES, BLOCK = 768 << 10, 256  # the buffer stays in a core's second cache
 # For each segment of the rounds under way. `base` is its first probe's index in its round, and `origin` the step at
 # which that round began. It is written only in each `every`-th step. Its runs are `written` up to there.
-JOB = np.dtype([(name, "i8") for name in ("first", "base", "offset", "stamp", "origin", "steps", "every", "lane", "written")])
+JOB = np.dtype(
+    [(name, "i8") for name in ("first", "base", "offset", "stamp", "origin", "steps", "every", "lane", "written")]
+)
 
 
 class Writer:
@@ -41,7 +43,17 @@ class Writer:
     def _jobs_of(self, sent: Round, lane: int) -> np.ndarray:
         plan, jobs = sent.plan, np.zeros(len(sent.plan.segments), JOB)
         stamp = slot_of(sent.first, plan.round) << INDEX_BITS | self._site.tokens.mask(sent.first)
-        jobs[:] = sent.first, 0, sent.offset, stamp, sent.first_slice * SLICE_STEPS, plan.steps, 1 + sent.is_baseline, lane, NONE
+        jobs[:] = (
+            sent.first,
+            0,
+            sent.offset,
+            stamp,
+            sent.first_slice * SLICE_STEPS,
+            plan.steps,
+            1 + sent.is_baseline,
+            lane,
+            NONE,
+        )
         jobs["base"] = np.cumsum(plan.counts) - plan.counts
         return jobs
 

@@ -91,7 +91,9 @@ class TrainSender:
         """Whether the kernel took them all."""
         train, done, base, whole = 0, 0, packets.data.ctypes.data, True
         while train < len(packets.trains):
-            filled, *following = _describe(packets.trains, train, done, base, self._max_segments, *self._table, self._times)
+            filled, *following = _describe(
+                packets.trains, train, done, base, self._max_segments, *self._table, self._times
+            )
             sent = 0
             while sent < filled:
                 if self._paced:

@@ -41,7 +41,8 @@ def _carry_some(net, prober, data, start, size, count, sent_at, now):
 
 @hot
 def carry(net, prober, data, trains, now):
-    """Takes a prober's packets through the fabric. What comes back is added to the probers' outbox."""
+    """Takes a prober's packets through the fabric. What comes back is added to the probers' outbox.
+    In the simulator a train may be handed over a few milliseconds before it is to leave."""
     tally = net.tally[0]
     if net.current[0].hops_until_loss == 0:
         net.current[0].hops_until_loss = tries_until(net, net.settings[0].loss)
@@ -50,7 +51,9 @@ def carry(net, prober, data, trains, now):
         net.wire_free_at[prober] = max(net.wire_free_at[prober], sent_at)
         for first in range(0, train["count"] if IP_BYTES <= size <= MAX_PACKET_BYTES else 0, LANE_PACKETS):
             count = min(LANE_PACKETS, train["count"] - first)
-            admitted += _carry_some(net, prober, data, train.offset + first * size, size, count, sent_at, now)
+            admitted += _carry_some(
+                net, prober, data, train.offset + first * size, size, count, sent_at, max(now, sent_at)
+            )
         tally.probes_sent += admitted
         tally.malformed += train["count"] - admitted
         tally.recorded_probes += admitted * is_recorded(net, sent_at)
