@@ -2,8 +2,8 @@
 
     sudo python benchmarks/capture_throughput.py [--floor PROGRAM]
 
-The lab's switches make the copies from a census of Larkfield: half of 512-byte probes and half of resets, about a
-gigabyte in all, so none is in a cache. Another process sends them. On loopback and on a veth the kernel's work
+The lab's switches make the copies from a census of Larkfield: half of probes, one in eight of them large, and half of
+resets, too many for a cache. Another process sends them. On loopback and on a veth the kernel's work
 of receiving runs on the sender's core, so that core's time is shown too.
 """
 
@@ -16,7 +16,6 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
-import numpy as np
 from lab_throughput import LARKFIELD
 
 from hopsight.analyzer.analyzer import SHUFFLE_S
@@ -29,10 +28,10 @@ from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.model import Network
 from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.ports import Ports
-from hopsight.plan import NICS, SEGMENT, Plan
+from hopsight.plan import BASELINE, NICS, Plan, segment
 from hopsight.prober.flight import Flights
-from hopsight.prober.rows import Round
-from hopsight.prober.watch import CENSUS_PAYLOAD
+from hopsight.prober.tuning import LARGE_CENSUS_SHARE, SLICE_STEPS
+from hopsight.prober.writer import Writer
 from hopsight.records import batch_id
 from hopsight.rehearsal import compile_kernels
 from hopsight.site import Site
@@ -49,15 +48,16 @@ def mirror_a_census(probes: int) -> tuple[Site, Plan, list[Packets]]:
     scenario = LARKFIELD.model_copy(update={"cluster": LARKFIELD.cluster.model_copy(update={"analyzers": 1})})
     fabric = build_fabric(topology_of(scenario))
     site, agenda = Site.of(fabric, Promise(), Probing(), b"a benchmark's secret"), Agenda(0.0)
-    plan = Plan(0, 1, np.array([(NICS, True, CENSUS_PAYLOAD, 0, probes, 0, len(fabric.nic_address), 0, 0)], SEGMENT))
-    flights = Flights(fabric, site.tours.table, site.probing, site.tokens, 0)
-    rows = flights.claim(BATCH, plan)
-    assert rows is not None
-    sent = Round(BATCH, plan, SLICES, rows)
+    shares, nics = {False: 1 - LARGE_CENSUS_SHARE, True: LARGE_CENSUS_SHARE}, len(fabric.nic_address)
+    rows = [segment(NICS, 0, probes * share, span=nics, purpose=BASELINE, large=size) for size, share in shares.items()]
+    plan, flights, writer = Plan(0, Plan.of(0, rows).segments, SLICES * SLICE_STEPS), Flights(site, 0), Writer(site, 0)
+    plan.segments["dscp"] = site.probing.marks[0]
+    sent = flights.claim(BATCH, plan)
+    assert sent is not None
     ports, lots = Ports(agenda, Network(scenario, fabric)), list[Packets]()
     for step in range(3 * SLICES):  # and then the slowest mirror's delay
-        agenda.now, sent.slices_sent = 0.01 * (step + 1), step
-        for packets, _ in flights.write(sent) if step < SLICES else ():
+        agenda.now = 0.01 * (step + 1)
+        for packets, _ in writer.slice([sent], step, flights.ring.rows, agenda.now) if step < SLICES else ():
             ports.send(fabric.prober_names[0], packets)
         lots += iter(lambda: ports.receive(ANALYZER), None)
     return site, plan, lots

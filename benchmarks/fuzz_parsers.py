@@ -28,13 +28,13 @@ from hopsight.jit import hot
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.model import Network
 from hopsight.lab.scenario import Scenario, Shape
-from hopsight.plan import Burst, Flow, Plan
+from hopsight.plan import NICS, SWITCHES, Plan, segment
 from hopsight.prober.flight import Flights
-from hopsight.prober.rows import Round
+from hopsight.prober.tuning import SLICE_STEPS
+from hopsight.prober.writer import Writer
 from hopsight.records import batch_id
 from hopsight.site import Site
 from hopsight.topology.load import build_fabric
-from hopsight.topology.routes import LENGTH, WAYPOINTS
 from hopsight.wire import octets
 from hopsight.wire.trains import TRAIN, Packets, pack, unpack
 
@@ -45,15 +45,19 @@ SHAPE = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 
 
 
 class Traffic:
-    """What a small fabric makes of one batch of probes and tours: the true packets, which the fuzzer spoils."""
+    """What a small fabric makes of one batch of probes: the true packets, which the fuzzer spoils."""
 
     def __init__(self, erspan: int) -> None:
         scenario = Scenario(duration=1, fabric=Shape.model_validate(SHAPE | {"erspan": erspan}))
         self.site = Site.of(build_fabric(topology_of(scenario)), Promise(), Probing(max_rate=1000), b"the fuzzer's")
-        tour = self.site.tours.table[0]
-        route = tuple(tour[WAYPOINTS : WAYPOINTS + tour[LENGTH]].tolist())
-        flows = [Flow(20000, 8, 1), Flow(20001, 512, 7), Flow(20002, 1460, 20), Flow(20003, 64, -1, route)]
-        self.plan = Plan.of_bursts(0, [Burst(flow, 16) for flow in flows])
+        rows = [
+            segment(NICS, 1, 16),
+            segment(NICS, 7, 4, run=4),
+            segment(NICS, 20, 4, run=4, large=True),
+            segment(SWITCHES, 0, 16),
+        ]
+        self.plan = Plan(0, Plan.of(0, rows).segments, SLICE_STEPS)
+        self.plan.segments["dscp"] = self.site.probing.marks[0]
         network, self.copies, self.replies = Network(scenario, self.site.fabric), list[bytes](), list[bytes]()
         for packets in self.take_off()[1]:
             network.carry("prober-0", packets, 1.0)
@@ -61,11 +65,11 @@ class Traffic:
             (self.replies if receiver in network.probers else self.copies).extend(unpack(packets))
 
     def take_off(self) -> tuple[Flights, list[Packets]]:
-        flights = Flights(self.site.fabric, self.site.tours.table, self.site.probing, self.site.tokens, 0)
-        rows = flights.claim(BATCH, self.plan)
-        assert rows is not None
-        sent = Round(BATCH, self.plan, 1, rows)
-        return flights, [Packets(data.copy(), trains.copy()) for (data, trains), _ in flights.write(sent)]
+        flights = Flights(self.site, 0)
+        sent = flights.claim(BATCH, self.plan)
+        assert sent is not None
+        lots = Writer(self.site, 0).slice([sent], 0, flights.ring.rows, 1.0)
+        return flights, [Packets(data.copy(), trains.copy()) for (data, trains), _ in lots]
 
 
 def spoil(true: list[bytes], chance: Random) -> bytes:
@@ -122,7 +126,7 @@ def fuzz_capture(traffic: Traffic, chance: Random, tally: Counter[str]) -> Itera
 
 def fuzz_replies(traffic: Traffic, chance: Random, tally: Counter[str]) -> Iterator[None]:
     def hear(packets: Packets) -> None:
-        tally["matched"] += flights.hear(packets)[0]
+        tally["matched"] += flights.hear(packets, 1)[0]
 
     while True:
         flights, _ = traffic.take_off()
@@ -158,14 +162,18 @@ def converse(traffic: Traffic, records: np.ndarray, missing: np.ndarray, tally: 
     """A batch's whole life at its owner, so that whatever the join let in also meets the loops after it."""
     outbox, plan = Outbox(), traffic.plan.encode()
     analyzer = Analyzer(traffic.site, lambda: None, outbox, outbox)
+    states = np.full(traffic.plan.marked, messages.PROMPT, np.uint8)
+    states[missing] = messages.OVERDUE + missing % 2
     letters = [
         messages.Expect(BATCH, plan),
         messages.Copies(records),
         messages.Sent(BATCH),
-        messages.Heard(BATCH, missing, True),
+        messages.Heard(BATCH, states, 0.1, False),
         messages.Report(BATCH, [messages.RoundReport(BATCH, plan, missing, missing[:0], True, True)], False),
     ]
-    analyzer.tick([("prober-0", letter) for letter in letters], 1.0)
+    for second, letter in enumerate(letters):  # a second apart, so that each finds the last one dealt with
+        analyzer.tick([("prober-0", letter)], second)
+        analyzer.tick([], second + 0.9)
     tally.update({name: analyzer.counters[name] for name in ("copies_joined", "copies_unmatched")})
     return letters + outbox.said
 

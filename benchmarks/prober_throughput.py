@@ -2,7 +2,7 @@
 
     python benchmarks/prober_throughput.py
 
-One of Larkfield's eight probers sends its watch rounds into the lab's network and hears the replies. The lab's turn
+One of Larkfield's eight probers sends its baseline rounds into the lab's network and hears the replies. The lab's turn
 between the two empties the caches much as a real wait does.
 """
 
@@ -10,6 +10,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
+from random import Random
 
 import numpy as np
 from lab_throughput import LARKFIELD
@@ -17,17 +18,18 @@ from lab_throughput import LARKFIELD
 from hopsight.config import Probing, Promise
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.model import Network
-from hopsight.plan import Plan
+from hopsight.plan import Avoided, Plan
+from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
 from hopsight.prober.flight import Flights
-from hopsight.prober.lookout import Lookout
-from hopsight.prober.rows import Round, unanswered
-from hopsight.prober.watch import WATCH_S, WatchPlanner
-from hopsight.records import MAX_BATCH, batch_id
+from hopsight.prober.losses import LossDetector
+from hopsight.prober.rows import SLICE_S, SLICES_KEPT, Round, unanswered
+from hopsight.prober.tuning import BASELINE_SLICES, SLICE_STEPS
+from hopsight.prober.writer import Writer
+from hopsight.records import batch_id
 from hopsight.site import Site
 from hopsight.topology.load import build_fabric
-from hopsight.wire.tokens import slot_of
 
-SLICES, WARM_UP_ROUNDS, ROUNDS = 50, 2, 8
+WARM_UP_ROUNDS, ROUNDS = 2, 8
 spent_s: Counter[str] = Counter()
 
 
@@ -38,24 +40,23 @@ def timing(stage: str) -> Iterator[None]:
     spent_s[stage] += time.perf_counter() - began_s  # type: ignore[assignment]
 
 
-def fly(sent: Round, flights: Flights, lookout: Lookout, network: Network) -> None:
-    for part in range(SLICES):
-        now, buffers = sent.starts_at + part * WATCH_S / SLICES, flights.write(sent)
-        flights.sent_at[slot_of(sent.first), part] = now
+def fly(sent: Round, flights: Flights, writer: Writer, losses: LossDetector, network: Network) -> None:
+    for number in range(sent.first_slice, sent.first_slice + BASELINE_SLICES):
+        now = flights.sent_at[number % SLICES_KEPT] = 1 + number * SLICE_S
+        buffers = writer.slice([sent], number, flights.ring.rows, now)
         while True:
             with timing("write"):
                 written = next(buffers, None)
             if not written:
                 break
             network.carry(network.probers[0], written[0], now)
-        sent.slices_sent += 1
-        for receiver, packets in network.due(now):
+        for receiver, packets in network.due(now + SLICE_S):
             if receiver == network.probers[0]:
                 with timing("hear"):
-                    flights.hear(packets)
+                    flights.hear(packets, number + 1)
         with timing("look over"):
-            lookout.look_over(sent, now)
-        sent.looked_over += 1
+            losses.look_over(sent)
+            losses.settle(now)
     with timing("report"):
         unanswered(sent.rows)
 
@@ -63,24 +64,26 @@ def fly(sent: Round, flights: Flights, lookout: Lookout, network: Network) -> No
 def main() -> None:
     fabric = build_fabric(topology_of(LARKFIELD))
     site, network = Site.of(fabric, Promise(), Probing(), b"a benchmark's secret"), Network(LARKFIELD, fabric)
-    flights = Flights(fabric, site.tours.table, site.probing, site.tokens, 0)
-    lookout, planner = Lookout(fabric, site.tours.table, flights), WatchPlanner(fabric, site.tours, site.rates)
+    flights, writer, planner = Flights(site, 0), Writer(site, 0), BaselinePlanner(site, Random(0))
+    losses = LossDetector(site, flights)
     probes = 0
     for number in range(WARM_UP_ROUNDS + ROUNDS):
         if number == WARM_UP_ROUNDS:
             spent_s.clear()
             probes = 0
-        plan = Plan(0, number, planner.segments(0, len(network.probers), np.zeros(len(fabric)), MAX_BATCH, 1.0))
+        plan = Plan(0, planner.segments(0, len(network.probers), Avoided(), 1.0), BASELINE_SLICES * SLICE_STEPS)
+        traffic = site.probing.classes["default"]
+        plan.segments["dscp"] = np.where(plan.segments["marked"], traffic.mark, traffic.dscp)
         with timing("write"):
-            rows = flights.claim(first := batch_id(1, number), plan)
-        assert rows is not None
-        fly(Round(first, plan, SLICES, rows, starts_at=(number + 1) * WATCH_S), flights, lookout, network)
-        flights.ring.release(first)
+            sent = flights.claim(batch_id(1, number), plan)
+        assert sent is not None
+        sent.first_slice, sent.is_baseline = number * BASELINE_SLICES, True
+        fly(sent, flights, writer, losses, network)
+        flights.ring.release(sent.first)
         probes += plan.count
     stages = ", ".join(f"{stage} {1e9 * seconds / probes:.1f}" for stage, seconds in spent_s.items())
-    print(
-        f"{probes / ROUNDS / WATCH_S:,.0f} probes/s; ns a probe: {stages}; {1e9 * spent_s.total() / probes:.1f} in all"
-    )
+    rate, total_ns = probes / ROUNDS / BASELINE_S, 1e9 * spent_s.total() / probes
+    print(f"{rate:,.0f} probes/s; ns a probe: {stages}; {total_ns:.1f} in all")
 
 
 if __name__ == "__main__":

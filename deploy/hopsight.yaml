@@ -8,6 +8,10 @@ security:
   tls: &own {certificate: keys/machine.pem, key: keys/machine.key, authority: keys/authority.pem}
   https: *own # or a certificate and key that your browsers already trust, with no `authority`
 
+probing:
+  classes: # one for each queue that matters; the switches must put `mark` in the same queue as `dscp`
+    default: {dscp: 0, mark: 1}
+
 probers:
   prober-0: {mailbox: 192.0.2.11:7400, uplinks: {border-0: eth1, border-1: eth2}}
   prober-1: {mailbox: 192.0.2.12:7400, uplinks: {border-0: eth1, border-1: eth2}}

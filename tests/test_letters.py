@@ -5,20 +5,21 @@ import numpy as np
 import pytest
 
 from hopsight.letters import MALFORMED, decode, encode
-from hopsight.messages import COPY, Copies, Order, Watch
-from hopsight.plan import Burst, Flow
+from hopsight.messages import COPY, Baseline, Copies, Orders
+from hopsight.plan import SWITCHES, Avoided, Plan, segment
 
 
 def test_nested_records_keep_their_types():
-    order = Order([Burst(Flow(np.int32(4000), 8, -1, (1, 2, 1)), 32)], (0.25, 1.7))
-    assert repr(decode(encode(order))) == repr(Order([Burst(Flow(4000, 8, -1, (1, 2, 1)), 32)], (0.25, 1.7)))
+    streams = Plan.of(0, [segment(SWITCHES, 1, 32, visits=2)]).segments
+    orders = decode(encode(Orders(streams, Avoided((np.int32(4), 7), (2,)), False)))
+    assert repr(orders) == repr(Orders(streams, Avoided((4, 7), (2,)), False))
 
 
 def test_arrays_keep_their_shape_and_can_be_written():
     racks, records = np.arange(12, dtype=np.float32).reshape(3, 4).T, np.ones(5, COPY)
-    watch = decode(encode(Watch(0.5, 0, racks, racks[:0], racks, 1.0, 1.0, {"replies": 3})))
-    assert np.array_equal(watch.racks, racks)
-    assert (watch.sweeps.shape, watch.counters) == ((0, 3), {"replies": 3})
+    baseline = decode(encode(Baseline(0.5, 0, racks, racks[:0], racks, racks, False, {"replies": 3})))
+    assert np.array_equal(baseline.racks, racks)
+    assert (baseline.loopbacks.shape, baseline.counters) == ((0, 3), {"replies": 3})
     copies = decode(encode(Copies(records)))
     assert np.array_equal(copies.records, records)
     assert copies.records.flags.writeable  # compiled loops are built only for such

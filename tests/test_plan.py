@@ -1,97 +1,128 @@
+"""A plan's probes against a plain reading of its rows, and against the packets that are really written."""
+
 from collections import Counter
+from dataclasses import replace
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hopsight.plan import DENSE, NICS, RACKS, ROUTES, RUN, SEGMENT, Burst, Flow, Plan, flow_of
-from hopsight.prober.rows import FLIGHT, Round
-from hopsight.prober.writer import Writer
-from hopsight.wire.trains import unpack
+from hopsight.analyzer.paths import describe_probe
+from hopsight.plan import LOWEST_PORT, NICS, RACKS, SWITCHES, Avoided, Plan, runs_before, segment, step_of
+from hopsight.records import Intent, Outcome, Seal
+from hopsight.topology.graph import LOWER, UPPER, ports_of
 
-segments = st.lists(
-    st.tuples(
-        st.sampled_from([NICS, RACKS, ROUTES]),
-        st.integers(1, 2000),
-        st.integers(0, 2),
-        st.integers(1, 4),
-        st.integers(0, 10**9),
+KEYS = st.integers(0, 1 << 36)
+routed_rows = st.lists(
+    st.builds(
+        segment, st.sampled_from([NICS, RACKS]), st.integers(0, 2), st.integers(1, 300), span=st.integers(1, 4),
+        run=st.integers(1, 4), large=st.booleans(), port=st.sampled_from([0, 20000]), key=KEYS,
     ),
     min_size=1,
     max_size=5,
-)
+)  # fmt: skip
 
 
-def plan_of(rows, sticky_round: int = 0) -> Plan:
-    return Plan(
-        0, 7, np.array([(kind, 1, 8, sticky_round * (kind == RACKS), *rest, 0) for kind, *rest in rows], SEGMENT)
-    )
+def all_of(site, plan: Plan) -> np.ndarray:
+    return plan.probes(site.routing, np.arange(plan.count))
 
 
-def plain_targets(site, rows):
+def plain_nics(site, plan: Plan):
     start = site.fabric.rack_start.tolist()
-    for kind, count, first, span, cursor in rows:
-        run = RUN if kind == RACKS and count >= DENSE * span else 1
-        for turn, taken in (divmod(cursor + i, run) for i in range(count)):
-            lap, item = turn // span, first + turn % span
-            if kind == RACKS:
-                yield start[item] + (lap * run + taken + item) % (start[item + 1] - start[item]), -1
-            else:
-                yield (item, -1) if kind == NICS else (-1, item)
+    for kind, first, span, key, runs, run in plan.segments[["kind", "first", "span", "key", "runs", "run"]].tolist():
+        for lap, place in (divmod(key + number, span) for number in range(runs)):
+            item = first + place
+            yield from [item if kind == NICS else start[item] + (lap + place) % (start[item + 1] - start[item])] * run
 
 
 @settings(deadline=None)
-@given(rows=segments)
+@given(rows=routed_rows)
 def test_the_expansion_is_the_plain_one(site, rows):
-    plan = Plan.decode(plan_of(rows).encode())
-    whole = plan.probes(site.fabric, site.tours.table, 0, plan.count)
-    assert whole[["nic", "route"]].tolist() == list(plain_targets(site, rows))
-    assert (
-        plan.probes(site.fabric, site.tours.table, plan.count // 3, plan.count).tolist()
-        == whole.tolist()[plan.count // 3 :]
-    )
+    plan = Plan.decode(Plan.of(0, rows).encode())
+    assert plan.fits(site.fabric, site.graph)
+    whole = all_of(site, plan)
+    assert whole["nic"].tolist() == list(plain_nics(site, plan))
+    assert whole["port"].min() >= LOWEST_PORT
+    some = np.arange(plan.count)[::-3]
+    assert plan.probes(site.routing, some).tobytes() == whole[some].tobytes()
+
+
+@settings(deadline=None, max_examples=40)
+@given(rows=routed_rows, slices=st.integers(1, 10))
+def test_the_slices_sent_are_together_the_expansion(site, write, rows, slices):
+    _, sent, packets, _ = write(rows, slices)
+    probes = all_of(site, sent.plan)
+    on_wire = [(int.from_bytes(p[40:48]), int.from_bytes(p[16:20]), int.from_bytes(p[20:22]), len(p)) for p in packets]
+    planned = site.fabric.nic_address[probes["nic"]].tolist(), probes["port"].tolist(), 40 + probes["payload"]
+    assert on_wire == list(zip(range(sent.first, sent.first + len(probes)), *planned, strict=True))
+    assert sent.rows[["nic", "port"]].tolist() == probes[["nic", "port"]].tolist()
 
 
 @settings(deadline=None)
-@given(rows=segments, slices=st.integers(1, 30), sticky_round=st.sampled_from([0, 1, 65535]))
-def test_the_slices_sent_are_together_the_expansion(site, rows, slices, sticky_round):
-    plan, fabric, packets = plan_of(rows, sticky_round), site.fabric, []
-    writer, sent = (
-        Writer(fabric, site.tours.table, site.probing, site.tokens, 0),
-        Round(0, plan, slices, np.zeros(plan.count, FLIGHT)),
-    )
-    for sent.slices_sent in range(slices):
-        part = [packet for lot, _ in writer.next_slice(sent) for packet in unpack(lot)]
-        assert len(part) <= plan.count // slices + len(rows) * RUN, "the slices are about even"
-        assert all(packet[1] >> 2 == site.probing.dscp for packet in part), "the plan marks them all"
-        packets += [packet[-48:] for packet in part]
-    probes = plan.probes(fabric, site.tours.table, 0, plan.count)
-    addresses = np.where(probes["nic"] < 0, fabric.prober_address[0], fabric.nic_address[probes["nic"]])
-    on_wire = sorted((int.from_bytes(p[40:]), int.from_bytes(p[16:20]), int.from_bytes(p[20:22])) for p in packets)
-    assert on_wire == list(zip(range(plan.count), addresses.tolist(), probes["port"].tolist(), strict=True))
-    assert sent.rows["target"].tolist() == np.where(probes["nic"] < 0, -1 - probes["route"], probes["nic"]).tolist()
+@given(runs=st.integers(1, 500), steps=st.integers(1, 200), key=KEYS)
+def test_runs_are_spread_evenly_and_each_knows_its_step(runs, steps, key):
+    (row,) = Plan.of(0, [segment(NICS, 3, runs, key=key)]).segments
+    edges = [runs_before(row, at, steps) for at in range(steps + 1)]
+    assert (edges[0], edges[-1]) == (0, runs) and np.ptp(np.diff(edges)) <= 1
+    assert [step_of(row, run, steps) for run in range(runs)] == np.repeat(range(steps), np.diff(edges)).tolist()
 
 
 def test_racks_get_equal_shares_whatever_their_size(site):
-    probes = plan_of([(RACKS, 9600, 0, 6, 0)]).probes(site.fabric, site.tours.table, 0, 9600)
-    assert set(Counter(site.fabric.nic_switch[probes["nic"]].tolist()).values()) == {1600}
-    assert len(set(probes["nic"].tolist())) == len(site.fabric.nic_address)
+    nics = all_of(site, Plan.of(0, [segment(RACKS, 0, 9600, span=6)]))["nic"]
+    assert set(Counter(site.fabric.nic_switch[nics].tolist()).values()) == {1600}
+    assert len(set(nics.tolist())) == len(site.fabric.nic_address)
 
 
-def test_a_round_that_ends_within_a_run_is_made_up_for_by_the_next(site):
-    plan = plan_of([(RACKS, 6000, 0, 6, 0), (RACKS, 6000, 0, 6, 6000)])
-    racks = site.fabric.nic_switch[plan.probes(site.fabric, site.tours.table, 0, 12000)["nic"]].tolist()
-    assert all(abs(count - 1000) <= RUN / 2 for count in Counter(racks[:6000]).values())
-    assert set(Counter(racks).values()) == {2000}
+def test_a_run_keeps_its_flow_and_the_next_takes_another(site):
+    ports = all_of(site, Plan.of(0, [segment(NICS, 3, 100, run=4)]))["port"].reshape(100, 4)
+    assert (ports == ports[:, :1]).all() and len(set(ports[:, 0].tolist())) > 95
 
 
-def test_a_burst_keeps_its_flow(site):
-    flows = [Flow(20000, 512, 3), Flow(20001, 8, -1, (0, 2, 1))]
-    plan = Plan.of_bursts(0, [Burst(flow, 5) for flow in flows])
-    sent = [flow_of(probe, plan.routes) for probe in plan.probes(site.fabric, site.tours.table, 0, 10)]
-    assert sent == [flows[0]] * 5 + [flows[1]] * 5
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [segment(NICS, 10**6, 1)],
+        [segment(NICS, -1, 1)],
+        [segment(NICS, 0, 1, span=0)],
+        [segment(NICS, 0, 1, run=0)],
+        [segment(RACKS, 5, 1, span=2)],
+        [segment(3, 0, 1)],
+        pytest.param([segment(SWITCHES, 0, 1, span=3, visits=1)], id="two levels"),
+        pytest.param([segment(SWITCHES, 15, 1)], id="across a ToR"),
+        pytest.param([segment(SWITCHES, 15, 1, visits=6)], id="too many hops"),
+        [segment(SWITCHES, 0, 1, via=10**6)],
+        pytest.param([segment(NICS, 0, 1, marked=False), segment(NICS, 0, 1)], id="marked after unmarked"),
+    ],
+)
+def test_rows_that_would_lead_a_compiled_loop_astray_do_not_fit(site, rows):
+    assert not Plan.of(0, rows).fits(site.fabric, site.graph)
 
 
-def test_a_plan_for_another_fabric_does_not_fit(site):
-    for flow in (Flow(20000, 8, 10**6), Flow(20000, 8, -1, (0, 10**6))):
-        assert not Plan.of_bursts(0, [Burst(flow, 1)]).fits(site.fabric, site.tours.table)
+@pytest.mark.parametrize(
+    "change",
+    [{"topology": 1}, {"prober": 99}, {"steps": 0}, {"avoided": Avoided((10**6,))}, {"avoided": Avoided((), (-1,))}],
+)
+def test_a_plan_for_another_fabric_does_not_fit(site, change):
+    assert not replace(Plan.of(0, [segment(NICS, 0, 1)]), **change).fits(site.fabric, site.graph)
+
+
+def test_trace_gives_the_route_in_a_loopbacks_bytes_whatever_its_round_avoided(site, write):
+    fabric, graph, tor = site.fabric, site.graph, site.fabric.first_tor
+    names = dict(zip(fabric.address.tolist(), fabric.names, strict=True))
+    rows = [
+        segment(SWITCHES, tor, 30, span=6, visits=5, key=7),
+        segment(SWITCHES, 2, 20, span=4, run=2, key=11),
+        segment(SWITCHES, 6, 10, via=ports_of(graph, 6, LOWER)[1], large=True),
+    ]
+    plans, packets, batch = [], [], 1 << 40
+    for number, avoided in enumerate([Avoided(), Avoided((ports_of(graph, tor, UPPER)[0],)), Avoided((), (3, 11))]):
+        written = write(rows, first=batch + len(packets), avoided=avoided, round=number)
+        plans, packets = [*plans, written.round.plan], packets + written.packets
+    none = np.zeros(0, np.uint32)
+    seal = Seal(Intent(batch, len(packets), Plan.joined(plans).encode()), Outcome.answered, none, none)
+    traced = [describe_probe(fabric, seal, batch + index)["route"] for index in range(len(packets))]
+    for route, packet in zip(traced, packets, strict=True):
+        assert route == [names[int.from_bytes(packet[20 * hop + 16 : 20 * hop + 20])] for hop in range(len(route))]
+        assert packet[20 * len(route) + 9] == 6, "and then comes the SYN"
+    assert traced[:80] != traced[80:160] != traced[160:]

@@ -1,28 +1,38 @@
-"""Runs every compiled loop once, on a fabric of two switches, so that no node compiles while it is on duty."""
+"""Runs every compiled loop once, on a fabric of two switches, so that no node compiles while it is on duty.
+
+Numba compiles a loop again for each new type of argument, so these are called as on duty. tests/test_rehearsal.py
+finds any that has been missed.
+"""
 
 from collections import Counter
 
 import numpy as np
 
+from hopsight import messages
 from hopsight.analyzer.capture import Capture
+from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import Join
-from hopsight.analyzer.paths import keep_paths
-from hopsight.analyzer.trails import lacks_copies, trails_of
-from hopsight.analyzer.verdict import judge, tally_mirrors
+from hopsight.analyzer.verdict import judge, tally_mirrors, working_mirrors
 from hopsight.config import Probing, Promise
-from hopsight.localizer import blame
-from hopsight.localizer.crossings import PROBES, Crossings
-from hopsight.messages import COPY
-from hopsight.plan import Burst, Flow, Plan
+from hopsight.localizer import hypotheses, rivals
+from hopsight.localizer.faults import Fault
+from hopsight.localizer.inference import Inference
+from hopsight.messages import COPY, COUNT, LOSS, LOST
+from hopsight.plan import NICS, Plan, segment
 from hopsight.prober.flight import Flights
-from hopsight.prober.lookout import Lookout
-from hopsight.prober.rows import Round, unanswered
+from hopsight.prober.followup import FollowUpPlanner
+from hopsight.prober.losses import LossDetector
+from hopsight.prober.rows import unanswered
+from hopsight.prober.tuning import SLICE_STEPS
+from hopsight.prober.writer import Writer
 from hopsight.site import Site
+from hopsight.topology.graph import NONE, UPPER
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.wire import tap, trains, uplinks
 
-PLAN = Plan.of_bursts(0, [Burst(Flow(20000, 8, 0), 4)])
+PROBES, TOR = 4, 1
+PLAN = Plan(0, Plan.of(0, [segment(NICS, 0, PROBES)]).segments, SLICE_STEPS)
 
 
 def _site() -> Site:
@@ -36,16 +46,16 @@ def _site() -> Site:
 
 def rehearse_prober() -> None:
     site = _site()
-    flights = Flights(site.fabric, site.tours.table, site.probing, site.tokens, 0)
-    rows = flights.claim(0, PLAN)
-    assert rows is not None
-    sent, lookout = Round(0, PLAN, 1, rows), Lookout(site.fabric, site.tours.table, flights)
-    for packets, _ in flights.write(sent):
-        flights.hear(packets)
-    lookout.look_over(sent, 0.0)
-    lookout.take_counts(range(1), 0.0)
-    sent.lacks_a_train(0, 1)
-    unanswered(rows)
+    flights, follow_up = Flights(site, 0), FollowUpPlanner(site, np.ones(1), 0, Counter())
+    sent, losses = flights.claim(0, PLAN), LossDetector(site, flights)
+    assert sent is not None and PLAN.fits(site.fabric, site.graph)
+    for packets, _ in Writer(site, 0).slice([sent], 0, flights.ring.rows, 0.0):
+        flights.hear(packets, 1)
+    losses.look_over(sent)
+    losses.settle(0.0)
+    unanswered(sent.rows)
+    follow_up.segments(0.0, 1.0)
+    follow_up.crossings_of(PLAN)
     tap.rehearse()
     uplinks.rehearse()
     trains.rehearse()
@@ -53,35 +63,69 @@ def rehearse_prober() -> None:
 
 def rehearse_analyzer() -> None:
     site = _site()
-    fabric, routes = site.fabric, site.tours.table
-    capture, join = Capture(site, Counter()), Join(site, Counter())
+    capture, join, egress = Capture(site, Counter()), Join(site, Counter()), site.fabric.egress
     capture.read(trains.pack([bytes(100)]))
     capture.shuffle(["analyzer"])
     traces = join.expect(0, PLAN)
-    assert traces is not None
+    assert traces is not None and PLAN.fits(site.fabric, site.graph)
     join.add(np.zeros(1, COPY))
-    silent, lost, (passed, missed) = np.ones(4, bool), np.arange(4, dtype=np.uint32), np.zeros((2, 2), np.uint32)
-    lacks_copies(PLAN, traces)
-    trails_of(fabric, 0, PLAN, traces, silent, True)
-    tally_mirrors(traces, silent, routes, fabric.egress, fabric.levels, passed, missed)
-    judge(
-        traces, silent, lost, True, True, 0, fabric.egress, fabric.levels, np.zeros(2, np.int8), np.zeros(4, np.uint8)
-    )
-    keep_paths(traces, lost, routes, fabric.levels)
+    heard = messages.Heard(0, np.full(PROBES, LOST, np.uint8), 0.0, False)
+    Summarizer(site).evidence(PLAN, traces, traces["seen"].copy(), heard)
+    silent, lost = np.ones(PROBES, bool), np.arange(PROBES, dtype=np.uint32)
+    passed, missed = np.zeros((2, len(site.fabric)), np.uint32)
+    tally_mirrors(traces, silent, egress, passed, missed)
+    judge(traces, silent, lost, True, True, 0, egress, working_mirrors(passed, missed, 0.0), np.zeros(PROBES, np.uint8))
     trains.rehearse()
     tap.rehearse()
 
 
+def _hypothesis() -> np.ndarray:
+    hypothesis = np.zeros(1, hypotheses.HYPOTHESIS)
+    hypothesis[["node", "ways", "rate", "exposure"]] = TOR, hypotheses.ALL_WAYS, 0.01, 100
+    return hypothesis
+
+
+def rehearse_counting() -> None:
+    """The localizer's loops that take evidence in."""
+    inference, loss, none = Inference(_site(), Counter(), 0.0), np.zeros(1, LOSS), np.zeros(0, COUNT)
+    loss[["probes", "events", "run", "outward_hops", "hops", "last", "limit"]] = 1, 1, 1, 2, 4, 2, 3
+    loss["path"][0, :4] = 0, TOR, TOR, 0
+    inference.faults[TOR] = Fault(_hypothesis(), False, 0.0)
+    inference.faults.refresh()
+    inference.links.blocked[0] = 0.0
+    inference.add(messages.Evidence(loss, none, none, 0.0, 0.0), 0.0)
+    inference.screen.add_boosts(none)
+    inference.screen.advance(1.0)
+
+
+def rehearse_deciding() -> None:
+    """The localizer's loops that weigh it."""
+    inference, hypothesis = Inference(_site(), Counter(), 0.0), _hypothesis()
+    evidence, is_known, fit = inference.evidence, inference.faults.is_known, hypothesis[0]
+    window = evidence.rows(0, 0.0)
+    problem, rows = evidence.pose(rivals.find_rivals(evidence.net, window, TOR, False, is_known), False, 0, 0.0)
+    evidence.exposure_of(hypothesis, 0, 0.0)
+    hypotheses.search(problem, 0, problem.anyway, rivals.ALL_PLACES, NONE)
+    hypotheses.column(problem, 0, fit, False)
+    _, by_port = rivals.shared_boundary(problem, window, rows, fit)
+    rivals.odds_against_group(problem, window, fit, UPPER, is_known, 1.0, 0.0)
+    rivals.odds_for_some_links(problem, fit, UPPER, by_port)
+    rivals.explain(problem, hypothesis[:0], rivals.ALL_PLACES, NONE, is_known)
+    hypotheses.weigh(problem, 0, fit, problem.anyway, 0.0)
+
+
 def rehearse_localizer() -> None:
-    one, zero, crossings = np.ones(1), np.zeros(1, np.int64), Crossings(1)
-    crossings.add([], 0.0, 0.0)
-    crossings.strike_out(0, [0])
-    crossings.exposure(np.zeros((1, 5), np.int64), one, PROBES, False)
-    blame.tabulate(zero, one, zero, zero, 1)
-    blame.best_explanation(one[None], one[None], one, one, one, one, 1)
+    rehearse_counting()
+    rehearse_deciding()
+
+
+def rehearse_lookups() -> None:
+    """What an API node needs to say where a probe went."""
+    PLAN.probes(_site().routing, np.arange(PROBES))
 
 
 def compile_kernels() -> None:
+    rehearse_lookups()
     rehearse_prober()
     rehearse_analyzer()
     rehearse_localizer()

@@ -7,29 +7,25 @@ import numpy as np
 import pytest
 
 from hopsight.analyzer.capture import Capture
+from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import Join, beat_at
-from hopsight.analyzer.trails import trails_of
 from hopsight.analyzer.verdict import judge, tally_mirrors, working_mirrors
 from hopsight.lab.network.model import Network
-from hopsight.plan import Burst, Flow, Plan
-from hopsight.prober.flight import Flights
-from hopsight.prober.rows import Round
+from hopsight.messages import CORRUPTED, PROMPT, Heard
+from hopsight.plan import NICS, Plan, segment
 from hopsight.records import Outcome, batch_id
 from hopsight.wire.trains import pack, unpack
 
-BATCH, PROBES, VICTIM = batch_id(2, 5), 40, 17
-PLAN = Plan.of_bursts(0, [Burst(Flow(20000, 512, 3), PROBES)])
+BATCH, PROBES, VICTIM, PAYLOAD = batch_id(2, 5), 40, 17, 1460
+ROWS = [segment(NICS, 3, PROBES, large=True, port=20000)]
+PLAN = Plan.of(0, ROWS)
 
 
 @pytest.fixture(scope="module")
-def copies(site, small_scenario) -> list[list[bytes]]:
+def copies(site, small_scenario, write) -> list[list[bytes]]:
     """Each probe's twelve copies, in the order of its hops."""
-    network, flights = (
-        Network(small_scenario, site.fabric),
-        Flights(site.fabric, site.tours.table, site.probing, site.tokens, 0),
-    )
-    batch, found = Round(BATCH, PLAN, 1, flights.claim(BATCH, PLAN)), []
-    for number, probe in enumerate(unpack(next(flights.write(batch))[0])):
+    network, found = Network(small_scenario, site.fabric), []
+    for number, probe in enumerate(write(ROWS, first=BATCH).packets):
         network.carry("prober-0", pack([probe]), number + 1.0)
         own = [copy for name, packets in network.due(number + 1.5) if "analyzer" in name for copy in unpack(packets)]
         found.append(sorted(own, key=lambda copy: int(traces_of(site, [copy])["seen"].max())))
@@ -49,20 +45,9 @@ def traces_of(site, packets: list[bytes], counters: Counter | None = None) -> np
 def outcome_of(site, packets: list[bytes], sound: bool = True, age_s: float = 2.0) -> Outcome:
     fabric, traces, silent = site.fabric, traces_of(site, packets), np.arange(PROBES) == VICTIM
     (passed, missed), outcomes = np.zeros((2, len(fabric)), np.uint32), np.zeros(1, np.uint8)
-    tally_mirrors(traces, silent, PLAN.routes, fabric.egress, fabric.levels, passed, missed)
-    victims = np.array([VICTIM], np.uint32)
-    judge(
-        traces,
-        silent,
-        victims,
-        sound,
-        sound,
-        beat_at(age_s),
-        fabric.egress,
-        fabric.levels,
-        working_mirrors(passed, missed, 0.01),
-        outcomes,
-    )
+    tally_mirrors(traces, silent, fabric.egress, passed, missed)
+    victims, working = np.array([VICTIM], np.uint32), working_mirrors(passed, missed, 0.01)
+    judge(traces, silent, victims, sound, sound, beat_at(age_s), fabric.egress, working, outcomes)
     return Outcome(outcomes[0])
 
 
@@ -102,25 +87,22 @@ def test_the_probers_own_drops_are_not_the_networks(site, copies, kept):
 
 def test_a_change_that_keeps_the_checksum_is_found_at_its_boundary(site, copies):
     def swapped(copy: bytes) -> bytes:
-        return (
-            copy[:-512]
-            + copy[-510:-508]
-            + copy[-512:-510]
-            + copy[-508:-506]
-            + copy[-504:-502]
-            + copy[-506:-504]
-            + copy[-502:]
-        )
+        at = len(copy) - PAYLOAD + 4
+        return copy[:at] + copy[at + 2 : at + 4] + copy[at : at + 2] + copy[at + 4 :]
 
     own = copies[VICTIM]
     packets = [*cut_short(copies, 3), *map(swapped, own[3:6]), *own[6:]]
-    (trail,) = trails_of(site.fabric, BATCH, PLAN, traces_of(site, packets), np.zeros(PROBES, bool), True)
-    assert [(found.point, found.until, found.probe_ids) for found in trail.breaks] == [(3, 4, [BATCH + VICTIM])]
+    traces, heard = traces_of(site, packets), Heard(BATCH, np.full(PROBES, PROMPT, np.uint8), 0.1, False)
+    (loss,) = Summarizer(site).evidence(PLAN, traces, traces["seen"].copy(), heard).losses
+    assert loss[["probe_id", "last", "limit"]].item() == (BATCH + VICTIM, 2, 3) and loss["flags"] & CORRUPTED
 
 
 def test_copies_from_strangers_or_for_probes_never_sent_are_counted_and_dropped(site, copies):
     copy, counters = copies[0][0], Counter()
-    stranger, other_token = copy[:12] + bytes([192, 0, 2, 1]) + copy[16:], copy[:-528] + b"junk" + copy[-524:]
+    stranger, other_token = (
+        copy[:12] + bytes([192, 0, 2, 1]) + copy[16:],
+        copy[: -PAYLOAD - 16] + b"junk" + copy[-PAYLOAD - 12 :],
+    )
     assert not traces_of(site, [stranger, other_token, copy[:30]], counters)["seen"].any()
     assert [counters[name] for name in ("copies_from_strangers", "copies_unmatched", "copies_malformed")] == [1, 1, 1]
 

@@ -7,7 +7,7 @@ import pytest
 
 from hopsight.config import load_config
 from hopsight.ledger.archiver import Archiver
-from hopsight.plan import Burst, Flow, Plan
+from hopsight.plan import NICS, Plan, segment
 from hopsight.records import Intent, Outcome, Seal, batch_id
 
 pytestmark = pytest.mark.cluster
@@ -28,7 +28,7 @@ def test_archived_outcomes_are_spelt_out_with_their_targets_even_while_the_api_i
     assert query(desk, "FROM batches").stdout == "No rows.\n"
     epoch = desk.ledger.new_epoch("prober-0")
     first, second = batch_id(epoch, 0), batch_id(epoch, 1)
-    plan = Plan.of_bursts(0, [Burst(Flow(20_000, 8, 0), 3), Burst(Flow(20_000, 8, 5), 3, marked=False)]).encode()
+    plan = Plan.of(0, [segment(NICS, 0, 3), segment(NICS, 5, 3, marked=False)]).encode()
     for batch, usual, exceptions, outcomes in (
         (first, Outcome.answered, [0, 5], [Outcome.network_timeout, Outcome.host_timeout]),
         (second, Outcome.insufficient_evidence, [1, 2, 3, 4], [Outcome.answered] * 4),

@@ -12,9 +12,7 @@ from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.publisher import Publisher
-from hopsight.localizer.rechecks import recheck_rows
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER
-from hopsight.plan import Flow
 from hopsight.records import AlertEvent, Coverage, Notice
 from hopsight.site import Site
 from hopsight.topology.load import build_fabric
@@ -77,8 +75,7 @@ def test_a_restarted_localizer_keeps_its_predecessors_doubts_for_a_while():
 
 def test_an_alerts_clean_spell_outlives_a_restart_and_a_pause_but_does_not_grow_in_them():
     agenda, ledger = restart_after(pause=(105, 125), clean_s={"tor-0-1": 20.0})
-    recheck = recheck_rows(FABRIC, [(0, Flow(20000, 8, 1))])
-    ledger.append_alert(AlertEvent(switch="tor-0-1", seq=1, state="firing", kind="loss", at=0, recheck=recheck))
+    ledger.append_alert(AlertEvent(switch="tor-0-1", seq=1, state="firing", kind="loss", at=0))
     for now, watched_s in ((105, 5), (130, 10)):
         agenda.run_until(now)
         assert 20 + watched_s / 2 < ledger.read_coverage()[0].view.clean_s["tor-0-1"] < 20 + watched_s

@@ -26,7 +26,7 @@ class Timeline:
 
         def tick(_: list) -> float:
             if (not committed or agenda.now > committed[-1].asked_at + 0.3) and batches.ready(agenda.now):
-                batches.commit(Plan.of_bursts(0, []), 10, agenda.now, committed.append)
+                batches.commit(Plan.of(0, []), 10, agenda.now, committed.append)
             return agenda.now + 0.1
 
         node.serve(tick)

@@ -1,29 +1,21 @@
 """The prober's packets, read by Scapy, and what it makes of the replies."""
 
 import ipaddress
-from dataclasses import replace
+from collections import Counter
 
 import numpy as np
 import pytest
 from scapy.layers.inet import IP, TCP
 
-from hopsight.plan import NICS, SEGMENT, Burst, Flow, Plan
-from hopsight.prober.flight import Flights
-from hopsight.prober.lookout import Lookout
-from hopsight.prober.rows import Round, unanswered
+from hopsight.messages import CHANGED, LATE, PROMPT, QUEUED, SLOW
+from hopsight.plan import NICS, RACKS, STEP_S, SWITCHES, Plan, segment
+from hopsight.prober.rows import unanswered
+from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
 from hopsight.records import batch_id
-from hopsight.wire.tokens import slot_of
-from hopsight.wire.trains import pack, unpack
+from hopsight.wire.trains import pack
 
-BATCH = batch_id(9, 77)
-
-
-def fly(site, plan):
-    flights = Flights(site.fabric, site.tours.table, site.probing, site.tokens, 0)
-    batch = Round(BATCH, plan, 1, flights.claim(BATCH, plan))
-    flights.sent_at[slot_of(BATCH), 0] = 100.0
-    return flights, batch, [packet for packets, _ in flights.write(batch) for packet in unpack(packets)]
+SIX = [segment(NICS, 1, 6, port=20000)]
 
 
 def reset(probe: bytes, **changes) -> bytes:
@@ -32,19 +24,19 @@ def reset(probe: bytes, **changes) -> bytes:
     return bytes(IP(src=fields.pop("src", syn.dst), dst=syn.src) / TCP(flags="RA", **fields))
 
 
-@pytest.mark.parametrize("flow", [Flow(20000, 8, 1), Flow(65535, 1460, 2), Flow(30000, 1460, -1, (0, 2, 1))])
-@pytest.mark.parametrize("marked", [True, False])
-def test_scapy_finds_every_layer_valid(site, flow, marked):
-    _, _, probes = fly(site, Plan.of_bursts(0, [Burst(flow, 16, marked)]))
-    for index, probe in enumerate(probes):
-        packet = IP(probe)
-        layers = [packet.getlayer(IP, depth + 1) for depth in range(len(flow.waypoints) + 1)]
-        assert [int(ipaddress.ip_address(layer.dst)) for layer in layers[:-1]] == site.fabric.address[
-            list(flow.waypoints)
-        ].tolist()
-        assert {layer.tos >> 2 for layer in layers} == {site.probing.dscp * marked}
-        assert (packet[TCP].flags, packet[TCP].sport, packet[TCP].dport) == ("S", flow.port, site.probing.port)
-        assert bytes(packet[TCP].payload)[:8] == (BATCH + index).to_bytes(8) and len(probe) <= 1500
+@pytest.mark.parametrize(
+    ("kind", "first", "visits"), [(NICS, 1, 0), (RACKS, 2, 0), (SWITCHES, 2, 0), (SWITCHES, 12, 5)]
+)
+@pytest.mark.parametrize(("marked", "large"), [(True, False), (True, True), (False, True)])
+def test_scapy_finds_every_layer_valid(site, write, kind, first, visits, marked, large):
+    _, sent, probes, _ = write([segment(kind, first, 3, run=2, visits=visits, marked=marked, large=large)])
+    for index, (probe, planned) in enumerate(zip(probes, sent.plan.probes(site.routing, np.arange(6)), strict=True)):
+        packet, route = IP(probe), planned["route"][: planned["hops"]]
+        layers = [packet.getlayer(IP, depth + 1) for depth in range(len(route) + 1)]
+        assert [int(ipaddress.ip_address(layer.dst)) for layer in layers[:-1]] == site.fabric.address[route].tolist()
+        assert {layer.tos >> 2 for layer in layers} == {site.probing.marks[0] * marked}
+        assert (packet[TCP].flags, packet[TCP].sport, packet[TCP].dport) == ("S", planned["port"], site.probing.port)
+        assert bytes(packet[TCP].payload)[:8] == (sent.first + index).to_bytes(8) and (len(probe) == 1500) == large
         for layer in (*layers, packet[TCP]):
             del layer.chksum
         for layer in layers:
@@ -52,45 +44,63 @@ def test_scapy_finds_every_layer_valid(site, flow, marked):
         assert bytes(packet) == probe
 
 
-def test_only_a_true_reply_answers_and_one_after_a_second_is_late(site):
-    flights, batch, probes = fly(site, Plan.of_bursts(0, [Burst(Flow(20000, 8, 1), 6)]))
+@pytest.mark.parametrize("runs", [7, 160, 5000])
+def test_probes_are_spread_evenly_over_the_steps_and_a_run_leaves_at_once(write, runs):
+    times = np.array(write([segment(NICS, 1, runs, run=4, large=True)], slices=4).times).reshape(runs, 4)
+    steps = np.round((times[:, 0] - 100) / STEP_S).astype(int)
+    assert (times == times[:, :1]).all() and steps.max() < 4 * SLICE_STEPS
+    assert np.ptp(np.bincount(steps, minlength=4 * SLICE_STEPS)) <= 1 and np.ptp(np.diff(steps)) <= 1
+
+
+def test_short_segments_do_not_all_leave_in_one_step(write):
+    times = write([segment(NICS, 1, 1, key=key) for key in range(80)]).times
+    assert max(Counter(times).values()) <= 4
+
+
+def test_only_a_true_reply_answers_and_one_after_a_second_is_late(write):
+    flights, sent, probes, _ = write(SIX)
     forged = [reset(probes[2], ack=12345), reset(probes[3], dport=20001), reset(probes[4], src="192.0.2.1"), probes[5]]
-    assert flights.hear(pack([reset(probes[0]), reset(probes[0]), *forged], 100.9)) == (1, 5)
-    flights.hear(pack([reset(probes[1]), reset(probes[0])], 101.2))
-    assert [found.tolist() for found in unanswered(batch.rows)] == [[2, 3, 4, 5], [1]]
+    assert flights.hear(pack([reset(probes[0]), reset(probes[0]), *forged], 100.9), 1) == (1, 5)
+    flights.hear(pack([reset(probes[1]), reset(probes[0])], 101.2), 1)
+    assert [found.tolist() for found in unanswered(sent.rows)] == [[2, 3, 4, 5], [1]]
 
 
-def test_a_host_is_not_blamed_for_a_reply_that_our_own_side_made_just_late(site):
-    flights, batch, probes = fly(site, Plan.of_bursts(0, [Burst(Flow(20000, 8, 1), 6)]))
-    flights.hear(pack([reset(probe) for probe in probes], 101.03))
-    assert not any(len(found) for found in unanswered(batch.rows))
+def test_a_host_is_not_blamed_for_a_reply_that_our_own_side_made_just_late(write):
+    flights, sent, probes, _ = write(SIX)
+    flights.hear(pack([reset(probe) for probe in probes], 101.03), 1)
+    assert not any(len(found) for found in unanswered(sent.rows))
 
 
-@pytest.mark.parametrize(("silent", "suspects"), [([4], [4]), ([4, 5], []), ([8, 9], []), ([2, 6], [2, 6])])
-def test_only_a_silence_between_prompt_replies_is_suspect(site, silent, suspects):
-    flights, batch, probes = fly(site, Plan(0, 1, np.array([(NICS, 0, 8, 0, 10, 3, 1, 0, 0)], SEGMENT)))
-    flights.hear(pack([reset(probe) for index, probe in enumerate(probes) if index not in silent], 100.001))
-    found, _ = Lookout(site.fabric, site.tours.table, flights).look_over(batch, 100.1)
-    assert found["port"].tolist() == [IP(probes[index]).sport for index in suspects]
+def test_nor_for_a_late_reply_when_a_loopback_of_its_slice_was_late_too(write):
+    flights, sent, probes, _ = write([*SIX, segment(SWITCHES, 0, 1, visits=1)])
+    flights.hear(pack([*map(reset, probes[:6]), probes[6][20:]], 101.5), 1)
+    assert set(sent.rows["state"].tolist()) == {LATE} and not any(len(found) for found in unanswered(sent.rows))
 
 
-def test_a_probe_is_rebuilt_byte_for_byte_from_its_batchs_sealed_plan(site):
-    flights = Flights(site.fabric, site.tours.table, site.probing, site.tokens, 0)
-    flows = [Flow(20000, 8, 1), Flow(30000, 1460, -1, (0, 2, 1)), Flow(40000, 512, -1, (1, 3, 0))]
-    rounds = [replace(Plan.of_bursts(0, [Burst(flow, 5)]), round=number) for number, flow in enumerate(flows)]
-    sent = []
-    for plan in rounds:
-        first = BATCH + len(sent)
-        for packets, _ in flights.write(Round(first, plan, 1, flights.claim(first, plan))):
-            sent += unpack(packets)
-    sealed = Plan.decode(Plan.joined(rounds).encode())
-    writer = Writer(site.fabric, site.tours.table, site.probing, site.tokens, 0)
-    assert [writer.packet_as_sent(sealed, BATCH + at) for at in range(15)] == sent
+def test_a_reply_is_timed_by_how_far_a_later_probes_overtook_it(write):
+    flights, sent, probes, _ = write(SIX)
+    for index, at in ((0, 100.02), (5, 100.03), (1, 100.0301), (2, 100.032), (3, 100.06)):
+        flights.hear(pack([reset(probes[index])], at), 1)
+    assert sent.rows["state"][[0, 5, 1, 2, 3]].tolist() == [PROMPT, PROMPT, PROMPT, QUEUED, SLOW]
 
 
-def test_a_tour_that_comes_home_changed_is_answered_but_suspect(site):
-    flights, batch, probes = fly(site, Plan.of_bursts(0, [Burst(Flow(30000, 8, -1, (0,)), 2)]))
+def test_a_probe_is_rebuilt_byte_for_byte_from_its_batchs_sealed_plan(site, write):
+    rounds = [
+        [segment(NICS, 1, 5, span=9, key=5), segment(RACKS, 0, 3, span=2, run=4, key=1 << 35)],
+        [segment(SWITCHES, 2, 5, span=4, large=True, key=99)],
+        [segment(SWITCHES, 10, 2, visits=3, run=2), segment(NICS, 2, 3, marked=False)],
+    ]
+    batch, plans, sent = batch_id(9, 77), [], []
+    for number, rows in enumerate(rounds):
+        written = write(rows, slices=2, first=batch + len(sent), round=number)
+        plans, sent = [*plans, written.round.plan], sent + written.packets
+    sealed, writer = Plan.decode(Plan.joined(plans).encode()), Writer(site, 0)
+    assert [writer.packet_as_sent(sealed, batch + at) for at in range(len(sent))] == sent
+
+
+def test_a_loopback_that_comes_home_changed_is_answered_but_noted(write):
+    flights, sent, probes, _ = write([segment(SWITCHES, 0, 2, visits=1)])
     whole, changed = (probe[20:] for probe in probes)
-    flights.hear(pack([whole, changed[:-4] + changed[-2:] + changed[-4:-2]], 100.001))
-    assert batch.answered(0, 2).tolist() == [True, False]
-    assert not len(unanswered(batch.rows)[0])
+    flights.hear(pack([whole, changed[:-4] + changed[-2:] + changed[-4:-2]], 100.011), 1)
+    assert sent.rows["state"].tolist() == [PROMPT, CHANGED]
+    assert not len(unanswered(sent.rows)[0])

@@ -1,72 +1,88 @@
-import math
-from dataclasses import replace
+"""From the promise to rates, to the baseline's probes, and to what they cost."""
 
+import math
+from collections import Counter
+from dataclasses import replace
+from random import Random
+
+import numpy as np
 import pytest
 
 from hopsight.config import Probing, Promise
+from hopsight.plan import Avoided, Plan
+from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
 from hopsight.prober.costs import costs_of
-from hopsight.prober.pacer import NOTICE_S, Pacer
-from hopsight.rates import PURSUIT_S, needed_rate, plan_rates
+from hopsight.rates import FOLLOW_UP_S, needed_rate
+from hopsight.site import Site
+from hopsight.topology.graph import ACROSS, DOWN, UP
+from hopsight.topology.routes import way_at
+
+
+def with_probing(site, **probing) -> Site:
+    return Site.of(site.fabric, site.promise, Probing(**probing), b"")
+
+
+def baseline(site, seconds: float, probers: int = 1, pace: float = 1.0) -> np.ndarray:
+    plans = []
+    for position in range(probers):
+        planner = BaselinePlanner(site, Random(position))
+        plans += [
+            Plan(0, planner.segments(position, probers, Avoided(), pace)) for _ in range(round(seconds / BASELINE_S))
+        ]
+    assert all(plan.fits(site.fabric, site.graph) for plan in plans)
+    return np.concatenate([plan.probes(site.routing, np.arange(plan.count)) for plan in plans])
 
 
 def test_the_needed_rate_misses_no_more_often_than_promised():
     promise = Promise(loss=0.002, seconds=7, miss_chance=1e-3)
-    assert math.exp(-needed_rate(promise) * promise.loss * (promise.seconds - PURSUIT_S)) <= promise.miss_chance
+    assert math.exp(-needed_rate(promise) * promise.loss * (promise.seconds - FOLLOW_UP_S)) <= promise.miss_chance
 
 
-def test_a_probe_to_a_host_costs_twelve_copies(site):
+@pytest.mark.parametrize("probers", [1, 4])
+def test_the_census_reaches_every_nic_at_its_rate(site, probers):
+    probes = baseline(site, 8, probers)
+    counts = np.bincount(probes["nic"][(probes["marked"] > 0) & (probes["nic"] >= 0)])
+    assert len(counts) == len(site.fabric.nic_address) and np.abs(counts - 8 * site.probing.census).max() <= 2
+
+
+def test_large_probes_cross_every_switch_each_way_at_the_needed_rate(site):
+    probes, fabric, crossed = baseline(site, 1, probers=2), site.fabric, Counter()
+    for probe in probes[(probes["hops"] > 0) & (probes["payload"] > 1000)]:
+        route, hops = probe["route"], int(probe["hops"])
+        for hop in range(hops):
+            way = way_at(site.graph, route, hops, hop)
+            crossed.update(
+                [(route[hop], DOWN), (route[hop], UP)] if route[hop] >= fabric.first_tor else [(route[hop], way)]
+            )
+    for switch in range(len(fabric)):
+        for way in (DOWN, UP, ACROSS)[: 2 + (switch < fabric.first_tor)]:
+            assert crossed[switch, way] > 0.93 * site.rates.needed, (fabric.names[switch], way)
+
+
+@pytest.mark.parametrize("nic_cap", [50, 2000])
+def test_the_baseline_leaves_room_under_a_nics_cap(site, nic_cap):
+    nics = baseline(with_probing(site, nic_cap=nic_cap), 1, probers=3)["nic"]
+    assert np.bincount(nics[nics >= 0]).max() < 0.7 * nic_cap
+
+
+def test_a_slow_pace_sheds_small_probes_first_and_never_marked_ones(site):
+    def counts(pace: float) -> np.ndarray:
+        probes = baseline(site, 1, pace=pace)
+        return np.bincount(np.where(probes["marked"], 2, probes["payload"] > 1000))
+
+    assert (counts(0.25) / counts(1.0)).tolist() == pytest.approx([0.25, 0.5, 1], rel=0.02)
+
+
+def test_a_probe_to_a_host_costs_two_copies_for_each_hop(site):
+    site = with_probing(site, census=300, nic_cap=10**4)
     costs = costs_of(replace(site, rates=replace(site.rates, mirror_tests=0)))
-    assert costs.copies == pytest.approx(12 * costs.census, rel=0.02)
+    assert costs.copies == pytest.approx(2 * 2 * site.fabric.levels * costs.mirrored_to_hosts, rel=0.02)
     assert costs.tor_floor == pytest.approx(site.promise.loss / site.probing.headroom)
 
 
 @pytest.mark.parametrize("budget", [1, 3, 4, 50, 2000])
-def test_a_budget_holds_with_all_of_the_focus_spent(site, budget):
-    rates = plan_rates(site.promise, Probing(budget=budget), site.fabric, site.tours)
-    costs = costs_of(replace(site, rates=rates))
-    assert costs.census + costs.scouts + costs.tours + costs.focus_allowance <= budget * costs.nics + 2
-    assert rates.focus > 0 and (costs.tor_floor > site.promise.loss) == (budget < 2000)
-
-
-def paces_under(pacer: Pacer, round_trips_s: list[float]) -> list[float]:
-    paces = []
-    for round_trip_s in round_trips_s:
-        pacer.review(round_trip_s, behind_s=0.0, reply_rate=1e6)
-        paces.append(pacer.pace)
-    return paces
-
-
-@pytest.mark.parametrize(("lag_s", "lowest"), [(0.3, 0.546363), pytest.param(0.5, 0.49, id="30% a step at most")])
-def test_a_lagging_wire_sheds_scouts_until_it_recovers(lag_s, lowest):
-    pacer = Pacer(headroom=4)
-    assert pacer.pace > 1 / 4, "the promise holds from the start"
-    assert paces_under(pacer, [0] * 5)[-1] == 1.0
-    paces = paces_under(pacer, [0, lag_s, 0, lag_s, lag_s, lag_s, *[0] * 7])
-    assert paces[:4] == [1.0] * 4 and min(paces) == pytest.approx(lowest) and paces[-1] == 1.0
-
-
-def test_only_a_choked_wire_takes_the_pace_below_what_the_promise_needs():
-    pacer = Pacer(headroom=4)
-    assert min(paces_under(pacer, [0.2] * 20)) > 1 / 4 > paces_under(pacer, [0.5] * 4)[-1]
-
-
-def test_a_prober_that_takes_over_racks_keeps_its_rate_at_first():
-    pacer = Pacer(headroom=4)
-    pacer.share_out(probers=4)
-    paces_under(pacer, [0] * 5)
-    pacer.share_out(probers=2)
-    assert pacer.pace == 0.5 and paces_under(pacer, [0] * 4)[-1] == 1.0
-
-
-def test_late_tours_make_the_prober_wait_longer_before_suspecting():
-    pacer = Pacer(headroom=2)
-    pacer.observe(hiccups=5, slowest_trip_s=0.1, horizon=10.0, now=10.0)
-    assert pacer.notice_s > NOTICE_S and pacer.hiccup_at == 10.0
-
-
-def test_a_wire_that_is_back_is_taken_to_carry_at_least_what_it_does():
-    pacer = Pacer(headroom=4)
-    for _ in range(12):
-        pacer.review(0.0, behind_s=1.0, reply_rate=0.0)
-    paces_under(pacer, [0.001])
-    assert pacer.wire_rate >= 1e6
+def test_a_budget_holds_with_all_of_the_follow_up_spent(site, budget):
+    site = with_probing(site, budget=budget)
+    costs = costs_of(site)
+    assert len(baseline(site, 4)) / 4 + site.rates.follow_up <= budget * costs.nics
+    assert site.rates.follow_up > 0 and (costs.tor_floor > site.promise.loss) == (budget < 2000)

@@ -1,34 +1,95 @@
+"""Loopback routes, checked against the fabric's own lists of neighbours."""
+
+from collections import Counter
 from itertools import pairwise, product
 
-from hopsight.topology.routes import SOLO_VARIANTS, Tours, waypoints_of
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from hopsight.plan import SWITCHES, Avoided, Plan, segment
+from hopsight.topology.graph import ports_of
+from hopsight.topology.routes import most_visits
+
+NOTHING = Avoided()
 
 
-def test_every_tour_follows_links_from_a_border_to_a_border(site):
+def routes(site, switch: int, count: int, avoided: Avoided = NOTHING, **shape: int) -> list[list[int]]:
+    plan = Plan(0, Plan.of(0, [segment(SWITCHES, switch, count, **shape)]).segments, avoided=avoided)
+    assert plan.fits(site.fabric, site.graph)
+    return [probe["route"][: probe["hops"]].tolist() for probe in plan.probes(site.routing, np.arange(count))]
+
+
+def shapes(fabric):
+    """Each switch, with each number of visits that it may be given."""
+    for switch, level in enumerate(fabric.level.tolist()):
+        for visits in range(switch >= fabric.first_tor, 1 + (most_visits(level) if level else 1)):
+            yield switch, visits
+
+
+def links_of(route: list[int]) -> set[frozenset]:
+    return set(map(frozenset, pairwise(route)))
+
+
+def test_every_route_follows_links_from_a_border_to_a_border_through_its_switch(site):
     fabric = site.fabric
-    for tour in map(waypoints_of, site.tours.table):
-        assert fabric.level[tour[0]] == fabric.level[tour[-1]] == 0
-        assert all(b in fabric.above[a] or b in fabric.below[a] for a, b in pairwise(tour))
+    for switch, visits in shapes(fabric):
+        for route in routes(site, switch, 50, visits=visits):
+            assert fabric.level[route[0]] == fabric.level[route[-1]] == 0
+            assert all(b in fabric.above[a] or b in fabric.below[a] for a, b in pairwise(route))
+            assert route[fabric.level[switch]] == switch
+            assert fabric.level[route].tolist().count(fabric.level[switch]) == (visits or 3)
 
 
-def test_solo_tours_visit_their_switch(site):
-    for row in range(len(site.fabric) * SOLO_VARIANTS):
-        assert row // SOLO_VARIANTS in waypoints_of(site.tours.table[row])
+def test_a_route_by_a_given_port_uses_it_both_ways(site):
+    graph, leaf = site.graph, site.fabric.first_tor - 1
+    for port in ports_of(graph, leaf):
+        for route in routes(site, leaf, 20, via=port):
+            assert {(leaf, graph.peer[port]), (graph.peer[port], leaf)} <= set(pairwise(route))
 
 
-def test_sweeps_cross_every_upper_switch_and_every_pair_of_chips(site):
-    fabric, crossed = site.fabric, set()
-    for tour in map(waypoints_of, site.tours.table[site.tours.sweeps[0].start :]):
-        for entry, switch, leaving in zip(tour, tour[1:], tour[2:], strict=False):
-            if entry in fabric.below[switch] and leaving in fabric.below[switch]:
-                chips = fabric.chips.get(switch, {})
-                crossed.add((switch, chips.get(entry, 0), chips.get(leaving, 0)))
-    wanted = {
-        (switch, *pair)
-        for switch in range(fabric.first_tor)
-        for pair in product(range(2 if switch in fabric.chips else 1), repeat=2)
-    }
-    assert crossed == wanted
+@settings(deadline=None, max_examples=60)
+@given(data=st.data())
+def test_routes_go_round_what_is_avoided(site, data):
+    fabric, graph = site.fabric, site.graph
+    between_switches = np.flatnonzero((graph.owner < len(fabric)) & (graph.peer < len(fabric))).tolist()
+    ports = data.draw(st.lists(st.sampled_from(between_switches), max_size=4))
+    switches = data.draw(st.lists(st.integers(0, len(fabric) - 1), max_size=2))
+    avoided, shut = Avoided(tuple(ports), tuple(switches)), {frozenset((graph.owner[p], graph.peer[p])) for p in ports}
+
+    def open_to(switch: int, neighbours) -> list[int]:
+        return [other for other in neighbours[switch] if {switch, other} not in shut and is_usable(other)]
+
+    def is_usable(switch: int) -> bool:
+        return switch not in switches and (fabric.level[switch] == 0 or bool(open_to(switch, fabric.above)))
+
+    assert site.routing.left(avoided)[1][: len(fabric)].tolist() == [is_usable(each) for each in range(len(fabric))]
+    for switch, visits in shapes(fabric):
+        if is_usable(switch) and (visits or open_to(switch, fabric.below)):
+            for route in routes(site, switch, 8, avoided, visits=visits):
+                assert not links_of(route) & shut and all(map(is_usable, route))
 
 
-def test_every_machine_builds_the_same_tours(site):
-    assert (Tours(site.fabric).table == site.tours.table).all()
+def test_an_avoided_switch_leaves_its_turn_to_the_next(site):
+    tor = site.fabric.first_tor
+    found = routes(site, tor, 6, Avoided((), (tor + 1,)), span=6, visits=1)
+    assert [route[3] - tor for route in found] == [0, 2, 2, 3, 4, 5]
+
+
+@pytest.mark.parametrize("level", [1, 2, 3])
+def test_zigzags_load_every_link_above_their_level_alike(site, level):
+    fabric = site.fabric
+    switches = np.flatnonzero(fabric.level == level).tolist()
+    found = routes(site, switches[0], 6000, span=len(switches), visits=most_visits(level))
+    crossed = Counter(link for route in found for link in pairwise(route))
+    counts = [crossed[link] for low in switches for up in fabric.above[low] for link in ((low, up), (up, low))]
+    assert min(counts) > 0.9 * max(counts)
+
+
+def test_crossings_join_every_pair_of_lower_ports(site):
+    fabric = site.fabric
+    for switch in range(fabric.first_tor):
+        level = fabric.level[switch]
+        pairs = {(route[level + 1], route[level + 3]) for route in routes(site, switch, 300)}
+        assert pairs == set(product(fabric.below[switch], repeat=2))

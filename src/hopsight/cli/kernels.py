@@ -5,11 +5,18 @@ import subprocess
 import sys
 from pathlib import Path
 
-KERNEL_SETS = ("hopsight.rehearsal", "hopsight.lab.network.model")  # each has a `compile_kernels`
+KERNEL_SETS = (
+    ("hopsight.rehearsal", "rehearse_deciding"),
+    ("hopsight.lab.network.model", "compile_kernels"),
+    ("hopsight.rehearsal", "rehearse_analyzer"),
+    ("hopsight.rehearsal", "rehearse_prober"),
+    ("hopsight.rehearsal", "rehearse_counting"),
+    ("hopsight.rehearsal", "rehearse_lookups"),
+)
 
 
 def compile_all() -> None:
-    commands = [[sys.executable, "-c", f"import {module}; {module}.compile_kernels()"] for module in KERNEL_SETS]
+    commands = [[sys.executable, "-c", f"import {module}; {module}.{name}()"] for module, name in KERNEL_SETS]
     compilers = [subprocess.Popen(command, start_new_session=True) for command in commands]
     try:
         # Where Python may not write its own cache, every node would compile the sources again at every start.

@@ -16,16 +16,16 @@ REPORT = """\
 {switches:,} switches and {nics:,} NICs. The promise needs {needed_through_a_switch:,} probes a second\
  through each switch.
 
-  probes a second   {census:>12,} census, marked
-                    {scouts:>12,} scouts
-                    {tours:>12,} tours
-                    {focus_allowance:>12,} more at most, to follow up missing replies
+  probes a second   {mirrored_to_hosts:>12,} to hosts, mirrored
+                    {unmirrored_to_hosts:>12,} to hosts, not mirrored
+                    {loopbacks:>12,} loopbacks, pinned switch by switch
+                    {follow_up_allowance:>12,} more at most, to follow up missing replies
   copies a second   {copies:>12,}
   Gbit/s            {probe_gbit:>12} of probes
                     {copy_gbit:>12} of copies
   processes         {probers:>12} probers and {analyzers} analyzers, one of each to spare, at the speed of UDP trains
 
-The worst watched ToR is covered down to {tor_floor:.3%} loss."""
+The least probed ToR is covered down to {tor_floor:.3%} loss."""
 
 
 @app.command(rich_help_panel="Before going live")

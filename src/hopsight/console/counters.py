@@ -19,14 +19,8 @@ COUNTERS = {
         "replies": "Replies matched to a probe.",
         "replies_discarded": "Packets at the reply port that matched no probe in flight.",
         "replies_overflowed": "Drops at the reply socket because it was full.",
-        "suspects": "Missing replies that looked like the network's doing.",
-        "leads_shed": "Suspects not followed up, for want of probe budget.",
-        "leads_explained": "Suspects put down to a fault that is already known.",
-        "leads_marked": "Suspects that lost a second probe, and were sent again marked.",
-        "marked_for_leads": "Marked probes spent on suspects.",
-        "marked_for_cross_checks": "Marked probes spent on telling suspect switches apart.",
-        "marked_for_rechecks": "Marked probes spent on seeing whether an open alert's fault has ended.",
-        "marked_for_starved_racks": "Marked probes spent on racks whose hosts answer too few scouts.",
+        "probes_lost": "Unmarked probes with no reply, between two prompt replies from the same NIC.",
+        "boosts": "Times that a lost probe's rack or route was given extra probes.",
         **_EVERY_NODE,
     },
     "analyzer": {
@@ -38,14 +32,14 @@ COUNTERS = {
         "copies_off_route": "Copies of a pinned probe that went round a link of its route.",
         "copies_joined": "Copies matched to a marked probe.",
         "copies_unmatched": "Copies that matched no marked probe being traced.",
-        "batches_not_traced": "Batches whose copies could not be traced, for want of room or of the same topology.",
+        "batches_not_traced": "Rounds whose copies could not be traced, for want of room or of the same topology.",
         "seals_written": "Batches whose outcomes this analyzer made durable.",
         "seals_forestalled": "Seals that another analyzer wrote first.",
         "batches_orphaned": "Batches sealed as insufficient evidence because nobody reported on them.",
         **_EVERY_NODE,
     },
     "localizer": {
-        "trails": "Marked bursts weighed as evidence.",
+        "losses": "Reports of lost probes, with their paths, that it weighed as evidence.",
         "inference_errors": "Errors after which it dropped its evidence and started afresh.",
         "alerts_written": "Alert events that it made durable.",
         "alerts_forestalled": "Alert events that the ledger refused: another came first, or maintenance had begun.",
@@ -60,6 +54,6 @@ COUNTERS = {
 
 # These go down as well as up.
 GAUGES = {
-    "pace_percent": "The share of its planned scouts that a prober sends; less while its wire is congested.",
+    "pace_percent": "The share of its planned unmarked probes that a prober sends; less while its wire is congested.",
     "capture_behind_seconds": "The least that copies waited at the capture in the last half second; 0 if it caught up.",
 }

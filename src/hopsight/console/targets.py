@@ -7,10 +7,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hopsight.jit import hot
-from hopsight.plan import PROBE, Plan, expand
+from hopsight.plan import PROBE, Plan, routing_of
 from hopsight.topology.load import load_fabric
-from hopsight.topology.routes import Tours
 
 SQL_TYPE = "STRUCT(prober VARCHAR, host VARCHAR, tor VARCHAR, marked BOOLEAN)"
 
@@ -18,20 +16,19 @@ SQL_TYPE = "STRUCT(prober VARCHAR, host VARCHAR, tor VARCHAR, marked BOOLEAN)"
 class Targets:
     def __init__(self, topology: Path) -> None:
         self._fabric = fabric = load_fabric(topology)
-        self._tours = Tours(fabric).table
+        self._routing = routing_of(fabric)
         self._probers, self._hosts = pa.array(fabric.prober_names), pa.array(fabric.nic_host)
         self._tors = pa.array(fabric.names).take(fabric.nic_switch)
         self._plan = functools.lru_cache(maxsize=64)(self._decode)
 
     def of(self, plans: pa.ChunkedArray, indexes: pa.ChunkedArray) -> pa.Array:
-        """A tour has no host. Nothing is known of a probe whose plan does not fit the topology."""
+        """A loopback probe has no host. Nothing is known of a probe whose plan does not fit the topology."""
         runs, wanted = pc.run_end_encode(plans.combine_chunks()), indexes.to_numpy()
         probes, probers = np.zeros(len(wanted), PROBE), np.full(len(wanted), -1)
         ends = runs.run_ends.to_pylist()
         for encoded, rows in zip(runs.values.to_pylist(), map(slice, [0, *ends], ends), strict=True):
             if plan := self._plan(encoded):
-                probers[rows], routes = plan.prober, plan.route_table(self._tours)
-                _expand_each(plan.segments, plan.seed, wanted[rows], self._fabric.rack_start, routes, probes[rows])
+                probers[rows], probes[rows] = plan.prober, plan.probes(self._routing, wanted[rows])
         unknown = probers < 0
         nics = pa.array(probes["nic"], mask=unknown | (probes["nic"] < 0))
         columns = {
@@ -44,10 +41,4 @@ class Targets:
 
     def _decode(self, encoded: bytes) -> Plan | None:
         plan = Plan.decode(encoded)
-        return plan if plan.fits(self._fabric, self._tours) else None
-
-
-@hot
-def _expand_each(segments, seed, indexes, rack_start, routes, out):
-    for at in range(len(indexes)):
-        expand(segments, seed, indexes[at], indexes[at] + 1, rack_start, routes, out[at:])
+        return plan if plan.fits(self._fabric, self._routing.graph) else None

@@ -78,8 +78,8 @@ class Notices:
         for tor, nics in sorted(by_tor.items(), key=lambda item: -len(item[1])):
             delivered, undelivered = inference.mirrors.tallies[LATELY, tor, [DELIVERED, UNDELIVERED]].tolist()
             if (
-                inference.faults.is_known[tor]
-                and inference.faults[tor].rate > 0.5
+                (inference.faults.is_known[tor]
+                and inference.faults[tor].rate > 0.5)
                 or delivered + undelivered < len(nics)
             ):
                 continue

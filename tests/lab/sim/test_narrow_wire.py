@@ -2,7 +2,6 @@
 
 from functools import partial
 
-import numpy as np
 import pytest
 
 from hopsight.lab.scenario import Scenario
@@ -10,8 +9,8 @@ from hopsight.lab.sim import simulation
 from hopsight.lab.sim.findings import findings_of
 from hopsight.lab.sim.nodes import SimulatedNode
 from hopsight.lab.sim.ports import Ports, SimulatedWire
-from hopsight.messages import ANALYZER
-from hopsight.prober.leads import Lead
+from hopsight.localizer.inference import Inference
+from hopsight.messages import ANALYZER, DEAD_FLOW, UNMARKED, Evidence
 from hopsight.wire.trains import Packets
 
 FABRIC = {"pods": 2, "tors_per_pod": 24, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
@@ -56,17 +55,17 @@ def test_the_queue_stays_short_and_faults_are_still_found(waits_s: list[float]) 
 
 @pytest.mark.usefixtures("waits_s")
 def test_a_round_whose_owner_goes_is_not_taken_for_a_dead_flow(monkeypatch: pytest.MonkeyPatch) -> None:
-    replies, live, take_in = [], SimulatedNode.live, Lead.take_in
+    flags, live, add = [], SimulatedNode.live, Inference.add
 
     def now_and_then(node: SimulatedNode, role: str) -> list[str]:
         names = live(node, role)
         return [names[int(node._agenda.now * 2) % 2]] if role == ANALYZER and node.name == "prober-0" else names
 
-    def noted(lead: Lead, answered: np.ndarray, on_hot_path: bool) -> tuple[int, int]:
-        replies.append(answered.mean())
-        return take_in(lead, answered, on_hot_path)
+    def noted(inference: Inference, evidence: Evidence, now: float) -> None:
+        flags.extend(evidence.losses["flags"].tolist())
+        add(inference, evidence, now)
 
     monkeypatch.setattr(SimulatedNode, "live", now_and_then)
-    monkeypatch.setattr(Lead, "take_in", noted)
+    monkeypatch.setattr(Inference, "add", noted)
     simulation.Simulation(scenario(analyzers=2)).run()
-    assert len(replies) > 10 and min(replies) > 0
+    assert sum(bool(each & UNMARKED) for each in flags) > 10 and not any(each & DEAD_FLOW for each in flags)

@@ -4,16 +4,15 @@ import struct
 from collections.abc import Iterator, Mapping
 
 from hopsight.analyzer.paths import describe_probe
-from hopsight.config import Probing
 from hopsight.console.web import pcapng
 from hopsight.console.wording import describe_fault
 from hopsight.plan import Plan
 from hopsight.prober.writer import Writer
 from hopsight.records import AlertEvent, Evidence, Seal, batch_of
+from hopsight.site import Site
 from hopsight.topology.fabric import Fabric
 from hopsight.wire.erspan import IPV4
 from hopsight.wire.probe import ACK, DONT_FRAGMENT, IP_BYTES, IP_IN_IP, RST, TCP, TCP_BYTES, TTL
-from hopsight.wire.tokens import Tokens
 
 REBUILT = (
     "REBUILT, NOT CAPTURED. hopsight keeps which mirrors saw each probe, but not the copies' bytes. Each probe here is "
@@ -23,17 +22,15 @@ REBUILT = (
 )
 
 
-def capture_of(
-    firing: AlertEvent, seals: Mapping[int, Seal | None], fabric: Fabric, probing: Probing, tokens: Tokens
-) -> bytes | None:
+def capture_of(firing: AlertEvent, seals: Mapping[int, Seal | None], site: Site) -> bytes | None:
     """`seals` is by batch. None if no probe can be rebuilt."""
-    frames, rebuilt = list[pcapng.Frame](), 0
+    fabric, frames, rebuilt = site.fabric, list[pcapng.Frame](), 0
     for probe in firing.evidence:
         probe_id = int(probe.probe_id)
         seal = seals[batch_of(probe_id)]
         plan = seal and Plan.decode(seal.intent.plan)
-        if seal and plan and plan.routes is not None and plan.fits(fabric, plan.routes) and _is_in(plan, probe_id):
-            packet = Writer(fabric, plan.routes, probing, tokens, plan.prober).packet_as_sent(plan, probe_id)
+        if seal and plan and plan.fits(fabric, site.graph) and _is_in(plan, probe_id):
+            packet = Writer(site, plan.prober).packet_as_sent(plan, probe_id)
             frames += _frames(probe, packet, describe_probe(fabric, seal, probe_id)["hops"], fabric)
             rebuilt += 1
     summary = f"{describe_fault(firing)}. This file has {rebuilt} of the alert's {len(firing.evidence)} probes."

@@ -18,7 +18,6 @@ from hopsight.inputs import BadInput
 from hopsight.lab_socket import LabError, ask_lab
 from hopsight.ledger.alert_state import Alert
 from hopsight.records import batch_of
-from hopsight.wire.tokens import Tokens
 
 STATIC = Path(__file__).with_name("static")
 PCAPNG = "application/x-pcapng"
@@ -115,10 +114,11 @@ async def alert_view(node: Node, views: Moment, alert: NamedAlert) -> AlertView:
 def alert_capture(node: Node, alert: NamedAlert) -> Response:
     """The alert's probes at each mirror that saw them: rebuilt from the sealed plans, not captured."""
     from hopsight.console.web.evidence import capture_of  # loads the prober, which no other route needs
+    from hopsight.site import Site
 
     claim, config = alert.evidenced, node.config
     seals = {batch: node.history.find_seal(batch) for batch in {batch_of(int(p.probe_id)) for p in claim.evidence}}
-    if capture := capture_of(claim, seals, node.fabric, config.probing, Tokens(config.secret())):
+    if capture := capture_of(claim, seals, Site.of(node.fabric, config.promise, config.probing, config.secret())):
         return Response(capture, media_type=PCAPNG)
     raise HTTPException(404, "its probes have no outcome yet, which takes a few seconds, or are past their retention")
 

@@ -1,0 +1,101 @@
+"""The follow-up planner, asked for round after round."""
+
+from collections import Counter
+from dataclasses import replace
+from random import Random
+
+import numpy as np
+import pytest
+
+from hopsight.plan import BOOST, FOLLOW_UP, NICS, RACKS, REPEAT, SWITCHES, Plan, segment
+from hopsight.prober.baseline import BaselinePlanner
+from hopsight.prober.followup import FOLLOW_UP_S, FollowUpPlanner
+from hopsight.prober.tuning import BOOST_DROPS
+from hopsight.site import Site
+
+
+def planner_for(site) -> FollowUpPlanner:
+    return FollowUpPlanner(site, BaselinePlanner(site, Random(0)).nic_rate, 0, Counter())
+
+
+def lost_to(*nics: int) -> np.ndarray:
+    flows = Plan.of(0, [segment(NICS, nic, 1, marked=False, key=77) for nic in nics]).segments
+    flows["stride"] = 0
+    return flows
+
+
+def rounds(site, planner: FollowUpPlanner, seconds: float, lost=(), every_s: float = FOLLOW_UP_S) -> list[Plan]:
+    plans = []
+    for now in np.arange(10, 10 + seconds - 1e-9, every_s):
+        planner.note_lost(lost_to(*lost))
+        plans.append(Plan(0, planner.segments(now, 1.0)))
+        assert plans[-1].fits(site.fabric, site.graph)
+    return plans
+
+
+def sent_for(purpose: int, plans: list[Plan]) -> int:
+    return sum(int(plan.counts[plan.segments["purpose"] == purpose].sum()) for plan in plans)
+
+
+def test_a_lost_probe_is_repeated_marked_and_its_rack_is_boosted_once(site):
+    planner = planner_for(site)
+    planner.note_lost(lost_to(3))
+    plans = rounds(site, planner, 2)
+    repeat, boost = plans[0].segments[["purpose", "kind", "first", "marked"]].tolist()
+    assert repeat == (REPEAT, NICS, 3, True) and plans[0].segments["key"][0] == 77
+    assert boost == (BOOST, RACKS, site.fabric.nic_switch[3] - site.fabric.first_tor, False)
+    assert sent_for(REPEAT, plans) == 2 and planner.is_idle
+    assert 0.5 < sent_for(BOOST, plans) * site.promise.loss / BOOST_DROPS < 1.05
+
+
+def test_a_rack_that_keeps_losing_gets_about_the_promises_rate_in_boosts(site):
+    assert sent_for(BOOST, rounds(site, planner_for(site), 60, lost=[3])) / 60 < 1.2 * site.rates.needed
+
+
+@pytest.mark.parametrize("every_s", [FOLLOW_UP_S, FOLLOW_UP_S / 4], ids=["on time", "catching up"])
+@pytest.mark.parametrize("nic_cap", [200, 2000])
+def test_no_nic_gets_more_than_its_cap_whatever_is_ordered(site, nic_cap, every_s):
+    site = Site.of(site.fabric, site.promise, site.probing.model_copy(update={"nic_cap": nic_cap}), b"")
+    planner, baseline = planner_for(site), BaselinePlanner(site, Random(0))
+    streams = [*(segment(RACKS, rack, 9000, run=4) for rack in range(6)), *[segment(NICS, 3, 9000, run=4)] * 2]
+    planner.take_orders(Plan.of(0, streams).segments, range(6), 0)
+    plans = rounds(site, planner, 4, lost=[0, 3, 3], every_s=every_s)
+    nics = np.concatenate([plan.probes(site.routing, np.arange(plan.count))["nic"] for plan in plans])
+    rates = np.bincount(nics) / 4 + baseline.nic_rate[site.fabric.nic_switch - site.fabric.first_tor]
+    assert 0.8 * nic_cap < rates.max() <= nic_cap * (1 if every_s == FOLLOW_UP_S else 1.1)
+
+
+def test_the_budget_holds_and_orders_come_before_boosts(site):
+    site = replace(site, rates=replace(site.rates, follow_up=2000))
+    planner = planner_for(site)
+    planner.share_out(probers=2)
+    planner.take_orders(Plan.of(0, [segment(SWITCHES, 2, 10**5)]).segments, range(6), 0)
+    plans = rounds(site, planner, 20, lost=[3])
+    assert sum(plan.count for plan in plans) == pytest.approx(1000 * (20 + 1), rel=0.02), "with a second's savings"
+    assert sent_for(BOOST, plans) < 0.01 * sent_for(FOLLOW_UP, plans)
+
+
+def test_each_order_has_one_prober_but_all_share_those_for_a_border(site):
+    last_nic = len(site.fabric.nic_address) - 1
+    streams = [
+        segment(RACKS, 1, 100),
+        segment(NICS, last_nic, 100),
+        segment(SWITCHES, 5, 100),
+        segment(SWITCHES, 0, 100),
+    ]
+    taken = []
+    for position, racks in enumerate([range(3), range(3, 6)]):
+        planner = planner_for(site)
+        planner.share_out(probers=2)
+        planner.take_orders(Plan.of(0, streams).segments, racks, position)
+        taken.append(planner.streams[["first", "runs"]].tolist())
+    assert taken == [[(1, 100), (0, 50)], [(last_nic, 100), (5, 100), (0, 50)]]
+
+
+def test_a_flood_of_losses_in_one_rack_does_not_take_anothers_repeat(site):
+    planner, last_nic = planner_for(site), len(site.fabric.nic_address) - 1
+    planner.note_lost(lost_to(*[0] * 5000, last_nic))
+    (plan,) = rounds(site, planner, FOLLOW_UP_S)
+    assert (REPEAT, last_nic) in plan.segments[["purpose", "first"]].tolist()
+    followed = planner.take_followed()
+    assert followed[0] < 0.3 and followed[5] == 1

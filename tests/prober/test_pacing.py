@@ -1,0 +1,96 @@
+"""When the sender sends, waits and gives up, and when the pacer sheds probes."""
+
+from collections import Counter
+
+import pytest
+
+from hopsight.plan import SWITCHES, Plan, segment
+from hopsight.prober.flight import Flights
+from hopsight.prober.pacer import Pacer
+from hopsight.prober.rows import SLICE_S
+from hopsight.prober.sender import WINDOW_SLICES, Sender
+from hopsight.prober.tuning import DEAF_S, SLICE_STEPS
+from hopsight.prober.writer import Writer
+from hopsight.wire.trains import Packets, pack, unpack
+
+SLICES, EACH = 100, 10
+
+
+class EchoWire:
+    """A wire to one border, which sends each loopback home unless it is cut, and a sender on it."""
+
+    def __init__(self, site) -> None:
+        self.clock, self.is_cut, self.counters, self._waiting = 100.0, False, Counter(), []
+        flights, rows = Flights(site, 0), Plan.of(0, [segment(SWITCHES, 0, EACH * SLICES, visits=1)]).segments
+        self.round = flights.claim(1 << 40, Plan(0, rows, SLICES * SLICE_STEPS))
+        self.sender = Sender(self, flights, Writer(site, 0), self.counters)
+        self.sender.due_at = self.clock
+
+    def now(self) -> float:
+        return self.clock
+
+    def send(self, packets: Packets) -> bool:
+        self._waiting += [] if self.is_cut else [packet[20:] for packet in unpack(packets)]
+        return True
+
+    def receive(self) -> Packets | None:
+        waiting, self._waiting = self._waiting, []
+        return pack(waiting, self.clock) if waiting else None
+
+    def overflows(self) -> int:
+        return 0
+
+    def run_for(self, seconds: float) -> int:
+        """Returns how many slices have been sent in all."""
+        until = self.clock + seconds
+        while self.clock < until:
+            self.clock = max(self.clock + 1e-6, self.sender.send_slice([self.round], self.sender.hear()))
+        return self.counters["probes_sent"] // EACH
+
+
+def test_slices_leave_on_time(site):
+    wire = EchoWire(site)
+    assert [wire.run_for(0.195), wire.run_for(2)] == [20, SLICES]
+    assert wire.sender.was_sound(wire.round) and wire.sender.was_smooth(wire.round)
+    assert wire.round.ended_at == pytest.approx(100 + SLICES * SLICE_S)
+
+
+def test_it_waits_for_a_slow_wire_but_not_for_one_that_is_cut(site):
+    wire = EchoWire(site)
+    before, wire.is_cut = wire.run_for(0.1), True
+    assert wire.run_for(0.9 * DEAF_S) == before + WINDOW_SLICES and not wire.sender.is_deaf()
+    assert wire.run_for(0.3 * DEAF_S) > before + WINDOW_SLICES and wire.sender.is_deaf()
+    wire.is_cut = False
+    wire.run_for(0.1)
+    assert not wire.sender.is_deaf() and not wire.sender.was_sound(wire.round)
+
+
+def test_after_a_long_pause_it_does_not_make_up_all_of_the_time(site):
+    wire = EchoWire(site)
+    before = wire.run_for(0.1)
+    wire.clock += 5
+    assert 0 < wire.run_for(0.001) - before < 0.5 / SLICE_S
+
+
+def test_nothing_is_sent_after_a_rounds_deadline(site):
+    wire = EchoWire(site)
+    wire.round.deadline = 100.305
+    assert wire.run_for(1) <= 30 and wire.counters["rounds_cut_short"] == 1
+    assert not wire.sender.was_sound(wire.round)
+
+
+def paces_under(pacer: Pacer, delays_s: list[float]) -> list[float]:
+    return [pacer.review(delay_s) or pacer.pace for delay_s in delays_s]
+
+
+def test_only_a_lasting_delay_sheds_probes_and_only_until_it_ends():
+    paces = paces_under(Pacer(), [*[0] * 6, 0.5, 0, 0.5, 0.5, 0.5, *[0] * 6])
+    assert paces[5:9] == [1.0] * 4 and min(paces) == pytest.approx(0.49) and paces[-1] == 1.0
+
+
+def test_a_prober_that_takes_over_racks_keeps_its_rate_at_first():
+    pacer = Pacer()
+    pacer.share_out(probers=4)
+    paces_under(pacer, [0] * 6)
+    pacer.share_out(probers=2)
+    assert pacer.pace == 0.5 and paces_under(pacer, [0] * 6)[-1] == 1.0
