@@ -45,7 +45,7 @@ def test_the_expansion_is_the_plain_one(site, rows):
     assert whole["nic"].tolist() == list(plain_nics(site, plan))
     assert whole["port"].min() >= LOWEST_PORT
     some = np.arange(plan.count)[::-3]
-    assert plan.probes(site.routing, some).tobytes() == whole[some].tobytes()
+    assert (plan.probes(site.routing, some) == whole[some]).all()
 
 
 @settings(deadline=None, max_examples=40)

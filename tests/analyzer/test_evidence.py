@@ -36,7 +36,7 @@ from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
 FIRST = 1 << 40
 BORDER, SPINE, OTHER_SPINE, LEAF, TOR = 0, 2, 3, 6, 10
 PATH = [BORDER, SPINE, LEAF, TOR, TOR, LEAF, SPINE, BORDER]
-INTO_LEAF, OUT_OF_LEAF, INTO_TOR, OUT_OF_TOR, HOME = 4, 5, 6, 7, 15  # mirror points
+INTO_SPINE, INTO_LEAF, OUT_OF_LEAF, INTO_TOR, OUT_OF_TOR, HOME = 2, 4, 5, 6, 7, 15  # mirror points
 
 
 class Traced:
@@ -80,19 +80,19 @@ def test_the_rest_of_its_run_tells_random_loss_from_a_policer_and_an_outage(site
     assert traced.evidence.losses["events"].sum() == pytest.approx(len(lost) if pattern == SCATTERED else 1)
 
 
-@pytest.mark.parametrize(("hop", "ticks", "pattern"), [(2, 2, CONGESTED), (2, 1, SCATTERED), (1, 9, SCATTERED)])
+@pytest.mark.parametrize(("hop", "ticks", "pattern"), [(1, 2, CONGESTED), (1, 1, SCATTERED), (0, 9, SCATTERED)])
 def test_a_queue_at_the_place_of_the_loss_shows_congestion(site, hop, ticks, pattern):
     traced = Traced(site)
-    traced.lose(1, INTO_LEAF)
+    traced.lose(1, INTO_SPINE)
     traced.traces["clocks"][2, 2 * hop : 2 * hop + 2] = 255, ticks - 1
-    assert traced.look() == [(1, pattern, INTO_LEAF, 16)]
+    assert traced.look() == [(1, pattern, INTO_SPINE, INTO_TOR)]
 
 
 def test_so_do_replies_that_were_all_overtaken(site):
     traced = Traced(site)
     traced.states[:] = QUEUED
-    traced.lose(1, INTO_LEAF)
-    assert traced.look() == [(1, CONGESTED, INTO_LEAF, 16)]
+    traced.lose(1, INTO_SPINE)
+    assert traced.look() == [(1, CONGESTED, INTO_SPINE, INTO_TOR)]
 
 
 @pytest.mark.parametrize(("last", "limit"), [(INTO_TOR, OUT_OF_TOR), (OUT_OF_LEAF, INTO_TOR)])
@@ -145,13 +145,11 @@ def test_probes_are_counted_at_the_ports_that_they_crossed(site):
     traced.lose(0, INTO_LEAF)
     traced.lose_copy(5, INTO_LEAF)
     traced.look()
-    crossed, up, down = (
-        dict(traced.evidence.crossings.tolist()),
-        *(port_towards(graph, LEAF, *way) for way in ((UPPER, SPINE), (LOWER, TOR))),
-    )
+    crossed = dict(traced.evidence.crossings.tolist())
+    up, down = port_towards(graph, LEAF, UPPER, SPINE), port_towards(graph, LEAF, LOWER, TOR)
     assert crossed[crossing_key(2 * up, LOWER, 0, 1, 1)] == 12, "large probes that came down"
     assert crossed[crossing_key(2 * down, UPPER, 0, 0, 1)] == 11, "small replies that came up"
-    assert (traced.tallies[LEAF, DUE], traced.tallies[LEAF, MISSED]) == (44, 1)
+    assert (traced.tallies[LEAF, DUE], traced.tallies[LEAF, MISSED]) == (22, 1), "it mirrors only on ingress"
 
 
 def test_many_losses_at_one_place_take_few_rows_but_all_count(site):

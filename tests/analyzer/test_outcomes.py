@@ -94,7 +94,7 @@ def test_a_change_that_keeps_the_checksum_is_found_at_its_boundary(site, copies)
     packets = [*cut_short(copies, 3), *map(swapped, own[3:6]), *own[6:]]
     traces, heard = traces_of(site, packets), Heard(BATCH, np.full(PROBES, PROMPT, np.uint8), 0.1, False)
     (loss,) = Summarizer(site).evidence(PLAN, traces, traces["seen"].copy(), heard).losses
-    assert loss[["probe_id", "last", "limit"]].item() == (BATCH + VICTIM, 2, 3) and loss["flags"] & CORRUPTED
+    assert loss[["probe_id", "last", "limit"]].item() == (BATCH + VICTIM, 3, 4) and loss["flags"] & CORRUPTED
 
 
 def test_copies_from_strangers_or_for_probes_never_sent_are_counted_and_dropped(site, copies):

@@ -76,12 +76,12 @@ def test_a_host_that_has_been_slow_is_given_as_long_again(site, write):
 
 
 @pytest.mark.parametrize(
-    "row", [segment(RACKS, 1, PROBES, marked=False, key=12345), LOOPBACKS], ids=["to a rack", "loopbacks"]
+    "row", [segment(RACKS, 1, 4 * PROBES, marked=False, key=12345), LOOPBACKS], ids=["to a rack", "loopbacks"]
 )
 def test_a_lost_probes_flow_takes_the_same_path_again(site, write, row):
     timeline = Timeline(site, write, row, dropping([41]))
     again = Plan.of(0, timeline.flows).probes(site.routing, np.arange(3))
-    assert again.tobytes() == timeline.sent.plan.probes(site.routing, np.array([41] * 3)).tobytes()
+    assert timeline.flows and (again == timeline.sent.plan.probes(site.routing, np.array([41] * 3))).all()
 
 
 def test_a_marked_probe_is_called_lost_but_needs_no_repeat(site, write):

@@ -1,5 +1,6 @@
 """When the sender sends, waits and gives up, and when the pacer sheds probes."""
 
+import math
 from collections import Counter
 
 import pytest
@@ -44,7 +45,8 @@ class EchoWire:
         """Returns how many slices have been sent in all."""
         until = self.clock + seconds
         while self.clock < until:
-            self.clock = max(self.clock + 1e-6, self.sender.send_slice([self.round], self.sender.hear()))
+            sending = [self.round] * (self.round.ended_at == math.inf)
+            self.clock = max(self.clock + 1e-6, self.sender.send_slice(sending, self.sender.hear()))
         return self.counters["probes_sent"] // EACH
 
 

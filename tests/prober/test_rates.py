@@ -14,7 +14,7 @@ from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
 from hopsight.prober.costs import costs_of
 from hopsight.rates import FOLLOW_UP_S, needed_rate
 from hopsight.site import Site
-from hopsight.topology.graph import ACROSS, DOWN, UP
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, UP
 from hopsight.topology.routes import way_at
 
 
@@ -49,14 +49,11 @@ def test_large_probes_cross_every_switch_each_way_at_the_needed_rate(site):
     probes, fabric, crossed = baseline(site, 1, probers=2), site.fabric, Counter()
     for probe in probes[(probes["hops"] > 0) & (probes["payload"] > 1000)]:
         route, hops = probe["route"], int(probe["hops"])
-        for hop in range(hops):
-            way = way_at(site.graph, route, hops, hop)
-            crossed.update(
-                [(route[hop], DOWN), (route[hop], UP)] if route[hop] >= fabric.first_tor else [(route[hop], way)]
-            )
+        crossed.update((route[hop], way_at(site.graph, route, hops, hop)) for hop in range(hops))
     for switch in range(len(fabric)):
-        for way in (DOWN, UP, ACROSS)[: 2 + (switch < fabric.first_tor)]:
-            assert crossed[switch, way] > 0.93 * site.rates.needed, (fabric.names[switch], way)
+        entering_above, leaving_upwards, east_west = (BOUNCE, DOWN), (BOUNCE, UP), (ACROSS,)
+        for ways in (entering_above, leaving_upwards, east_west)[: 2 + (switch < fabric.first_tor)]:
+            assert sum(crossed[switch, way] for way in ways) > 0.93 * site.rates.needed, (fabric.names[switch], ways)
 
 
 @pytest.mark.parametrize("nic_cap", [50, 2000])
@@ -73,10 +70,10 @@ def test_a_slow_pace_sheds_small_probes_first_and_never_marked_ones(site):
     assert (counts(0.25) / counts(1.0)).tolist() == pytest.approx([0.25, 0.5, 1], rel=0.02)
 
 
-def test_a_probe_to_a_host_costs_two_copies_for_each_hop(site):
+def test_a_probe_to_a_host_costs_twelve_copies(site):
     site = with_probing(site, census=300, nic_cap=10**4)
     costs = costs_of(replace(site, rates=replace(site.rates, mirror_tests=0)))
-    assert costs.copies == pytest.approx(2 * 2 * site.fabric.levels * costs.mirrored_to_hosts, rel=0.02)
+    assert costs.copies == pytest.approx(12 * costs.mirrored_to_hosts, rel=0.02)
     assert costs.tor_floor == pytest.approx(site.promise.loss / site.probing.headroom)
 
 
