@@ -48,7 +48,7 @@ def _zigzags(fabric: Fabric, needed: float, goal: float) -> list[float]:
 
 
 def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
-    """Under a cap the census comes first, then follow-up, without which little is alerted; the small probes go first."""
+    """Under a cap the census comes first, then follow-up, without which little is alerted. Small probes go first."""
     needed, nics, racks = needed_rate(promise), len(fabric.nic_address), len(fabric) - fabric.first_tor
     goal, classes = needed * probing.headroom, len(probing.classes)
     cap = min(probing.max_rate * len(fabric.prober_names), 0.999 * (probing.budget or math.inf) * nics)

@@ -73,9 +73,9 @@ def test_a_restarted_localizer_keeps_its_predecessors_doubts_for_a_while():
         assert [notice.switch for notice in view.notices] == noticed
 
 
-def test_an_alerts_clean_spell_outlives_a_restart_and_a_pause_but_does_not_grow_in_them():
+def test_an_alerts_clean_spell_outlives_a_restart_and_a_pause_but_does_not_grow_without_probes():
     agenda, ledger = restart_after(pause=(105, 125), clean_s={"tor-0-1": 20.0})
     ledger.append_alert(AlertEvent(switch="tor-0-1", seq=1, state="firing", kind="loss", at=0))
-    for now, watched_s in ((105, 5), (130, 10)):
+    for now in (105, 130):
         agenda.run_until(now)
-        assert 20 + watched_s / 2 < ledger.read_coverage()[0].view.clean_s["tor-0-1"] < 20 + watched_s
+        assert ledger.read_coverage()[0].view.clean_s["tor-0-1"] == 20
