@@ -1,17 +1,18 @@
 """The ledger's figures in journal/. Not part of the tests: `pytest -s tests/ledger/measure.py -k NAME`."""
 
 import itertools
+import multiprocessing
 import random
 import threading
 import time
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 
 import numpy as np
 
 from hopsight.ledger import archiver
-from hopsight.ledger.client import LedgerUnavailable
+from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.codec import encode_seal
 from hopsight.ledger.outcomes import Selection
 from hopsight.records import Intent, Outcome, Seal, batch_id
@@ -82,6 +83,31 @@ def test_cores(stores):
         print(f"{calls / 30:.0f} batches/s: {cores:.3f} cores; {call_us:.0f} us of the client's CPU a call")
         for writer in writers:
             writer.stop()
+
+
+def call_at_larkfields_rate(config, name: str, start_at: float, seconds: float) -> float:
+    """As one of 16 processes that make 58 writes and 40 reads a second in all. Returns the cores that it took."""
+    ledger, paced = Ledger(config), random.Random(name)
+    epoch, number = ledger.new_epoch(name), 0
+    time.sleep(start_at - time.time() + paced.random())
+    before = time.process_time()
+    for _ in range(round(seconds * 98 / 16)):
+        if paced.random() < 58 / 98:
+            ledger.commit_intent(Intent(batch_id(epoch, number := number + 1), 50, b"plan"))
+        else:
+            ledger.read_intent(batch_id(epoch, number))
+        time.sleep(16 / 98)
+    return (time.process_time() - before) / seconds
+
+
+def test_larkfields_calls(stores):
+    """A call costs more in a process that makes few, so this has as many processes as Larkfield."""
+    start_at, seconds = time.time() + 25, 40
+    with ProcessPoolExecutor(16, multiprocessing.get_context("spawn")) as pool:
+        clients = [pool.submit(call_at_larkfields_rate, stores.config, str(n), start_at, seconds) for n in range(16)]
+        time.sleep(start_at - time.time())
+        cores = store_cores(stores, seconds)
+        print(f"\nclients {sum(client.result() for client in clients):.3f} cores, stores and guards {cores:.3f}")
 
 
 def test_latency(stores):

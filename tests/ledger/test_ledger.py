@@ -3,12 +3,14 @@ import itertools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import numpy as np
 import pytest
 
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import POSITIONS_TRIED, LedgerUnavailable
+from hopsight.ledger.etcd import Member, rpc
 from hopsight.ledger.history import NotOpen
 from hopsight.ledger.keys import HINT_SLACK
 from hopsight.records import Coverage, Intent, Notice, OpenBatch, Outcome, batch_id
@@ -142,6 +144,16 @@ def test_messages_far_larger_than_a_flow_control_window_go_both_ways(stores):
         assert stores.history().find_seal(seal.intent.batch).paths == large.paths
     with pytest.raises(LedgerUnavailable, match="larger than max"):
         stores.ledger.register("analyzer-0", "x" * 10_000_000)
+
+
+def test_a_store_is_reached_by_name_and_never_through_a_proxy(stores, monkeypatch):
+    for variable in ("grpc_proxy", "https_proxy", "http_proxy"):
+        monkeypatch.setenv(variable, "http://127.0.0.1:9")
+    for variable in ("no_grpc_proxy", "no_proxy"):
+        monkeypatch.delenv(variable, raising=False)
+    address = stores.config.etcd_endpoints[0].replace("127.0.0.1", "localhost")
+    with closing(Member(address)) as member:
+        assert member.call("Maintenance/Status", rpc.StatusRequest(), 2).leader
 
 
 def test_without_a_quorum_nothing_is_answered(stores):

@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
+import grpc
 import httpx
 import psutil
 import pyarrow.fs
@@ -25,7 +26,7 @@ from hopsight.lab.objects import BUCKET
 from hopsight.lab.scenario import Scenario, SwitchFault
 from hopsight.ledger.etcd import Member, rpc
 from hopsight.ledger.store.reports import ask
-from hopsight.ledger.transport import CallFailed
+from hopsight.ledger.transport import CallFailed, Credentials, credentials
 from hopsight.mailbox import configured_mailboxes
 from hopsight.security import keys, tls, tokens
 from hopsight.security.curve import key_pair
@@ -55,9 +56,7 @@ def foreign(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Tls:
 @pytest.fixture(scope="module")
 def outsiders(foreign: Tls) -> list[ssl.SSLContext | None]:
     """No TLS, no certificate, and the wrong one."""
-    bare = tls.trusting(foreign.authority)
-    bare.set_alpn_protocols(["h2"])
-    return [None, bare, tls.calling(foreign)]
+    return [None, tls.trusting(foreign.authority), tls.calling(foreign)]
 
 
 def eventually(attempt):
@@ -124,14 +123,15 @@ def test_the_tokens_holder_is_recorded_and_a_revoked_token_stops_at_once(cluster
         client.status()
 
 
-def test_etcd_takes_only_certified_clients(cluster: Cluster, outsiders):
-    def read(address: str, context: ssl.SSLContext | None) -> object:
+def test_etcd_takes_only_certified_clients(cluster: Cluster, foreign: Tls):
+    def read(address: str, context: Credentials) -> object:
         with closing(Member(address, context)) as member:
             return member.call("KV/Range", rpc.RangeRequest(key=b"any"), 5)
 
+    ours = cluster.config.security.tls
     for address in cluster.config.etcd_endpoints:
-        assert read(address, tls.calling(cluster.config.security.tls))
-        for context in outsiders:
+        assert read(address, credentials(ours))
+        for context in (None, grpc.ssl_channel_credentials(ours.authority.read_bytes()), credentials(foreign)):
             with pytest.raises(CallFailed):
                 read(address, context)
 

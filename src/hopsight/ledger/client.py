@@ -31,8 +31,8 @@ from hopsight.ledger.etcd import (
     written_less_than,
 )
 from hopsight.ledger.room import Room, measure_room
+from hopsight.ledger.transport import credentials
 from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, OpenBatch, Publication, Seal, epoch_of
-from hopsight.security import tls
 
 __all__ = ["Ledger", "LedgerUnavailable", "Overtaken"]
 
@@ -51,7 +51,7 @@ class Ledger:
     """Blocking and thread-safe. Any method may raise LedgerUnavailable."""
 
     def __init__(self, config: Config) -> None:
-        self.etcd = Etcd(config.etcd_endpoints, tls.calling(config.security.tls))
+        self.etcd = Etcd(config.etcd_endpoints, credentials(config.security.tls))
         self._archive = config.archive
         self._was_full = False
         self._room_checked_at = -math.inf

@@ -2,14 +2,13 @@
 
 import contextlib
 import queue
-import ssl
 import time
 from collections.abc import Iterator, Sequence
 from typing import Any
 
 from aetcd.rpc import rpc_pb2
 
-from hopsight.ledger.transport import CallFailed, CallTimedOut, Connection
+from hopsight.ledger.transport import CallFailed, CallTimedOut, Connection, Credentials
 
 # The generated module builds its classes at import, so a type checker cannot see them.
 rpc: Any = rpc_pb2
@@ -33,7 +32,7 @@ class LedgerUnavailable(Exception):
 class Member:
     """One etcd node. Thread-safe: each call in progress has a connection to itself."""
 
-    def __init__(self, address: str, tls: ssl.SSLContext | None = None) -> None:
+    def __init__(self, address: str, tls: Credentials = None) -> None:
         self.address, self.tls = address, tls
         self._idle: queue.SimpleQueue[Connection] = queue.SimpleQueue()
 
@@ -44,7 +43,7 @@ class Member:
         except queue.Empty:
             connection = Connection(self.address, self.tls)
         try:
-            (reply,) = connection.replies(f"/etcdserverpb.{method}", request.SerializeToString(), timeout_s)
+            reply = connection.reply(f"/etcdserverpb.{method}", request.SerializeToString(), timeout_s)
         except CallFailed:
             connection.close()
             self.close()  # whatever broke this connection has likely broken the others
@@ -71,7 +70,7 @@ def _reply_type(request: Message) -> Any:
 class Etcd:
     """Thread-safe. A request may be sent more than once, and arrive late, so each must be harmless to repeat."""
 
-    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None) -> None:
+    def __init__(self, addresses: Sequence[str], tls: Credentials) -> None:
         self.members = [Member(address, tls) for address in addresses]
         self._preferred = 0
 

@@ -21,9 +21,7 @@ def calling(files: Tls | None) -> ssl.SSLContext | None:
     """The client's side of mutual TLS."""
     if files is None:
         return None
-    context = _showing(files, trusting(files.authority))
-    context.set_alpn_protocols(["h2"])  # etcd speaks gRPC only to those who ask for it
-    return context
+    return _showing(files, trusting(files.authority))
 
 
 def answering(files: Tls | None) -> ssl.SSLContext | None:

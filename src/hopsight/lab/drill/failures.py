@@ -12,8 +12,7 @@ from contextlib import closing
 from hopsight.lab.cluster import Cluster
 from hopsight.lab.scenario import ProcessFailure
 from hopsight.ledger.etcd import Member, rpc
-from hopsight.ledger.transport import CallFailed
-from hopsight.security import tls
+from hopsight.ledger.transport import CallFailed, credentials
 
 ASK_STORE_S = 0.25
 FIND_LEADER_S = 0.5  # an event must start within a second of its time, even during an election
@@ -92,7 +91,7 @@ class Failures:
     def _claim_to_lead(self, store: str) -> tuple[bool, int]:
         """Whether it believes that it leads, and in which term."""
         config = self._cluster.config
-        member = Member(config.stores[store].client.local, tls.calling(config.security.tls))
+        member = Member(config.stores[store].client.local, credentials(config.security.tls))
         try:
             with closing(member):
                 status = member.call("Maintenance/Status", rpc.StatusRequest(), ASK_STORE_S)

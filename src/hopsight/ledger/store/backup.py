@@ -18,7 +18,7 @@ from hopsight.ledger.store.disks import Copy, new_generation
 from hopsight.ledger.store.founding import disks_of
 from hopsight.ledger.store.node import Node, find_program, peer_urls
 from hopsight.ledger.store.reports import ask
-from hopsight.ledger.transport import CallFailed
+from hopsight.ledger.transport import CallFailed, credentials
 from hopsight.records import epoch_of
 from hopsight.security import tls
 
@@ -35,7 +35,7 @@ def back_up(config: Config, file: Path) -> None:
     problems, unfinished = [], file.with_name(f"{file.name}.part")
     for address in config.etcd_endpoints:
         try:
-            with contextlib.closing(Member(address, tls.calling(config.security.tls))) as member:
+            with contextlib.closing(Member(address, credentials(config.security.tls))) as member:
                 _download(member, unfinished)
         except CallFailed as error:
             problems.append(str(error))

@@ -6,8 +6,7 @@ from hopsight.config import Config
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import Member, rpc
 from hopsight.ledger.store.node import peer_urls
-from hopsight.ledger.transport import CallFailed
-from hopsight.security import tls
+from hopsight.ledger.transport import CallFailed, credentials
 
 READ_S = 0.4
 CHANGE_S = 2.0
@@ -17,7 +16,7 @@ class Membership:
     def __init__(self, config: Config, name: str) -> None:
         self._url = peer_urls(config)[name]
         self._names = {url: store for store, url in peer_urls(config).items()}
-        context = tls.calling(config.security.tls)
+        context = credentials(config.security.tls)
         others = {other: store for other, store in config.stores.items() if other != name}
         self._others = {other: Member(store.client.reach, context) for other, store in others.items()}
 

@@ -12,8 +12,7 @@ from hopsight.config import Config, Tls, split_address
 from hopsight.inputs import BadInput
 from hopsight.ledger.etcd import Member, Message, rpc
 from hopsight.ledger.store.disks import Disks
-from hopsight.ledger.transport import CallFailed
-from hopsight.security import tls
+from hopsight.ledger.transport import CallFailed, credentials
 
 STATUS_S = 0.25
 STOP_S = 1.0  # in which a leader can hand over
@@ -72,7 +71,7 @@ class Node:
         self._name, self._store, self._program = name, config.stores[name], find_program("etcd")
         self._tls = config.security.tls
         self._process: subprocess.Popen[bytes] | None = None
-        self.member = Member(self._store.client.local, tls.calling(self._tls))  # at the port of the last start
+        self.member = Member(self._store.client.local, credentials(self._tls))  # at the port of the last start
 
     @property
     def is_running(self) -> bool:

@@ -10,7 +10,6 @@ from pydantic import ValidationError
 
 from hopsight.config import split_address
 from hopsight.ledger.store.rules import Report
-from hopsight.ledger.transport import connect
 
 ANSWER_S = 0.5
 MAX_REPORT_BYTES = 16_384
@@ -38,9 +37,16 @@ def serve_reports(address: str, tls: ssl.SSLContext | None, report: Callable[[],
     threading.Thread(target=server.serve_forever, args=(None,), name="reports", daemon=True).start()
 
 
+def _connect(address: str, tls: ssl.SSLContext | None) -> socket.socket:
+    host, port = split_address(address)
+    plain = socket.create_connection((host, port), ANSWER_S)
+    plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return tls.wrap_socket(plain, server_hostname=host) if tls else plain
+
+
 def ask(address: str, tls: ssl.SSLContext | None = None) -> Report | None:
     try:
-        with connect(address, tls, ANSWER_S) as connection, connection.makefile("rb") as file:
+        with _connect(address, tls) as connection, connection.makefile("rb") as file:
             return Report.model_validate_json(file.read(MAX_REPORT_BYTES))
     except (OSError, ValidationError):
         return None
