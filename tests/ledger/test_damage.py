@@ -173,6 +173,17 @@ def test_a_restore_keeps_the_disks_that_it_replaces_and_is_not_undone_by_one(sto
     assert stores.command("found-ledger", "store-0").returncode == 2
 
 
+def test_a_restore_learns_from_the_archive_how_far_probe_ids_had_got(stores, tmp_path):
+    stores.command("backup-ledger", tmp_path / "backup")
+    stores.ledger.etcd.write(put(b"hopsight/epochs-skipped", b"200000"))  # as after a long crash loop
+    (batch,) = stores.seal_batches(1)
+    assert Archiver(stores.config, stores.ledger).archive_next()
+    stores.supervisor.kill()
+    assert stores.command("restore-ledger", "store-0", tmp_path / "backup").returncode == 0
+    stores.supervisor.start(*stores.names)
+    assert stores.eventually(lambda: stores.seal_batches(1))[0] > batch
+
+
 def test_a_few_random_flips():
     command = [sys.executable, BENCHMARK, "--flips", "2", "--batches", "100"]
     ran = subprocess.run(command, capture_output=True, text=True)

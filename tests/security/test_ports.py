@@ -84,7 +84,8 @@ def test_the_nodes_listen_on_loopback_and_only_where_the_configuration_says(clus
     pids = [process.pid for members in groups for process in members]
     ours = [each for pid in pids for each in psutil.Process(pid).net_connections()]
     labs = [each for pid in cluster.lab.pids for each in psutil.Process(pid).net_connections()]
-    assert {each.laddr.ip for each in ours + labs} == {LOOPBACK}
+    # gRPC calls an IPv4 address from an IPv6 socket.
+    assert {each.laddr.ip.removeprefix("::ffff:") for each in ours + labs} == {LOOPBACK}
     listening = {"{}:{}".format(*each.laddr) for each in ours if each.status == psutil.CONN_LISTEN}
     assert listening == {service.listen for service in cluster.config.services().values()}
 

@@ -51,9 +51,13 @@ def restore_ledger(
 
     What the stores' disks still hold is kept, in folders named `former-*`. Restart the other nodes afterwards.
     """
-    from hopsight.ledger.store.backup import restore
+    from hopsight.ledger.store.backup import last_archived_probe, restore
 
-    epoch = restore(load_config(config_file), name, file, after_probe)
+    config = load_config(config_file)
+    archived = last_archived_probe(config)
+    epoch = restore(config, name, file, max(after_probe, archived or 0))
+    if archived is None:
+        typer.echo("this machine can read no file of the archive, which would have shown the last probe IDs", err=True)
     typer.echo(f"{name} will serve the backup once all the stores are running; probe IDs go on from epoch {epoch}")
 
 

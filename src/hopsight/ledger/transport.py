@@ -3,13 +3,14 @@
 import ipaddress
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import TypeAlias
 
 import grpc
 
 from hopsight.config import Tls, split_address
 from hopsight.security import tls
 
-Credentials = grpc.ChannelCredentials | None
+Credentials: TypeAlias = grpc.ChannelCredentials | None
 
 _OPTIONS = (
     ("grpc.enable_http_proxy", 0),

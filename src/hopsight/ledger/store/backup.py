@@ -10,7 +10,8 @@ from pathlib import Path
 
 from hopsight.config import Config
 from hopsight.inputs import BadInput
-from hopsight.ledger import keys
+from hopsight.ledger import archive_format, keys
+from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole
 from hopsight.ledger.disk import sync
 from hopsight.ledger.etcd import LedgerUnavailable, Member, rpc
 from hopsight.ledger.store import contents
@@ -27,6 +28,7 @@ READ_S, SNAPSHOT_S, START_S, POLL_S = 2.0, 600.0, 60.0, 0.05
 # the calendar faster than probers are restarted, and then some. At this rate the 18 bits of an epoch last to 2070.
 EPOCHS_PER_DAY, FIRST_DAY = 16, 20_454  # 1 January 2026
 RESTORE_SKIPS_EPOCHS = 1024
+NEWEST_FILES = 4  # of the archive: each has a batch of every prober that was running
 RESTORES_FILE = "hopsight-restores"  # beside the backups: the last epoch that each restore skipped
 
 
@@ -56,6 +58,16 @@ def _download(member: Member, file: Path) -> None:
     if last != checksum.digest():
         raise CallFailed(f"{member.address}: the snapshot did not end with its checksum")
     sync(file)
+
+
+def last_archived_probe(config: Config) -> int | None:
+    """The highest batch in the archive's newest files. None if this machine can read none."""
+    archive, batches = Archive(config.archive), list[int]()
+    with contextlib.suppress(ArchiveUnavailable):
+        for segment in sorted(archive.segments(), key=lambda segment: segment.archived_at)[-NEWEST_FILES:]:
+            with contextlib.suppress(Hole):
+                batches += [seal.intent.batch for seal in archive_format.seals_from(archive.read(segment), 0)]
+    return max(batches, default=None)
 
 
 def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
