@@ -32,6 +32,9 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [focus-batches.md](focus-batches.md) | committing IDs before they are needed |
 | [deadlines.md](deadlines.md) | when a batch is given up, and why its outcomes are then still in time |
 | [store-guard.md](store-guard.md) | a store that comes back with an old or empty disk |
+| [damaged-disks.md](damaged-disks.md) | flipped bits in a store, never deleting the only copy, and backups |
+| [late-writes.md](late-writes.md) | writes that time out and apply later |
+| [grpcio.md](grpcio.md) | a library in place of our own HTTP/2, and what it costs |
 | [archive.md](archive.md) | Parquet, trimming and back-pressure |
 | [archive-loss.md](archive-loss.md) | proving that a folder is the archive, checking what is read, and holes |
 | [separate-machines.md](separate-machines.md) | power loss, partitions and 2 to 16 analyzers |

@@ -69,8 +69,8 @@ Cores are the second half of the score, and the first measurement was a surprise
 | alert in a waiting reader's hands, from the same start | 7.7, 14.2 ms | 5.4, 8.8 ms |
 | `latest_alerts` with nothing new, p50 | 1.5 ms | 0.7 ms |
 
-(The right column also has etcd on one thread, below.) So `transport.py` speaks gRPC on a blocking socket, one call at
-a time. It is 160 lines that a library would otherwise own, which is the price. It also starts no threads: with grpcio an
+(The right column also has etcd on one thread, below.) So `transport.py` spoke gRPC on a blocking socket, one call at
+a time. It was 160 lines that a library now owns ([grpcio.md](grpcio.md)). It also started no threads: with grpcio an
 idle guard used 0.9% of a core. I had expected a tenth of grpcio's cost and got half.
 
 | cores for three stores and their guards | idle | 40 batches/s | about 175 |

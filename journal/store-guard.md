@@ -9,7 +9,7 @@ A store cannot tell its disk from an old copy, so it trusts no disk.
 
 ## With a quorum elsewhere: come back as a new member
 
-The guard has the others remove its old identity and add a learner, and only then wipes the disk. etcd answers once it has
+The guard has the others remove its old identity and add a learner, and only then sets the disk aside. etcd answers once it has
 applied its own announcement, which follows all that it missed; then the guard has it promoted. Clients get no answer
 from a learner.
 
@@ -66,5 +66,5 @@ did not find out why.
 - For a store that will never return, run `hopsight give-up-store NAME` on a surviving store's machine. With two given up,
   the last disk founds the cluster alone, and may lose the last writes. A new machine under an old name needs no command.
 - While a store joins there are two voters. If one of them loses its disk in those seconds, that takes the command too.
-- If all three disks are empty, the stores found a new ledger, as on the first day.
+- If all three disks are empty, the stores wait for a backup or a first start: [damaged-disks.md](damaged-disks.md).
 - Guards' reports are not authenticated. Five stores are checked only in the rules' tests, and loss of power not at all.
