@@ -31,6 +31,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [ledger.md](ledger.md) | exactly once on etcd, and what a call costs |
 | [focus-batches.md](focus-batches.md) | committing IDs before they are needed |
 | [deadlines.md](deadlines.md) | when a batch is given up, and why its outcomes are then still in time |
+| [alert-writer.md](alert-writer.md) | an alert is decided and written in one step; blind time is not clean time |
+| [simulated-failures.md](simulated-failures.md) | ten thousand node failures in virtual time, and what they found |
 | [store-guard.md](store-guard.md) | a store that comes back with an old or empty disk |
 | [damaged-disks.md](damaged-disks.md) | flipped bits in a store, never deleting the only copy, and backups |
 | [late-writes.md](late-writes.md) | writes that time out and apply later |

@@ -24,4 +24,4 @@ Two more waits could still age a decision. Ledger calls are made one at a time a
 carries a time after which it is not sent. And a decision needs a reading of the ledger that was asked for in the last
 3 s, so an answer that sat through a pause does not count.
 
-An alert costs one ledger call. If an acknowledgement took its `seq`, the ledger is read again at once: three calls more.
+An alert costs one ledger call, which is two commits: its deadline, and the event. If an acknowledgement took its `seq`, the ledger is read again at once: three calls more.

@@ -206,7 +206,7 @@ class Localizer:
                 probes = int(np.clip(1 / culprit.share, SHORTEST_ROUND, LONGEST_RECHECK))
                 if culprit.clean_probes * culprit.share < CLEAN_DROPS or self._random.random() < IDLE_RECHECKS:
                     rechecks[prober].append(Burst(flow, probes))
-            elif self._book.open(name):
+            elif self._book.open(name) and self._in_charge:  # a standby may not know the flows that are now losing
                 self._resolve(name)
         for prober, bursts in rechecks.items():
             self._order(prober, Order(bursts))
