@@ -33,7 +33,8 @@ If they differ, the other pairs are tried. That costs one more start and electio
 
 The copy that was set aside belongs to a member that has been removed, so it can have no majority. If it is the newest, its
 store starts alone. `--force-new-cluster` drops entries not known to be committed, so the guard first appends a record that
-commits the whole log. The same is done when the two newest disks elect nobody in 15 s. Such a ledger skips 256 epochs.
+commits the whole log. The same is done when the two newest disks elect nobody in 15 s, or one
+is told that it was removed; at first that counted as damage, and two old disks held up a sound one. Such a ledger skips 256 epochs.
 
 ## Backups
 
@@ -46,6 +47,19 @@ An epoch has 18 bits, too few to hold the time of a restore. So a restore goes p
 on one day start at the same epoch.
 
 ## Measured
+
+`python benchmarks/store_damage.py --flips 100` flips a bit in a stopped store's files, in every fourth trial one in each
+store. Two seeds, on four shared cores, each gave these counts. No answer was wrong, and no trial was stuck.
+
+| a bit in | of one store | of all three |
+| --- | --- | --- |
+| the log | 25 intact | 9 refused to serve, and said why |
+| the database | 25 intact | 1 intact, 7 refused |
+| the snapshot file | 25 intact | 8 intact |
+
+The backup then restored onto three empty stores with every key. Over 64 failures under load, as in
+[store-guard.md](store-guard.md), all 12,637 confirmed seals were kept. With everything killed there was no seal for 2.5 s
+at the median and 3.5 s at worst, against 2.1 and 3.0 s before.
 
 Not covered: the same flip in two databases, outside a value with a checksum; and a running store's keys and counts for the
 minute until the next comparison, which is skipped while the ledger holds over 128 MB.

@@ -130,6 +130,20 @@ def test_a_store_that_is_rejoining_keeps_what_two_old_disks_have_lost(stores, ha
     assert stores.ledger.new_epoch("prober-0") > epoch
 
 
+def test_the_newest_disk_goes_on_beside_two_that_are_of_former_members(stores):
+    old_disks = {name: stores.copy_disk(name) for name in stores.names[1:]}
+    for name in old_disks:
+        stores.supervisor.restart(name)
+        stores.await_serving()
+    alerts = acknowledged_alert(stores)
+    stores.supervisor.kill()
+    for name, old_disk in old_disks.items():
+        stores.replace_disk(name, old_disk)
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    assert alerts_of(stores) == alerts
+
+
 def test_empty_stores_wait_for_a_backup_and_then_use_no_probe_id_again(stores, tmp_path):
     archived = stores.seal_batches(5)
     assert Archiver(stores.config, stores.ledger).archive_next()

@@ -166,7 +166,10 @@ class Guard:
                 self._failed_starts, self._elected_nobody = (FAILED_STARTS, False) if digests else (0, True)
                 return False
             time.sleep(CHECK_POLL_S)
-        self._note_exit()
+        if self._node.was_expelled:  # the disk is sound, only old
+            self._elected_nobody = True
+        else:
+            self._note_exit()
         return False
 
     def _outside_quorum(self, digests: dict[str, str]) -> bool:

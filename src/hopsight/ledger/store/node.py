@@ -77,6 +77,11 @@ class Node:
     def is_running(self) -> bool:
         return self._process is not None and self._process.poll() is None
 
+    @property
+    def was_expelled(self) -> bool:
+        """etcd ends by itself without an error only when a peer tells it that it is no longer a member."""
+        return self._process is not None and self._process.poll() == 0
+
     def start(
         self, members: Mapping[str, str], *, joining: bool = False, alone: bool = False, hidden: bool = False
     ) -> None:
