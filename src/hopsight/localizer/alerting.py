@@ -11,7 +11,7 @@ from hopsight.localizer.faults import Fault
 from hopsight.localizer.inference import Inference
 from hopsight.localizer.screen import LOUDER
 from hopsight.localizer.statement import Statements
-from hopsight.localizer.tuning import CLEAN_ODDS, CLEAN_S, SEVERITY_WAIT_S
+from hopsight.localizer.tuning import CLEAN_ODDS, CLEAN_S, SCALES_S, SEVERITY_WAIT_S
 from hopsight.messages import CORRUPTED, SCATTERED, TAIL
 from hopsight.records import AlertEvent, Kind
 from hopsight.site import Site
@@ -111,7 +111,8 @@ class Alerting:
             return Wait.mirror
         if not said and self._writer.in_maintenance(self._site.name_of(node)):
             return Wait.maintenance
-        if not said and finding.may_be_critical and not finding.is_critical and now - fault.found_at < SEVERITY_WAIT_S:
+        wait_s = SEVERITY_WAIT_S if finding.may_be_critical else SEVERITY_WAIT_S / 3 * (finding.scale > 0)
+        if not said and not finding.is_critical and now - fault.found_at < wait_s:
             return Wait.severity
         return None
 
@@ -123,7 +124,8 @@ class Alerting:
             return "down"
         if 2 * np.count_nonzero(flags & CORRUPTED) > len(flags):
             return "corruption"
-        by_flow = not (flags & (SCATTERED | TAIL)).any() and self._inference.screen.nodes["dead_flows"][fault.node] > 1
+        flows = self._inference.screen.nodes[fault.node]
+        by_flow = not (flags & (SCATTERED | TAIL)).any() and flows["dead_flows"] > 1 + 0.3 * flows["flows"]
         return "blackhole" if by_flow and fault.rate < 0.5 else "loss"
 
     @staticmethod
@@ -134,7 +136,9 @@ class Alerting:
             return event.kind != "congestion"
         assert event.loss is not None
         ratio = event.loss.estimate / (said.loss.estimate if said.loss else 1)
-        is_other_rate = finding.hypothesis["events"][0] >= RATE_EVENTS and not 1 / RATE_CHANGE < ratio < RATE_CHANGE
+        is_other_rate = finding.hypothesis["events"][0] >= RATE_EVENTS and (
+            ratio > RATE_CHANGE or (ratio < 1 / RATE_CHANGE and finding.scale < len(SCALES_S) - 1)
+        )
         is_other_part = (event.peer, event.chip, event.severity) != (said.peer, said.chip, said.severity)
-        is_other_kind = event.kind != said.kind and event.kind in ("down", "corruption")
+        is_other_kind = event.kind != said.kind and event.kind in ("down", "corruption", "blackhole")
         return since_s > UPDATE_GAP_S and (is_other_rate or is_other_part or is_other_kind)

@@ -26,7 +26,8 @@ from hopsight.localizer.tuning import (
 from hopsight.site import Site
 from hopsight.topology.graph import NONE, WAYS, ports_of
 
-PROMISING_ODDS, ENDED_ODDS = 3.0, 4.0
+PROMISING_ODDS, ENDED_ODDS, MOMENT_S = 3.0, 4.0, 0.6
+FAR_END_S = 0.4  # for an order to be sent, and two rounds of it to be looked at
 LISTED, SCALES_KEPT = 6, 3.5  # probes in an alert; beyond so many of a time scale, a loss has faded away
 
 
@@ -37,6 +38,7 @@ class Wait(Enum):
     more_losses = "probes have been traced to it, but too few to rule out ordinary background loss"
     rival = "its losses could as well be a neighbour's, or its hosts'"
     group = "its losses could as well be those of all its neighbours on one side"
+    far_end = "the losses are on one of its links, and the switch at the far end has yet to be probed"
     some_links = "the losses are on only some of its links, and may be their far ends'"
     sure_probes = "too few of the lost probes are surely its own to be listed"
     ended = "the loss has stopped"
@@ -49,6 +51,7 @@ class Wait(Enum):
 class Finding:
     hypothesis: np.ndarray  # one HYPOTHESIS
     at: float
+    scale: int
     is_critical: bool
     may_be_critical: bool
     listed: np.ndarray  # OBSERVATION
@@ -98,6 +101,7 @@ class Question:
     is_suspect: np.ndarray  # for each node
     is_known: np.ndarray
     has_mirror: np.ndarray
+    promising_since: float = -math.inf
     congested: bool = False  # it is about the losses that full queues made
     current: np.ndarray | None = None  # the hypothesis of its open alert
 
@@ -107,7 +111,7 @@ def decide(site: Site, evidence: Evidence, question: Question, scales: int = len
     best, latest = Verdict(), None
     for scale in range(scales):
         problem, rows = evidence.pose(np.array([question.node]), question.congested, scale, question.now)
-        latest = latest or problem
+        latest = latest or (problem, evidence.rows(scale, question.now)["at"][rows])
         if not len(rows):
             continue
         verdict = _AtScale(site, evidence, question, scale).verdict(problem, rows, latest)
@@ -125,14 +129,14 @@ class _AtScale:
     question: Question
     scale: int
 
-    def verdict(self, problem: Problem, rows: np.ndarray, latest: Problem) -> Verdict:
+    def verdict(self, problem: Problem, rows: np.ndarray, latest: tuple[Problem, np.ndarray]) -> Verdict:
         question, alerting = self.question, self.site.alerting
         hypothesis, window = self._likeliest(problem), self.evidence.rows(self.scale, question.now)
         fit = hypothesis[0]
         least_rate = 3 * BACKGROUND_SHARE * alerting.warning if not question.congested else 0.7 * alerting.congestion
         if fit["odds"] < PROMISING_ODDS or fit["rate"] < least_rate:
             return Verdict()
-        if self._has_ended(hypothesis, latest):
+        if self._has_ended(hypothesis, *latest):
             return Verdict(Wait.ended)
         side, by_port = rivals.shared_boundary(problem, window, rows, fit) if not question.congested else (NONE, None)
         verdict = Verdict(Wait.more_losses, odds=float(fit["odds"]), lead=hypothesis)
@@ -146,11 +150,19 @@ class _AtScale:
             return verdict
         if verdict.others:
             verdict.wait = Wait.group
+        elif far := self._far_end_to_probe(fit):
+            verdict.wait, verdict.others = Wait.far_end, far
         elif side != NONE and rivals.odds_for_some_links(problem, fit, side, by_port) > 0:
             verdict.wait = Wait.some_links
         else:
             self._weigh_rivals(hypothesis, window, verdict)
         return verdict
+
+    def _far_end_to_probe(self, fit: np.void) -> list[int]:
+        """A switch that has just failed still looks clean on its other links, from the probes before that."""
+        question, graph = self.question, self.site.graph
+        far = int(graph.peer[fit["value"]]) if fit["part"] == PORT else NONE
+        return [far] if 0 <= far < len(self.site.fabric) and question.now - question.promising_since < FAR_END_S else []
 
     def _likeliest(self, problem: Problem) -> np.ndarray:
         """A link or a chip is named only on clear evidence, and an open alert is changed only on clearer."""
@@ -165,15 +177,19 @@ class _AtScale:
                 return current
         return hypothesis
 
-    def _has_ended(self, hypothesis: np.ndarray, latest: Problem) -> bool:
-        """Whether the last moments' probes lost far fewer than its rate would."""
-        if self.scale == 0:
-            return False
-        lately, fit = hypothesis.copy(), hypothesis[0]
-        hypotheses.weigh(latest, 0, lately[0], latest.anyway, 0.0)
-        expected = self.evidence.exposure_of(hypothesis, 0, self.question.now) * fit["events"] / fit["exposure"]
-        seen = float(lately["events"][0]) + 1e-9
-        return seen < expected / 3 and expected - seen - seen * math.log(expected / seen) > ENDED_ODDS
+    def _has_ended(self, hypothesis: np.ndarray, latest: Problem, times: np.ndarray) -> bool:
+        """Whether the last moments' probes lost far fewer than its rate would. `latest` is at the shortest scale."""
+        fit, now = hypothesis[0], self.question.now
+        own = fit["rate"] * hypotheses.column(latest, 0, fit, False)
+        events = latest.events * own / (own + latest.anyway)
+        if self.scale:
+            expected, seen = (
+                self.evidence.exposure_of(hypothesis, 0, now) * fit["events"] / fit["exposure"],
+                events.sum(),
+            )
+        else:  # it may be probed less than it was, but hardly so much less
+            expected, seen = fit["events"] * MOMENT_S / SCALES_S[0] / 4, events[times > now - MOMENT_S].sum()
+        return seen < expected / 3 and expected - seen - seen * math.log(expected / (seen + 1e-9)) > ENDED_ODDS
 
     def _weigh_rivals(self, hypothesis: np.ndarray, window: np.ndarray, verdict: Verdict) -> None:
         question, graph, fit = self.question, self.site.graph, hypothesis[0]
@@ -189,30 +205,39 @@ class _AtScale:
             return
         limit = self.site.alerting.congestion if question.congested else self.site.alerting.critical
         is_loud = hypotheses.weigh(problem, 0, hypothesis.copy()[0], masked, QUIET_SHARE * limit) >= CRITICAL_ODDS
-        listed, hops = self._sure_probes(problem, window, rows, fit, masked)
+        listed, hops, newest_at = self._sure_probes(problem, window, rows, fit, masked)
         if len(listed) < LEAST_EVENTS or (question.congested and not is_loud):
             verdict.wait = Wait.sure_probes
-        elif question.now - listed["at"].max() > 1 + min(SCALES_S[self.scale] / 3, 5):
+        elif question.now - newest_at > 1 + min(SCALES_S[self.scale] / 3, 5):
             verdict.wait, verdict.odds = Wait.ended, -math.inf
         else:
             at_host = fit["part"] == PORT and graph.far_port[fit["value"]] == NONE
             may_be_critical = fit["rate"] > 2 * QUIET_SHARE * limit and not at_host and not question.congested
             verdict.wait, ruled_out = None, nodes[1:5].tolist()
             verdict.finding = Finding(
-                hypothesis, question.now, is_loud and may_be_critical, may_be_critical, listed, hops, ruled_out
+                hypothesis,
+                question.now,
+                self.scale,
+                is_loud and may_be_critical,
+                may_be_critical,
+                listed,
+                hops,
+                ruled_out,
             )
 
     def _sure_probes(
         self, problem: Problem, window: np.ndarray, rows: np.ndarray, fit: np.void, masked: np.ndarray
-    ) -> tuple[np.ndarray, list[int]]:
-        """The newest of those that it is surest to have lost. Background loss at that place is its own too."""
-        own = fit["rate"] * hypotheses.column(problem, 0, fit, False)
+    ) -> tuple[np.ndarray, list[int], float]:
+        """Some of those that it is surest to have lost, their hops, and when the last such one was lost. Background
+        loss at that place is its own too. They are spread over time, since the last may be from after its end."""
+        chances = hypotheses.column(problem, 0, fit, False)
         background = 0.9 * BACKGROUND_SHARE * self.site.alerting.warning * problem.events / problem.probes
-        doubt = 1 - own / (own + np.maximum(masked - background, 1e-12))
+        doubt = 1 - fit["rate"] * chances / (fit["rate"] * chances + np.maximum(masked - background, 1e-12))
         sure = np.flatnonzero(doubt < 1 - PURITY)
-        best = sure[np.argsort(np.maximum(doubt[sure], (1 - PURITY) / 4), kind="stable")]
-        chosen = np.unique(np.concatenate([sure[:1], best[: LISTED - 1]]))
+        surest = sure[np.argsort(np.maximum(doubt[sure], (1 - PURITY) / 4) - (chances[sure] > 0.9), kind="stable")]
+        surest = surest[: max(LISTED, min(4 * LISTED, np.count_nonzero(chances[sure] > 0.9) // 2))]
+        chosen = np.sort(surest[:: max(1, len(surest) // LISTED)][:LISTED])
         touches = problem.touches[: problem.starts[1]]
         weights = touches["weights"][:, fit["place"]] * (fit["ways"] >> touches["way"] & 1)
         hops = [int(touches["hop"][np.argmax(weights * (touches["row"] == row))]) for row in chosen.tolist()]
-        return window[rows[chosen]], hops
+        return window[rows[chosen]], hops, float(window["at"][rows[sure]].max(initial=-np.inf))

@@ -63,15 +63,17 @@ class Faults(dict[int, Fault]):
     def __init__(self, site: Site, net: Network, now: float) -> None:
         self._site, self._net, self._followed_at = site, net, now
         self.is_known, self._place_of = np.zeros(site.nodes, bool), np.full(site.nodes, NONE)
+        self._least_census = site.rates.census * np.diff(site.fabric.rack_start).min()
         self._order: list[Fault] = []
         self._hypotheses, self._tracks = np.zeros(0, HYPOTHESIS), np.zeros(0, TRACK)
 
     def sought(self, fault: Fault) -> float:
-        """The loss that has to be ruled out before it is called gone."""
+        """The loss that has to be ruled out before it is called gone; under a tight budget, that can be."""
         alerting = self._site.alerting
         if fault.is_congestion:
             return alerting.congestion
-        return min(max(fault.rate / 2, 0.7 * alerting.warning), alerting.critical)
+        showable = CLEAN_ODDS / (CLEAN_S / 2) / (self._site.rates.marked / 2 + self._least_census)
+        return min(max(fault.rate / 2, 0.7 * alerting.warning), max(alerting.critical, showable))
 
     def attribute(self, rows: np.ndarray, are_new: bool = True) -> None:
         if self._order:

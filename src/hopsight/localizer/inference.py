@@ -41,6 +41,7 @@ class Suspect:
     verdict: Verdict
     decided_at: float = -math.inf
     in_full_at: float = -math.inf  # when the longest time scale was last weighed too
+    promising_since: float = math.inf
     waiting_since: float = math.inf  # for a rival or a group to be ruled out
 
 
@@ -111,7 +112,7 @@ class Inference:
         screen, rates = self.screen, self.baselines.rates(now)
         screen.learn_background()
         hidden = screen.nodes["hidden"] / MARKS_MEMORY_S / (rates.sum(axis=(1, 2, 3)) + 1)
-        self.is_masked = np.maximum(hidden, screen.nodes["usual"][:, LOUDER]) > 0.6 * screen.screened[LOUDER]
+        self.is_masked = np.maximum(hidden, 2 * screen.nodes["usual"][:, LOUDER]) > 0.6 * screen.screened[LOUDER]
         screen.cells["rate"] = rates
 
     # Deciding
@@ -141,6 +142,7 @@ class Inference:
                 is_suspect,
                 faults.is_known,
                 has_mirror,
+                min(suspect.promising_since, now),
                 current=fault.hypothesis if fault and is_fault else None,
             )
             verdict = decide(self._site, self.evidence, question, len(SCALES_S) - (not in_full))
@@ -149,6 +151,7 @@ class Inference:
                 verdict = decide(self._site, self.evidence, question, 2)
             if in_full or verdict.odds > 0:
                 suspect.verdict = verdict
+                suspect.promising_since = min(suspect.promising_since, now) if verdict.odds > 0 else math.inf
             is_stuck = verdict.wait in (Wait.rival, Wait.group, Wait.some_links, Wait.sure_probes)
             suspect.waiting_since = (
                 min(suspect.waiting_since, now) if is_stuck else math.inf if in_full else suspect.waiting_since

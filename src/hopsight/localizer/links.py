@@ -19,8 +19,9 @@ from hopsight.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards, side_of, width
 
 DEATHS, DEAD_SHARE, VERDICT_S = 3, 0.6, 2.5  # probes; of those that routing would send; for which they are counted
-POLICED_TAILS, POLICED_S, TAILS_MEMORY_S = 6, 5.0, 3.0
-LINK_BEFORE, SWITCH_BEFORE, LINK_AFTER, SWITCH_AFTER = 1, 2, 4, 8  # in a hop's `was_alive`
+POLICED_TAILS, TAILS_MEMORY_S = 6, 3.0
+POLICED_S, POLICER_MEMORY_S = 5.0, 120.0  # a policing switch is avoided for the first, and excused for the second
+LINK_BEFORE, SWITCH_BEFORE, LINK_AFTER, SWITCH_AFTER, POLICED = 1, 2, 4, 8, 16  # in a hop's `was_alive`
 BY_SWITCH, BY_HOSTS = 0, 1
 
 # For each port, as the way out of its node. `dying` counts routed probes: of the census, and repeats.
@@ -35,9 +36,18 @@ LINK = np.dtype(
     ],
     align=True,
 )
-# `excess` is how many more losses ended a run than random loss explains, which is the mark of a policer.
+# Random loss takes the last probes of a run no more often than the others, and a policer takes only those. So the
+# `tails` and the `scattered` losses are counted: of loopbacks inside it, and of probes at its hosts.
 SWITCH = np.dtype(
-    [("excess", "f4", 2), ("refused_at", "f8"), ("refused_port", "i4"), ("refusals", "i4"), ("blocked_ports", "i4")],
+    [
+        ("tails", "f4", 2),
+        ("scattered", "f4", 2),
+        ("policed_until", "f8"),
+        ("refused_at", "f8"),
+        ("refused_port", "i4"),
+        ("refusals", "i4"),
+        ("blocked_ports", "i4"),
+    ],
     align=True,
 )
 
@@ -57,7 +67,7 @@ class Links:
         self.suspected: set[int] = set()  # ports
         self.blocked: dict[int, float] = {}  # for each port, since when `dying` has been counted
         self.refusing: set[int] = set()  # switches that end no IP-in-IP
-        self.policed: dict[int, float] = {}  # switches that drop some of it, and until when they are avoided
+        self.policed: set[int] = set()  # those that have lately dropped some of it
         self.unreachable: set[int] = set()
         self.dead: set[int] = set()  # ports
 
@@ -74,7 +84,11 @@ class Links:
         _excuse(self._net, self._state, rows, now, in_doubt)
 
     def hosts_police(self) -> np.ndarray:
-        return self._state.switches["excess"][:, BY_HOSTS] > POLICED_TAILS
+        return self._is_policer(BY_HOSTS)
+
+    def _is_policer(self, by: int) -> np.ndarray:
+        switches = self._state.switches
+        return switches["tails"][:, by] > POLICED_TAILS + 2 * switches["scattered"][:, by]
 
     def is_dead_switch(self, node: int) -> bool:
         return node in self.unreachable and any(self._graph.peer[port] == node for port in self.dead)
@@ -85,13 +99,12 @@ class Links:
     def review(self, now: float, reached_at: np.ndarray, routed_rates: np.ndarray) -> None:
         """`routed_rates` are those through each node, each way: of the census, and of unmarked probes."""
         (links, switches, passed_at, passed_on_at), graph = self._state, self._graph
-        switches["excess"] *= math.exp((self._reviewed_at - now) / TAILS_MEMORY_S)
+        for field in ("tails", "scattered"):
+            switches[field] *= math.exp((self._reviewed_at - now) / TAILS_MEMORY_S)
         switches["refusals"] *= passed_on_at < switches["refused_at"]
         self._reviewed_at, self.refusing = now, set(np.flatnonzero(switches["refusals"] > DEATHS).tolist())
-        self.policed = {node: until for node, until in self.policed.items() if until > now}
-        self.policed |= dict.fromkeys(
-            np.flatnonzero(switches["excess"][:, BY_SWITCH] > POLICED_TAILS).tolist(), now + POLICED_S
-        )
+        switches["policed_until"][self._is_policer(BY_SWITCH)] = now + POLICER_MEMORY_S
+        self.policed = set(np.flatnonzero(switches["policed_until"] > now + POLICER_MEMORY_S - POLICED_S).tolist())
         for port in self.suspected | self.blocked.keys():
             link = links[port]
             is_idle = port not in self.blocked and now - link["lost_at"] > VERDICT_S
@@ -152,17 +165,25 @@ def _link_into(graph, entry):
     return graph.far_port[entry["ports"][ENTERING]] if entry["ports"][ENTERING] != NONE else NONE
 
 
+@inner
+def _count_pattern(switches, seen):
+    """A loss is also put one hop too early whenever a copy is missing, so it counts against a policer there."""
+    path, first, by = seen["path"], signed(seen["first"]), BY_SWITCH if seen["nic"] < 0 else BY_HOSTS
+    if path[first]["node"] == NONE or path[first]["weights"][HOST if by else INSIDE] < 1:
+        return
+    switch = switches[path[first]["node"]]
+    (switch["tails"] if seen["flags"] & TAIL else switch["scattered"])[by] += seen["probes"]
+    if by == BY_SWITCH and first > 1 and path[first - 1]["node"] != path[first]["node"]:
+        switches[path[first - 1]["node"]]["scattered"][by] += 0.2 * seen["probes"]
+
+
 @hot
 def _note(net, state, rows, hits):
     found = 0
     for seen in rows:
         flags, path, first = seen["flags"], seen["path"], signed(seen["first"])
         if not flags & UNMARKED and flags & (SCATTERED | TAIL):
-            entry, change = path[first], seen["probes"] * (1 if flags & TAIL else -2)
-            by = BY_SWITCH if seen["nic"] < 0 else BY_HOSTS
-            if entry["node"] != NONE and entry["weights"][INSIDE if seen["nic"] < 0 else HOST] == 1:
-                excess = state.switches[entry["node"]]["excess"]
-                excess[by] = max(excess[by] + change, -POLICED_TAILS)
+            _count_pattern(state.switches, seen)
         if seen["nic"] >= 0 or flags & SCATTERED or flags & (UNMARKED | DEAD_FLOW) == UNMARKED:
             continue
         is_placed = flags & TAIL != 0
@@ -193,15 +214,21 @@ def _note_routed(net, state, rows):
     for seen in rows:
         hop = (signed(seen["last"]) >> 1) + 1
         node, side = signed(seen["path"][hop]["node"]), seen["path"][hop]["way"] & 1
-        if seen["nic"] < 0 or not seen["flags"] & (CENSUS | DEAD_FLOW) or not state.switches[node]["blocked_ports"]:
+        if (
+            seen["nic"] < 0
+            or seen["flags"] & (SCATTERED | TAIL)
+            or not seen["flags"] & (CENSUS | DEAD_FLOW)
+            or not state.switches[node]["blocked_ports"]
+        ):
             continue
         known, choices = port_towards(graph, node, side, signed(seen["path"][hop + 1]["node"])), 0
         for turn in range(2):
             for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side + 1]):
                 link = state.links[port]
-                if not link["is_blocked"] or (
-                    seen["masked"] > LOUD and seen["masker"] != graph.peer[port] and not link["is_dead"]
-                ):
+                is_own = seen["masker"] == graph.peer[port] or (
+                    seen["masker"] == node and seen["flags"] & DEAD_FLOW != 0
+                )
+                if not link["is_blocked"] or (seen["masked"] > LOUD and not is_own and not link["is_dead"]):
                     continue
                 if port == known or (
                     known == NONE
@@ -228,10 +255,9 @@ def _excuse(net, state, rows, now, in_doubt):
             doubts = ~signed(entry["was_alive"]) * in_doubt
             if state.links[port]["is_blocked"] or doubts & (LINK_BEFORE | LINK_AFTER):
                 excused += path[hop - 1]["weights"][INSIDE]
-            if (
-                switch["refusals"] > DEATHS
-                or switch["excess"][BY_SWITCH] > 1.5
-                or doubts & (SWITCH_BEFORE | SWITCH_AFTER)
-            ):
+            has_tails = switch["tails"][BY_SWITCH] > 1.5 + 2 * switch["scattered"][BY_SWITCH]
+            entry["was_alive"] |= POLICED * (switch["policed_until"] > now or (has_tails and not seen["flags"] & TAIL))
+            is_policed = has_tails or (entry["was_alive"] & POLICED != 0 and not seen["flags"] & UNMARKED)
+            if switch["refusals"] > DEATHS or is_policed or doubts & (SWITCH_BEFORE | SWITCH_AFTER):
                 excused += entry["weights"][INSIDE]
         seen["excused"] = excused

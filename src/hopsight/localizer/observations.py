@@ -134,8 +134,8 @@ def _weigh(net, loss, seen, last, prober, is_located, usual_copy_loss, backgroun
         if 2 * hop > last:
             weights[EATEN], weight = weight, weight * missing
             missing = max(missing, SECOND_COPY_LOSS)
-            if hop == outward:
-                seen["path"][hop]["weights"][HOST] = weights[EATEN]
+            if hop == outward:  # nothing tells a reply that its ToR ate from one that was never sent
+                seen["path"][hop]["weights"][HOST], weights[EATEN] = weights[EATEN], 0
         if 2 * hop < limit:
             weights[INSIDE], inside = weight, inside + weight
             held += weight * net.held[node] if node != NONE else 0.0

@@ -57,7 +57,7 @@ def find_rivals(net, window, node, congested, is_suspect):
         rows += nearness >= FAINT
         for hop in range(seen["first"], seen["stop"] if nearness >= FAINT else 0):
             entry, behind = seen["path"][hop], signed(seen["path"][max(hop - 1, 0)]["node"])
-            weight = max(entry["weights"][EATEN], entry["weights"][INSIDE])
+            weight = max(entry["weights"][EATEN], entry["weights"][INSIDE], entry["weights"][HOST])
             if entry["node"] != NONE:
                 scores[entry["node"]] += weight + 0.1 * is_suspect[entry["node"]]
             elif behind != NONE:

@@ -9,16 +9,25 @@ import math
 
 import numpy as np
 
-from hopsight.jit import hot, signed
+from hopsight.jit import hot, inner, signed
 from hopsight.localizer.observations import EATEN, HOST, INSIDE
-from hopsight.localizer.tuning import BOUND_S, CLEARED_ODDS, MOST_ODDS, QUIET_SECONDS, SCREENED_SHARE
+from hopsight.localizer.tuning import (
+    BACKGROUND_SHARE,
+    BOUND_S,
+    CLEARED_ODDS,
+    LEAST_QUIET_S,
+    MOST_ODDS,
+    QUIET_S_PER_SWITCH,
+    SCREENED_SHARE,
+)
 from hopsight.messages import CONGESTED, DEAD_FLOW, UNMARKED
 from hopsight.site import Site
-from hopsight.topology.graph import NONE, WAYS
+from hopsight.topology.graph import BOUNCE, NONE, WAYS
 
 LOUDER, QUIETER = 0, 1  # the two tests
 STUCK_S = (5.0, 60.0)  # odds that no probe moves fade at this rate
-RECENT_S, PATH_MEMORY_S, MARKS_MEMORY_S = 1.5, 20.0, 4.0
+PRIOR_PROBES = (5000.0, 50_000.0)  # so that a few marked probes make nothing usual
+RECENT_S, MARKS_MEMORY_S, USUAL_MEMORY_S = 1.5, 4.0, (10.0, 120.0)
 
 # `odds` is 1 at the threshold. `gain` and `probes` have come since the last pass, on top of the steady `rate`.
 # For the bound on its loss, `lost` of `of` are unexplained. `recent` is the rate of all its probes.
@@ -26,13 +35,14 @@ CELL = np.dtype(
     [*((name, "f4") for name in ("odds", "gain", "probes", "rate", "lost", "of", "recent")), ("is_active", "i4")]
 )
 QUIET_CELL = np.dtype([("odds", "f4"), ("gain", "f4"), ("is_active", "i4")])
-# Of the unmarked probes through a node, `lost` of `of` were lost somewhere. For each test, `usual` is how much of that
-# follow-up has shown not to be its own. The others fade faster: the losses in which a known fault would hide its own,
-# its dead flows, the losses that its queues made, and those that may be its hosts'.
+# Of the marked probes through a node, `benign` of `tested` were lost to its queues or its hosts, and `own` inside it.
+# From these comes what it `usual`ly adds to a path's loss, for each test. Of the unmarked, `lost` of `of` were lost
+# somewhere. The rest fade quickly: unmarked losses, those in which a known fault would hide its own, and those whose
+# repeats died in it; marked losses to its queues, and on the way to its hosts.
 NODE = np.dtype(
     [
-        *((name, "f4") for name in ("lost", "of", "hidden", "dead_flows", "congested", "at_hosts")),
-        ("usual", "f4", 2),
+        *((name, "f4", 2) for name in ("benign", "tested", "usual")),
+        *((name, "f4") for name in ("own", "lost", "of", "flows", "hidden", "dead_flows", "congested", "at_hosts")),
         ("odds", "f4", 2),  # the highest among its active cells
         ("is_followed", "i4"),
         ("has_news", "i4"),
@@ -47,9 +57,9 @@ class Screen:
         self.quiet_cells, self.nodes = np.zeros((site.nodes, WAYS), QUIET_CELL), np.zeros(site.nodes, NODE)
         self.marked = np.zeros(self.cells.shape, np.float32)  # probes since the last pass
         self.screened = np.array([SCREENED_SHARE * site.promise.loss, site.alerting.warning])
-        # Refuting quiet loss takes many probes, so the fleet can afford only so many suspicions of it.
-        self._thresholds = np.array([QUIET_SECONDS, max(QUIET_SECONDS, 2.0 * site.nodes)])
-        self.hop_loss = 0.05 * site.alerting.warning  # the fleet's background
+        self._thresholds = np.maximum(LEAST_QUIET_S, np.array(QUIET_S_PER_SWITCH) * site.nodes)
+        self._background = BACKGROUND_SHARE * site.alerting.warning
+        self.hop_loss = self._background / 4  # the fleet's
 
     def add_losses(self, rows: np.ndarray) -> None:
         _add_losses(rows, self.screened, self.hop_loss, self.cells, self.quiet_cells, self.nodes)
@@ -60,14 +70,14 @@ class Screen:
     def advance(self, now: float) -> None:
         seconds, self._passed_at = now - self._passed_at, now
         _advance(seconds, self.screened, self._thresholds, self.marked, self.cells, self.quiet_cells, self.nodes)
+        _fade(seconds, self._background, self.nodes)
 
     def learn_background(self) -> None:
-        """From the racks, leaving out what is far above the rest."""
+        """From a rack that loses a little less than most, since faults may be many."""
         fabric = self._site.fabric
         racks = self.nodes[fabric.first_tor : len(fabric)]
-        hops, prior = 2 * fabric.levels * racks["of"], 1e6
-        lost = np.minimum(racks["lost"], 4 + 3 * self.hop_loss * hops).sum()
-        self.hop_loss = max(float((lost + prior * self.hop_loss) / (hops.sum() + prior)), 0.01 * self.screened[QUIETER])
+        rates = (racks["lost"] + 0.5) / (2 * fabric.levels * racks["of"] + 2 / self._background)
+        self.hop_loss = float(np.clip(np.quantile(rates, 0.4), self._background / 10, self._background / 2))
 
     def suspects(self, test: int) -> list[int]:
         """The likeliest first, and among equals those nearest the probers, since they spoil the others' probes."""
@@ -80,45 +90,59 @@ class Screen:
             cells["odds"][node] = cells["is_active"][node] = 0
 
 
+@inner
+def _share(own, others):
+    return own / (own + others)
+
+
+@inner
+def _count_loss(seen, hop, node, screened):
+    entry, probes, explained = seen["path"][hop], seen["probes"], seen["masked"] + seen["excused"]
+    unexplained, is_first = probes * _share(screened, explained), hop == seen["first"]
+    if seen["flags"] & UNMARKED:
+        weight = max(entry["weights"][EATEN], entry["weights"][INSIDE])
+        node["lost"] += unexplained * (seen["nic"] >= 0 and not seen["flags"] & DEAD_FLOW)
+        node["flows"] += weight
+        node["hidden"] += weight * unexplained * (explained > 0)
+        node["dead_flows"] += seen["flags"] & DEAD_FLOW != 0 and weight == 1
+        return
+    is_congested, is_at_host = is_first and seen["flags"] & CONGESTED != 0, entry["weights"][HOST] == 1
+    node["congested"] += seen["events"] * is_congested
+    node["own"] += unexplained * (is_first and not is_congested and not is_at_host)
+    # A reply that is lost further on looks like its host's loss whenever its first copy is missing too.
+    at_hosts = probes * (is_at_host and not is_congested) - 0.3 * probes * (
+        is_first and hop == seen["outward_hops"] + 1
+    )
+    node["at_hosts"] += at_hosts
+    for test in (LOUDER, QUIETER):
+        node["benign"][test] += probes * is_congested + at_hosts * (at_hosts < 0 or explained < screened) * (
+            seen["nic"] >= 0
+        )
+
+
 @hot
 def _add_losses(rows, screened, hop_loss, cells, quiet_cells, nodes):
     for seen in rows:
         is_marked, path, probes = not seen["flags"] & UNMARKED, seen["path"], seen["probes"]
-        explained, louder_usual, quieter_usual = seen["masked"] + seen["excused"], 0.0, 0.0
-        for hop in range(seen["first"], seen["stop"] * (not is_marked)):
-            if path[hop]["node"] != NONE:
-                usual = nodes[path[hop]["node"]]["usual"]
-                louder_usual, quieter_usual = max(louder_usual, usual[LOUDER]), max(quieter_usual, usual[QUIETER])
-        background = seen["background"] / 2 if is_marked else hop_loss * (seen["hops"] - 2)
-        louder, quieter = explained + max(background, louder_usual), explained + max(background, quieter_usual)
+        louder = quieter = seen["masked"] + seen["excused"]
         for hop in range(seen["first"], seen["stop"]):
-            entry = path[hop]
-            if entry["node"] == NONE:
+            if path[hop]["node"] != NONE:
+                node = nodes[path[hop]["node"]]
+                _count_loss(seen, hop, node, screened[LOUDER])
+                louder += (hop_loss + node["usual"][LOUDER]) * (not is_marked and 0 < hop < seen["hops"] - 1)
+                quieter += (hop_loss + node["usual"][QUIETER]) * (not is_marked and 0 < hop < seen["hops"] - 1)
+        if is_marked:
+            louder, quieter = louder + seen["background"] / 2, quieter + seen["background"]
+        for hop in range(seen["first"], seen["stop"] * (not seen["flags"] & CONGESTED)):
+            entry, weight = path[hop], max(path[hop]["weights"][EATEN], path[hop]["weights"][INSIDE])
+            if entry["node"] == NONE or (nodes[entry["node"]]["is_followed"] and not is_marked):
                 continue
-            node, weight = nodes[entry["node"]], max(entry["weights"][EATEN], entry["weights"][INSIDE])
             cell = cells[entry["node"], entry["way"], signed(seen["traffic"]) % cells.shape[2], entry["large"]]
-            own = screened[LOUDER] * weight
-            node["has_news"] |= is_marked and weight > 0.1
-            if seen["flags"] & CONGESTED:
-                node["congested"] += seen["events"] * (hop == seen["first"])
-                continue
-            if is_marked:
-                node["at_hosts"] += probes * (entry["weights"][HOST] == 1) * own_share(screened[LOUDER], explained)
-            else:
-                node["lost"] += weight * own_share(screened[LOUDER], explained)
-                node["hidden"] += weight * own_share(screened[LOUDER], explained) * (explained > 0)
-                node["dead_flows"] += seen["flags"] & DEAD_FLOW != 0 and weight == 1
-            if is_marked or not node["is_followed"]:
-                cell["gain"] += probes * math.log1p(own / louder)
-                cell["lost"] += probes * own_share(own, louder)
-                quiet_cells[entry["node"], entry["way"]]["gain"] += probes * math.log1p(
-                    screened[QUIETER] * weight / quieter
-                )
-
-
-@hot
-def own_share(own, others):
-    return own / (own + others)
+            nodes[entry["node"]]["has_news"] |= is_marked and weight > 0.1
+            cell["gain"] += probes * math.log1p(screened[LOUDER] * weight / (louder + 1e-9))
+            cell["lost"] += probes * _share(screened[LOUDER] * weight, louder + 1e-9) ** 2
+            quiet = quiet_cells[entry["node"], entry["way"]]
+            quiet["gain"] += probes * math.log1p(screened[QUIETER] * weight / (quieter + 1e-9))
 
 
 @hot
@@ -128,62 +152,57 @@ def _add_boosts(crossings, cells):
             cells[crossing["key"]]["probes"] += crossing["probes"]
 
 
-@hot
-def _move(cell, prior, change, stuck):
-    """Returns its odds if it is active, else 0. A cell that no probe tests must not come to be suspected by waiting."""
-    odds = cell["odds"] * (stuck if cell["is_active"] else 1.0) + prior * (cell["odds"] < 5e-3)
-    cell["odds"], cell["gain"] = min(odds * math.exp(min(change, 50.0)), math.exp(MOST_ODDS)), 0
+@inner
+def _move(cell, seconds, threshold, drops, stuck):
+    """`drops` are what the screened loss would have cost. Returns the cell's odds if it is active, else 0.
+    One that no probe tests must not come to be suspected by waiting."""
+    odds = cell["odds"] * (stuck if cell["is_active"] else 1.0) + seconds / threshold * (cell["odds"] * threshold < 5)
+    cell["odds"], cell["gain"] = min(odds * math.exp(min(cell["gain"] - drops, 50.0)), math.exp(MOST_ODDS)), 0
     cell["is_active"] = cell["odds"] > (math.exp(CLEARED_ODDS) if cell["is_active"] else 1)
     return cell["odds"] * cell["is_active"]
 
 
 @hot
 def _advance(seconds, screened, thresholds, marked, cells, quiet_cells, nodes):
-    bound, recent, path = (
-        math.exp(-seconds / BOUND_S),
-        math.exp(-seconds / RECENT_S),
-        math.exp(-seconds / PATH_MEMORY_S),
-    )
-    stuck, marks = (
-        (math.exp(-seconds / STUCK_S[0]), math.exp(-seconds / STUCK_S[1])),
-        math.exp(-seconds / MARKS_MEMORY_S),
-    )
+    bound, recent = math.exp(-seconds / BOUND_S), math.exp(-seconds / RECENT_S)
+    stuck, quiet_stuck = math.exp(-seconds / STUCK_S[LOUDER]), math.exp(-seconds / STUCK_S[QUIETER])
     for number in range(len(nodes)):
-        node, louder, quieter, all_unmarked = nodes[number], 0.0, 0.0, 0.0
+        node, louder, quieter = nodes[number], 0.0, 0.0
         for way in range(WAYS):
-            tested = 0.0
+            in_way = 0.0
             for at in range(2 * cells.shape[2]):
                 cell = cells[number, way, at >> 1, at & 1]
                 unmarked, own = cell["rate"] * seconds + cell["probes"], marked[number, way, at >> 1, at & 1]
                 if not (unmarked or own or cell["gain"] or cell["of"] > 1e-3 or cell["is_active"]):
                     continue
                 counted = own + unmarked * (not node["is_followed"])
-                louder = max(
-                    louder,
-                    _move(cell, seconds / thresholds[LOUDER], cell["gain"] - screened[LOUDER] * counted, stuck[LOUDER]),
-                )
-                cell["of"], cell["recent"] = (
-                    cell["of"] * bound + unmarked + own,
-                    cell["recent"] * recent + (unmarked + own) / RECENT_S,
-                )
+                louder = max(louder, _move(cell, seconds, thresholds[LOUDER], screened[LOUDER] * counted, stuck))
+                cell["of"] = cell["of"] * bound + unmarked + own
+                cell["recent"] = cell["recent"] * recent + (unmarked + own) / RECENT_S
                 # However much was once lost, that must not outlast the promise's time.
                 cell["lost"] = min(cell["lost"] * bound, 2 * screened[LOUDER] * cell["of"])
-                cell["probes"], marked[number, way, at >> 1, at & 1] = 0, 0
-                tested, all_unmarked = tested + counted, all_unmarked + unmarked
+                cell["probes"], marked[number, way, at >> 1, at & 1], in_way = 0, 0, in_way + counted
+                node["of"] += unmarked * (way != BOUNCE)
+                for test in (LOUDER, QUIETER):
+                    node["tested"][test] += own
             quiet = quiet_cells[number, way]
-            if tested or quiet["gain"] or quiet["is_active"]:
-                quieter = max(
-                    quieter,
-                    _move(
-                        quiet, seconds / thresholds[QUIETER], quiet["gain"] - screened[QUIETER] * tested, stuck[QUIETER]
-                    ),
-                )
-        node["lost"], node["of"] = node["lost"] * path, node["of"] * path + all_unmarked
-        node["hidden"], node["dead_flows"] = node["hidden"] * marks, node["dead_flows"] * marks
-        node["congested"], node["at_hosts"] = node["congested"] * marks, node["at_hosts"] * marks
-        spread, of = 2 * math.sqrt(node["lost"]), node["of"] + 1
+            if in_way or quiet["gain"] or quiet["is_active"]:
+                drops = screened[QUIETER] * in_way
+                quieter = max(quieter, _move(quiet, seconds, thresholds[QUIETER], drops, quiet_stuck))
+        node["odds"][LOUDER], node["odds"][QUIETER] = louder, quieter
+
+
+@hot
+def _fade(seconds, background, nodes):
+    marks = math.exp(-seconds / MARKS_MEMORY_S)
+    memories = math.exp(-seconds / USUAL_MEMORY_S[LOUDER]), math.exp(-seconds / USUAL_MEMORY_S[QUIETER])
+    for node in nodes:
+        node["flows"], node["hidden"] = node["flows"] * marks, node["hidden"] * marks
+        node["dead_flows"], node["congested"] = node["dead_flows"] * marks, node["congested"] * marks
+        node["at_hosts"], node["own"] = node["at_hosts"] * marks, node["own"] * memories[QUIETER]
+        node["lost"], node["of"] = node["lost"] * memories[QUIETER], node["of"] * memories[QUIETER]
         for test in (LOUDER, QUIETER):
-            odds = quieter if test else louder
-            if node["odds"][test] and not odds and node["is_followed"]:
-                node["usual"][test] = max(node["usual"][test], (node["lost"] - spread / 2) / of)
-            node["usual"][test], node["odds"][test] = min(node["usual"][test], (node["lost"] + spread + 2) / of), odds
+            node["benign"][test] *= memories[test]
+            node["tested"][test] *= memories[test]
+            node["usual"][test] = max(0.0, node["benign"][test] - 1) / (node["tested"][test] + PRIOR_PROBES[test])
+        node["usual"][QUIETER] += min(background, node["own"] / (node["tested"][QUIETER] + PRIOR_PROBES[QUIETER]))

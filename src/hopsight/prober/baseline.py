@@ -12,7 +12,7 @@ import numpy as np
 
 from hopsight.plan import BASELINE, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
 from hopsight.prober.rows import SLICE_S
-from hopsight.prober.tuning import BASELINE_SLICES, LARGE_CENSUS_SHARE
+from hopsight.prober.tuning import BASELINE_SLICES, CENSUS_RUN, LARGE_CENSUS_SHARE
 from hopsight.site import Site
 from hopsight.topology.routes import most_visits
 
@@ -47,7 +47,9 @@ class BaselinePlanner:
         levels = [(level, on) for level, on in enumerate(self._levels) if is_usable[on.start : on.stop].any()]
         for traffic in range(site.classes):
             for large, share in ((False, 1 - LARGE_CENSUS_SHARE), (True, LARGE_CENSUS_SHARE)):
-                self._add(NICS, nics, share * rates.census * len(nics) / site.classes, True, traffic, large)
+                self._add(
+                    NICS, nics, share * rates.census * len(nics) / site.classes, True, traffic, large, run=CENSUS_RUN
+                )
         for _, switches in levels:
             self._add(SWITCHES, switches, rates.mirror_tests * len(switches) / probers, True, 0, False, 1)
 
@@ -66,11 +68,19 @@ class BaselinePlanner:
         return np.array(self._rows, SEGMENT)
 
     def _add(
-        self, kind: int, items: range, rate: float, marked: bool, traffic: int, large: bool, visits: int = 0
+        self,
+        kind: int,
+        items: range,
+        rate: float,
+        marked: bool,
+        traffic: int,
+        large: bool,
+        visits: int = 0,
+        run: int = 1,
     ) -> None:
         stream = kind, items.start, marked, traffic, large
         key = int(due := self._due.get(stream) or self._random.getrandbits(36))
-        self._due[stream] = due + rate * BASELINE_S
+        self._due[stream] = due + rate * BASELINE_S / run
         if items and (runs := int(self._due[stream]) - key):
-            shape = {"marked": marked, "traffic": traffic, "large": large, "visits": visits}
+            shape = {"marked": marked, "traffic": traffic, "large": large, "visits": visits, "run": run}
             self._rows.append(segment(kind, items.start, runs, span=len(items), purpose=BASELINE, key=key, **shape))  # type: ignore[arg-type]

@@ -23,7 +23,7 @@ from hopsight.topology.routes import MAX_HOPS, way_at
 
 FOLLOW_UP_S = FOLLOW_UP_SLICES * SLICE_S
 REPEAT_RUN = 2  # so that one lost copy leaves no hole in the path
-SAVED_BOOSTS = 4  # in a row
+SAVED_BOOSTS = 8  # in a row
 LEAST_ROUTES, RACKS_PER_ROUTE = 5, 20
 SINGLE_SHARE = 0.3  # of a NIC's room, for probes aimed at it alone
 

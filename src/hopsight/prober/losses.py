@@ -1,7 +1,7 @@
 """Tells lost probes from silent hosts.
 
 A busy host, or one that is off, leaves a stretch of probes unanswered. So a probe is called lost only if its NIC
-answered promptly just before it and just after it, and has had as long as its slow replies lately took. Loopbacks
+answered promptly just before and just after it, or another of its run, and has had as long as its slow replies lately took. Loopbacks
 count as one more NIC, so a prober that is cut off finds nothing lost.
 """
 
@@ -12,7 +12,7 @@ from hopsight.messages import CHANGED, LOST, OUT, OVERDUE, PROMPT, UNSENT
 from hopsight.plan import BASELINE, NICS, RACKS, REPEAT, SEGMENT, SWITCHES, item_of, key_of, runs_before
 from hopsight.prober.flight import Flights
 from hopsight.prober.rows import SLICES_KEPT, Round
-from hopsight.prober.tuning import LONGEST_GAP_S, SILENT_S, SLICE_STEPS
+from hopsight.prober.tuning import CENSUS_RUN, LONGEST_GAP_S, SILENT_S, SLICE_STEPS
 from hopsight.site import Site
 
 MOST_PENDING, LONGEST_WAIT_S = 1 << 16, 1.3  # a round's rows are kept for longer than that
@@ -31,7 +31,9 @@ class LossDetector:
         self._answered, self._hosts = np.zeros((racks, site.classes, 2), np.int32), np.zeros((racks, 3), np.int32)
         self._probed_since = np.full(racks, np.inf)
         slowest = rates.census + site.classes * (rates.large + rates.small) / np.diff(fabric.rack_start).max()
-        self._longest_gap_s = max(LONGEST_GAP_S, 3.5 / slowest)  # a lost probe, its two neighbours, and some slack
+        self._longest_gap_s = max(
+            LONGEST_GAP_S, 2.5 * CENSUS_RUN / slowest
+        )  # a lost probe, its two neighbours, and some slack
 
     def look_over(self, sent: Round) -> None:
         """At the round's next slice, which has had its time."""
@@ -90,10 +92,13 @@ def _look_over(
                 nics[nic]["prompt_at"] = max(nics[nic]["prompt_at"], sent_at * (state != UNSENT))
                 continue
             flight["state"] = OVERDUE if state == OUT else state
-            if sent_at - nics[nic]["prompt_at"] > longest_gap_s or waiting == len(pending) or row["purpose"] == REPEAT:
+            before = nics[nic]["prompt_at"]
+            for other in range(at - (at - offset) % run, at - (at - offset) % run + run):
+                before = np.inf if PROMPT <= rows[other]["state"] < CHANGED else before
+            if sent_at - before > longest_gap_s or waiting == len(pending) or row["purpose"] == REPEAT:
                 continue
             entry, waiting, key = pending[waiting], waiting + 1, key_of(row, (at - offset) // run)
-            entry["row"], entry["sent_at"], entry["before"], entry["flow"] = at, sent_at, nics[nic]["prompt_at"], row
+            entry["row"], entry["sent_at"], entry["before"], entry["flow"] = at, sent_at, before, row
             flow = entry["flow"]
             flow["first"], flow["span"], flow["key"], flow["stride"] = item_of(graph, is_usable, row, key), 1, key, 0
             flow["kind"] = NICS if row["kind"] == RACKS else row["kind"]

@@ -116,7 +116,9 @@ class Prober:
         pace = 0.0 if self._is_blind() else self._pacer.pace
         segments = self._baseline.segments(self._position, len(probers), self._orders.avoided, pace)
         most, unmarked = min(MAX_BATCH, self._site.probing.max_rate * BASELINE_S), segments["marked"] == 0
-        room = max(0.0, most - segments["runs"][~unmarked].sum())  # it is short of that only if others have failed
+        room = max(
+            0.0, most - (segments["runs"] * segments["run"])[~unmarked].sum()
+        )  # it is short of that only if others have failed
         segments["runs"][unmarked] = segments["runs"][unmarked] * min(
             1.0, room / max(segments["runs"][unmarked].sum(), 1)
         )

@@ -21,3 +21,4 @@ BOOST_DROPS = 2.5  # derived: the promised loss drops this many of a boost, so 8
 BOOST_RATE = 25_000  # chosen: for one rack or route, as far as `nic_cap` allows
 MOST_REPEATS = 25_000  # chosen: lost probes a second whose path one prober learns
 LARGE_CENSUS_SHARE = 1 / 8  # chosen: a large probe's copies cost the analyzers several times as much
+CENSUS_RUN = 2  # measured: the second shows a lost probe's path; without it a border is never named under a budget
