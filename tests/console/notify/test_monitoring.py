@@ -68,7 +68,7 @@ def test_a_fault_pages_within_10_s_and_shows_in_prometheus_and_in_sql(tools, unt
 
         until(lambda: prometheus.values('sum(hopsight_open_alerts{state="firing"})') == [len(cluster.addresses)], 20)
         assert prometheus.values("min(hopsight_node_up) * min(hopsight_store_up) * min(up)") == [1]
-        for counter in ("prober_probes_sent", "analyzer_copies_received", "localizer_trails"):
+        for counter in ("prober_probes_sent", "analyzer_copies_received", "localizer_losses"):
             until(lambda counter=counter: prometheus.values(f"hopsight_{counter}_total > 0"))
         trust, headers = ssl.create_default_context(cafile=authority), {"authorization": f"Bearer {token}"}
         text = httpx.get(f"{cluster.config.api_urls[0]}/metrics", verify=trust, headers=headers).text

@@ -13,6 +13,7 @@ from playwright.sync_api import expect
 from hopsight.cli.kernels import compile_all
 from hopsight.cli.sandbox import FAULT, SMALL_FABRIC
 from hopsight.lab.cluster import Cluster
+from hopsight.records import AlertEvent
 
 pytestmark = pytest.mark.cluster
 PROMISE_S = 10  # for an alert, and for an outcome
@@ -69,8 +70,13 @@ def test_inject_see_the_alert_open_its_evidence_acknowledge_and_lose_the_api(pag
 def test_tshark_reads_every_probe_of_the_evidence_with_good_checksums(cluster, tmp_path):
     cluster.lab.inject(FAULT.model_copy(update={"switch": "leaf-0-1", "rate": 0.01, "direction": "up"}))
     time.sleep(PROMISE_S)
-    firing = cluster.client.switch("leaf-0-1").alerts[0]
-    time.sleep(PROMISE_S)
+
+    def newest_evidence() -> AlertEvent:
+        return [event for event in cluster.client.switch("leaf-0-1").alerts if event.evidence][-1]
+
+    firing = None
+    while firing != (firing := newest_evidence()):  # an update lists new probes, whose outcomes take time too
+        time.sleep(PROMISE_S)
     query = {"switch": firing.switch, "seq": firing.seq}
     reply = httpx.get(f"{cluster.config.api_urls[0]}/console/alert.pcapng", params=query, timeout=30, trust_env=False)
     (tmp_path / "evidence.pcapng").write_bytes(reply.raise_for_status().content)
