@@ -1,7 +1,8 @@
 # Notifications, metrics and SQL
 
 Figures: Alertmanager 0.25, Prometheus 2.42, two api nodes and one etcd, on loopback, on four cores that other work
-shared. One run each.
+shared. One run each. [following-updates.md](following-updates.md) has since changed the labels, the repeating of
+resolutions, and what follows a rejected webhook.
 
 | | |
 | --- | --- |

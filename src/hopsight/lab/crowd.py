@@ -45,6 +45,7 @@ def _run(address: tuple[str, int], cursor: bytes, followers: int, never_reading:
                 tasks.create_task(_never_read(address, path))
             await asyncio.sleep(0.1)
             line.send("asked")
+            await asyncio.Event().wait()  # also with no readers at all
 
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

@@ -17,7 +17,7 @@ from hopsight.ledger.history import BadCursor, History
 from hopsight.records import AlertEvent
 
 RECHECK_S = 0.5  # for the outcomes, and for the alerts in case no watch is working
-WOKEN_AT_ONCE = 32
+WOKEN_AT_ONCE = 8  # uvloop accepts one connection in each round, so rounds must be short
 
 
 class AlertFeed:
@@ -35,6 +35,11 @@ class AlertFeed:
     async def follow(self) -> None:
         """Runs until cancelled."""
         await asyncio.gather(self._watch(), self._recheck())
+
+    @property
+    def is_answering(self) -> bool:
+        """Whether polls have yet to be told of the last commit."""
+        return bool(self._to_wake)
 
     def close(self) -> None:
         """Waiting polls return at once."""

@@ -11,16 +11,22 @@ from typing import Any
 from fastapi import Depends, HTTPException, Request
 
 CLIENT_GONE = 499
+GIVE_WAY_S, GIVE_WAY_STEPS = 0.025, 20
 
 
 class Queue:
-    def __init__(self, at_once: int) -> None:
-        self._turns = asyncio.Semaphore(at_once)
+    def __init__(self, at_once: int, gives_way: bool = False) -> None:
+        """With `gives_way`, a turn waits up to half a second while followers are being told of an alert."""
+        self._turns, self._steps = asyncio.Semaphore(at_once), GIVE_WAY_STEPS * gives_way
 
     @asynccontextmanager
     async def turn(self, request: Request) -> AsyncIterator[None]:
         async with self._turns:
             await asyncio.sleep(0)  # or routes that never wait would all run in one round of the event loop
+            for _ in range(self._steps):
+                if not request.app.state.node.alert_feed.is_answering or await request.is_disconnected():
+                    break
+                await asyncio.sleep(GIVE_WAY_S)
             if await request.is_disconnected():  # it has asked again, here or elsewhere
                 raise HTTPException(CLIENT_GONE)
             yield
@@ -40,4 +46,4 @@ class Queue:
 FROM_MEMORY = Queue(2)
 LISTS = Queue(4)  # of open alerts and of maintenance, which a client reads before it writes
 LOOKUPS = Queue(4)
-PAGES = Queue(2)  # of outcomes, or of every switch: making one takes up to some 100 MB
+PAGES = Queue(2, gives_way=True)  # of outcomes, or of every switch: making one takes up to some 100 MB
