@@ -9,7 +9,7 @@ import pytest
 
 from hopsight.plan import BOOST, FOLLOW_UP, NICS, RACKS, REPEAT, SWITCHES, Plan, segment
 from hopsight.prober.baseline import BaselinePlanner
-from hopsight.prober.followup import FOLLOW_UP_S, FollowUpPlanner
+from hopsight.prober.followup import FOLLOW_UP_S, SAVED_BOOSTS, FollowUpPlanner
 from hopsight.prober.tuning import BOOST_DROPS
 from hopsight.site import Site
 
@@ -49,7 +49,8 @@ def test_a_lost_probe_is_repeated_marked_and_its_rack_is_boosted_once(site):
 
 
 def test_a_rack_that_keeps_losing_gets_about_the_promises_rate_in_boosts(site):
-    assert sent_for(BOOST, rounds(site, planner_for(site), 60, lost=[3])) / 60 < 1.2 * site.rates.needed
+    saved = (SAVED_BOOSTS + 1) * BOOST_DROPS / site.promise.loss
+    assert sent_for(BOOST, rounds(site, planner_for(site), 60, lost=[3])) - saved < 60 * site.rates.needed
 
 
 @pytest.mark.parametrize("every_s", [FOLLOW_UP_S, FOLLOW_UP_S / 4], ids=["on time", "catching up"])

@@ -43,7 +43,8 @@ def test_the_needed_rate_misses_no_more_often_than_promised():
 def test_the_census_reaches_every_nic_at_its_rate(site, probers):
     probes = baseline(site, 8, probers)
     counts = np.bincount(probes["nic"][(probes["marked"] > 0) & (probes["nic"] >= 0)])
-    assert len(counts) == len(site.fabric.nic_address) and np.abs(counts - 8 * site.probing.census).max() <= 2 * CENSUS_RUN
+    assert len(counts) == len(site.fabric.nic_address)
+    assert np.abs(counts - 8 * site.probing.census).max() <= 2 * CENSUS_RUN
 
 
 def test_large_probes_cross_every_switch_each_way_at_the_needed_rate(site):

@@ -50,7 +50,7 @@ def _neighbour(graph, is_open, node, side, via, bits):
     count -= first
     if first <= via < first + count:
         return np.int64(graph.peer[via])
-    place = 0
+    place = np.int64(0)
     for attempt in range(count + 3):
         place = (mix(bits + attempt) & 0xFFFFFFFF) * count >> 32 if attempt < 3 else (place + 1) % count
         if is_open[first + place]:
