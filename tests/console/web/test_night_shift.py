@@ -74,8 +74,8 @@ def test_tshark_reads_every_probe_of_the_evidence_with_good_checksums(cluster, t
     def newest_evidence() -> AlertEvent:
         return [event for event in cluster.client.switch("leaf-0-1").alerts if event.evidence][-1]
 
-    firing = None
-    while firing != (firing := newest_evidence()):  # an update lists new probes, whose outcomes take time too
+    firing, claim = cluster.client.switch("leaf-0-1").alerts[0], None
+    while claim != (claim := newest_evidence()):  # an update lists new probes, whose outcomes take time too
         time.sleep(PROMISE_S)
     query = {"switch": firing.switch, "seq": firing.seq}
     reply = httpx.get(f"{cluster.config.api_urls[0]}/console/alert.pcapng", params=query, timeout=30, trust_env=False)
@@ -87,6 +87,6 @@ def test_tshark_reads_every_probe_of_the_evidence_with_good_checksums(cluster, t
     rows = [line.split("\t") for line in table.splitlines()]
     assert {status for row in rows for status in ",".join(row[2:4]).split(",")} == {"1"}
     sent = {str(int(payload[:16], 16)) for interface, *_, payload in rows if interface == "prober"}
-    assert sent == {probe.probe_id for probe in firing.evidence}
+    assert sent == {probe.probe_id for probe in claim.evidence}
     last_seen = [interface.split()[0] for interface, comment, *_ in rows if "LAST SEEN" in comment]
-    assert last_seen == [probe.last_seen for probe in firing.evidence]
+    assert last_seen == [probe.last_seen for probe in claim.evidence]
