@@ -57,6 +57,14 @@ class Surveyor:
             return "no mirror copy reaches any analyzer"
         return None
 
+    def inherit(self, notices: list[Notice], now: float) -> None:
+        """Another localizer's notices of loss stand until this one has had the time to find that loss itself."""
+        numbers, seen_at = self._site.fabric.number, now + self._site.promise.seconds + 2 - LINGER_S
+        for notice in notices:
+            if notice.switch in numbers and notice.kind in ("last_hop_loss", "ambiguous_loss", "unobserved_loss"):
+                times = self._last_hop_at if notice.kind == "last_hop_loss" else self._unlocated_at
+                times[numbers[notice.switch]] = seen_at
+
     def report(self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], now: float) -> Coverage:
         site, inference, switches = self._site, self._inference, len(self._site.fabric)
         mirrors, links, faults = inference.mirrors, inference.links, inference.faults

@@ -65,6 +65,7 @@ class Localizer:
                 self._order(now)
         if predecessor := self._publisher.refused_for(now):
             self._take_over(predecessor)
+            self._surveyor.inherit(predecessor.notices, now)
         if in_charge and (predecessor or now >= self._published_at + PUBLISH_S):
             self._publish(now)
         return self._passed_at + (PASS_S if in_charge else ORDERS_S)

@@ -71,7 +71,6 @@ class Statements:
             direction=DIRECTIONS.get(int(fit["ways"]), "any"),
             loss=_loss(fit),
             evidence=[self._evidence(seen, hop, node) for seen, hop in zip(finding.listed, finding.hops, strict=True)],
-            ruled_out=[site.name_of(other) for other in finding.ruled_out if other < len(site.fabric)],
             signature=list(fit[SIGNATURE].item()),
         )
         if port != NONE:
@@ -79,8 +78,19 @@ class Statements:
             event.peer, event.direction = site.name_of(peer), "down" if side == (fit["stage"] == LEAVING) else "up"
             event.interface = site.fabric.port_name[listed] or f"port {listed - site.fabric.port_start[node]}"
             event.servers_affected = self._servers_below(peer if side else node)
-            event.ruled_out = [name for name in event.ruled_out if name != event.peer]
+        event.ruled_out = self._ruled_out(finding, event)
         return event
+
+    def _ruled_out(self, finding: Finding, event: AlertEvent) -> list[str]:
+        """Each is a cause, a colon and why not."""
+        reasons = ["busy or silent hosts: these probes were harmed at a hop boundary, not at a host"]
+        if event.kind == "loss":
+            reasons.append("lost mirror copies: its mirror loses too few to explain this")
+            reasons.append("background loss: it loses far more than a sound switch does")
+        rivals = (self._site.name_of(other) for other in finding.ruled_out if other < len(self._site.fabric))
+        if names := sorted(set(rivals) - {event.peer or ""}):
+            reasons.append(f"its neighbours {', '.join(names)}: faults there fit the evidence far worse")
+        return reasons
 
     def _evidence(self, seen: np.void, hop: int, node: int) -> Evidence:
         """`hop` counts the prober as 0, as observations do."""
