@@ -157,7 +157,7 @@ class Baseline(NamedTuple):
     seconds: float
     first_rack: int
     racks: np.ndarray  # by rack, class and size
-    loopbacks: np.ndarray  # large ones, by node, way and class
+    loopbacks: np.ndarray  # COUNT, keyed by node, way, class and size
     hosts: np.ndarray  # for each rack, of all its probes: sent, promptly answered, answered slowly
     silent_nics: np.ndarray  # those that have answered nothing for longer than a stall lasts
     deaf: bool  # no reply at all is arriving
@@ -174,8 +174,10 @@ class Orders(NamedTuple):
     """Localizer to probers. They hold until the next, or until they grow old."""
 
     streams: np.ndarray  # SEGMENT, with `runs` a second
-    avoided: Avoided
-    deaf: bool  # no copy at all is arriving
+    avoided: Avoided = Avoided()  # by all loopbacks
+    spared: Avoided = Avoided()  # by those beyond the baseline
+    limited_racks: tuple[tuple[int, float], ...] = ()  # whose hosts can take only that share of `nic_cap`'s room
+    deaf: bool = False  # no copy at all is arriving
 
 
 RECORDS = (Avoided, RoundReport)

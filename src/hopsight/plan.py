@@ -20,7 +20,9 @@ NICS, RACKS, SWITCHES = range(3)
 # its path. Follow-up is what the localizer asks for.
 BASELINE, BOOST, REPEAT, FOLLOW_UP = range(4)
 LOWEST_PORT = 16384
-STEP_S = 0.00025  # probes are spread this finely, so that short outages meet them
+# Probes are spread over steps, so that short outages meet them. Each step costs a system call for each size of packet,
+# so most segments use only `every` fourth.
+STEP_S, EVERY_MS = 0.00025, 4
 RUN = 4  # follow-up probes that are sent back to back on one flow
 
 # A segment is sent in runs of `run` probes. Run i has the key `key + i * stride`. Its item is `first + key % span`,
@@ -35,7 +37,8 @@ SEGMENT = np.dtype(
         ("large", "u1"),
         ("run", "u1"),
         ("stride", "u1"),
-        ("visits", "u2"),
+        ("visits", "u1"),
+        ("every", "u1"),
         ("port", "u2"),
         ("runs", "i4"),
         ("first", "i4"),
@@ -63,9 +66,10 @@ PROBE = np.dtype(
 def segment(
     kind: int, first: int, runs: float, *, span: int = 1, purpose: int = FOLLOW_UP, marked: bool = True,
     traffic: int = 0, large: bool = False, run: int = 1, visits: int = 0, via: int = NONE, port: int = 0, key: int = 0,
+    every: int = EVERY_MS,
 ) -> tuple:  # fmt: skip
     """A row of SEGMENT. The prober fills in its `dscp`."""
-    return kind, purpose, marked, traffic, 0, large, run, 1, visits, port, runs, first, span, via, key
+    return kind, purpose, marked, traffic, 0, large, run, 1, visits, every, port, runs, first, span, via, key
 
 
 class Avoided(NamedTuple):
@@ -192,6 +196,8 @@ def _fits(graph, switches, segments):
         limit = len(graph.nic_port) if kind == NICS else len(graph.rack_start) - 1 if kind == RACKS else switches
         if kind > SWITCHES or not 0 <= first <= last < limit or min(row["runs"], row["run"] - 1, row["key"]) < 0:
             return False
+        if row["every"] not in (1, 2, EVERY_MS):
+            return False
         if kind == SWITCHES:
             level, visits = graph.level[first], signed(row["visits"])
             is_tor = level == graph.level[switches - 1]
@@ -215,7 +221,9 @@ def item_of(graph, is_usable, row, key):
     lap, item = divmod(key, span)
     if row["kind"] == RACKS:
         lowest = signed(graph.rack_start[first + item])
-        return lowest + (lap + item) % (graph.rack_start[first + item + 1] - lowest)
+        turn, place = divmod(lap + item, graph.rack_start[first + item + 1] - lowest)
+        # Each turn through a rack starts elsewhere, so that a probe's ID says nothing of its NIC.
+        return lowest + (place + (turn * 40503 >> 5)) % (graph.rack_start[first + item + 1] - lowest)
     for _ in range(span - 1 if row["kind"] == SWITCHES else 0):
         if is_usable[first + item]:
             break

@@ -87,7 +87,7 @@ def _hypothesis() -> np.ndarray:
 
 def rehearse_counting() -> None:
     """The localizer's loops that take evidence in."""
-    inference, loss, none = Inference(_site(), Counter(), 0.0), np.zeros(1, LOSS), np.zeros(0, COUNT)
+    inference, loss, none = Inference(_site(), 0.0), np.zeros(1, LOSS), np.zeros(0, COUNT)
     loss[["probes", "events", "run", "outward_hops", "hops", "last", "limit"]] = 1, 1, 1, 2, 4, 2, 3
     loss["path"][0, :4] = 0, TOR, TOR, 0
     inference.faults[TOR] = Fault(_hypothesis(), False, 0.0)
@@ -95,12 +95,13 @@ def rehearse_counting() -> None:
     inference.links.blocked[0] = 0.0
     inference.add(messages.Evidence(loss, none, none, 0.0, 0.0), 0.0)
     inference.screen.add_boosts(none)
+    inference.screen.add_unexplained(inference.unmarked.since(0.0))
     inference.screen.advance(1.0)
 
 
 def rehearse_deciding() -> None:
     """The localizer's loops that weigh it."""
-    inference, hypothesis = Inference(_site(), Counter(), 0.0), _hypothesis()
+    inference, hypothesis = Inference(_site(), 0.0), _hypothesis()
     evidence, is_known, fit = inference.evidence, inference.faults.is_known, hypothesis[0]
     window = evidence.rows(0, 0.0)
     problem, rows = evidence.pose(rivals.find_rivals(evidence.net, window, TOR, False, is_known), False, 0, 0.0)

@@ -50,7 +50,7 @@ from hopsight.topology.routes import ports_of_hop, way_of_hop
 
 FIRST_LOOK, TOR_COUNTED, FINISHED = 1, 2, 4  # in a trace's `told`
 OUTAGE_STEPS = 4  # losses at one place that are no further apart are one event
-MOST_LOSSES = 16  # rows for one place, in one look; each then stands for several
+MOST_LOSSES = 8  # rows for one place, in one look; each then stands for several
 
 
 class Look(NamedTuple):
@@ -170,7 +170,15 @@ def _weigh_unanswered(look, row, index, start, stop):
         hop = outward - 1 if is_at_tor else (last + 1) >> 1
         is_near = is_at_tor and last >= 2 * outward - 4
         pattern = loss_pattern(
-            traces, seen, states, index, start, stop, min(hop, (last + 1) >> 1), is_near, look.erspan[tor] == 3
+            traces,
+            seen,
+            states,
+            index,
+            start,
+            stop,
+            hop if is_near else (last + 1) >> 1,
+            is_near,
+            look.erspan[tor] == 3,
         )
         return pattern, last, 2 * outward - 2 + (last == 2 * outward - 2) if is_at_tor else end
     if is_outward and is_new and row["purpose"] == BASELINE and last >= 2 * outward - 2:

@@ -11,9 +11,9 @@ from hopsight.localizer.faults import Fault
 from hopsight.localizer.inference import Inference
 from hopsight.localizer.screen import LOUDER
 from hopsight.localizer.statement import Statements
-from hopsight.localizer.tuning import CLEAN_ODDS, CLEAN_S, SCALES_S, SEVERITY_WAIT_S
+from hopsight.localizer.tuning import CLEAN_ODDS, CLEAN_S, SEVERITY_WAIT_S
 from hopsight.messages import CORRUPTED, SCATTERED, TAIL
-from hopsight.records import AlertEvent, Kind
+from hopsight.records import AlertEvent, Kind, Tally
 from hopsight.site import Site
 
 FINDING_LIFE_S, UPDATE_GAP_S = 0.6, 1.0
@@ -27,6 +27,7 @@ class Alerting:
         self._site, self._inference, self._writer = site, inference, writer
         self._statements = Statements(site, inference.net)
         self._written_at: dict[int, float] = {}
+        self._written_after: dict[int, Tally] = {}  # of its fault's rechecks
         self._critical_at: dict[int, float] = {}
         self.held: dict[int, Wait] = {}  # faults without an alert
 
@@ -93,10 +94,10 @@ class Alerting:
             event.state = "updated"
             if said.severity == "critical" and (finding.may_be_critical or now - self._critical_at[node] < CLEAN_S):
                 event.severity = "critical"
-            if not self._is_news(event, said, finding, now - self._written_at.get(node, -np.inf)):
+            if not self._is_news(event, said, fault, now - self._written_at.get(node, -np.inf)):
                 return
         if self._writer.write(event, now):
-            self._written_at[node] = now
+            self._written_at[node], self._written_after[node] = now, Tally(fault.lost, fault.probed)
             log.info(
                 event.state, switch=event.switch, kind=kind, severity=event.severity, peer=event.peer, loss=fault.rate
             )
@@ -128,16 +129,18 @@ class Alerting:
         by_flow = not (flags & (SCATTERED | TAIL)).any() and flows["dead_flows"] > 1 + 0.3 * flows["flows"]
         return "blackhole" if by_flow and fault.rate < 0.5 else "loss"
 
-    @staticmethod
-    def _is_news(event: AlertEvent, said: AlertEvent, finding: Finding, since_s: float) -> bool:
+    def _is_news(self, event: AlertEvent, said: AlertEvent, fault: Fault, since_s: float) -> bool:
+        """A fault that has just ended looks smaller for a moment. So less loss is news only if all that was sent since
+        the last event bears it out."""
         if (said.severity, event.severity) == ("warning", "critical") or (said.kind == "congestion") != (
             event.kind == "congestion"
         ):
             return event.kind != "congestion"
         assert event.loss is not None
-        ratio = event.loss.estimate / (said.loss.estimate if said.loss else 1)
-        is_other_rate = finding.hypothesis["events"][0] >= RATE_EVENTS and (
-            ratio > RATE_CHANGE or (ratio < 1 / RATE_CHANGE and finding.scale < len(SCALES_S) - 1)
+        told, before = said.loss.estimate if said.loss else 1, self._written_after.get(fault.node, Tally())
+        is_less = RATE_CHANGE * (fault.lost - before.lost + 3) < told * (fault.probed - before.of) and since_s > 2
+        is_other_rate = fault.hypothesis["events"][0] >= RATE_EVENTS and (
+            event.loss.estimate > RATE_CHANGE * told or (is_less and 2 * event.loss.estimate < told and fault.is_steady)
         )
         is_other_part = (event.peer, event.chip, event.severity) != (said.peer, said.chip, said.severity)
         is_other_kind = event.kind != said.kind and event.kind in ("down", "corruption", "blackhole")

@@ -26,7 +26,7 @@ class Baselines:
 
     def hear(self, prober: str, baseline: Baseline, now: float) -> None:
         racks = slice(baseline.first_rack, baseline.first_rack + len(baseline.racks))
-        if baseline.loopbacks.shape == (self._site.nodes, WAYS, self._site.classes) and racks.stop <= len(self.hosts):
+        if racks.stop <= len(self.hosts):
             self._latest[prober] = now, baseline
             self.hosts[racks] += baseline.hosts * (not baseline.deaf)
 
@@ -46,14 +46,12 @@ class Baselines:
             )
             by_rack[racks] += baseline.racks / seconds
             is_probed[racks] += (baseline.hosts[:, SENT].sum() > 0) and not baseline.deaf
-            rates[..., 1] += baseline.loopbacks / seconds
+            keys, looped = baseline.loopbacks["key"], baseline.loopbacks["probes"] / np.float32(seconds)
+            rates.ravel()[keys] += looped
             own, routed = rates[len(fabric) + fabric.prober_names.index(name)], baseline.racks.sum(axis=0) / seconds
-            own[[DOWN, UP], :, 1] = (
-                baseline.loopbacks[: fabric.first_tor][fabric.level[: fabric.first_tor] == 0][:, [BOUNCE, DOWN]].sum(
-                    axis=(0, 1)
-                )
-                / seconds
-            )
+            node, way, cell = np.unravel_index(keys, (site.nodes, WAYS, 2 * site.classes))
+            is_first_hop = (site.graph.level[node] == 0) & ((way == DOWN) | (way == BOUNCE))
+            own[[DOWN, UP]] = np.bincount(cell, looped * is_first_hop, 2 * site.classes).reshape(-1, 2)
             own[DOWN] += routed
             own[UP, :, 0] += routed.sum(axis=1)
         self.routed[:, 1] = 0

@@ -12,6 +12,7 @@ from hopsight.localizer.decide import Wait
 from hopsight.localizer.inference import Inference
 from hopsight.localizer.notices import BLIND, Notices
 from hopsight.localizer.screen import LOUDER, MARKS_MEMORY_S
+from hopsight.localizer.suspects import Suspects
 from hopsight.localizer.tuning import HEALTHY_SHARE, QUIET_SHARE, SEVERITY_WAIT_S, SILENT_S
 from hopsight.records import Coverage, Notice, Reason, Suspect, Tally
 from hopsight.site import Site
@@ -27,7 +28,8 @@ def upper_bound(lost: np.ndarray, of: np.ndarray) -> np.ndarray:
 
 
 class Surveyor:
-    def __init__(self, site: Site, inference: Inference, now: float) -> None:
+    def __init__(self, site: Site, inference: Inference, suspects: Suspects, now: float) -> None:
+        self._suspects = suspects
         self._site, self._inference, self._notices, self._started_at = site, inference, Notices(site, inference), now
         self._last_hop_at, self._unlocated_at = np.full((2, site.nodes), -np.inf)
         self._overloaded_since = np.full(site.nodes, np.inf)
@@ -38,15 +40,20 @@ class Surveyor:
             "the ports of hosts that are off, and links that are shut",
             f"classes of traffic other than {classes}",
         ]
+        if (large := site.rates.large_needed) < site.rates.needed:
+            least = site.promise.loss * site.rates.needed / large
+            self._untested.append(
+                f"loss of under {least:.2%} that spares small packets, since `max_gbit` allows no more large probes"
+            )
 
     def _tested(self, field: str) -> np.ndarray:
-        """By switch, test and class. The tests are of large probes: from above, upwards, from below, downwards and
-        across. Only replies enter a ToR from below, and nothing is sent across it."""
-        first_tor = self._site.fabric.first_tor
-        cells = self._inference.screen.cells[field][: len(self._site.fabric)]
-        bounce, down, up, across = (cells[:, way, :, 1] for way in (BOUNCE, DOWN, UP, ACROSS))
+        """By switch, test, class and size: all probes, and the large ones. The tests are from above, upwards, from
+        below, downwards and across. Only replies enter a ToR from below, and nothing is sent across it."""
+        first_tor, cells = self._site.fabric.first_tor, self._inference.screen.cells[field][: len(self._site.fabric)]
+        cells = np.stack([cells.sum(axis=-1), cells[..., 1]], axis=-1)
+        bounce, down, up, across = (cells[:, way] for way in (BOUNCE, DOWN, UP, ACROSS))
         tested = np.stack([bounce + down, bounce + up, up + across, down + across, across], axis=1)
-        tested[first_tor:, 2] = tested[first_tor:, 4] = cells[first_tor:, UP, :, 0]
+        tested[first_tor:, 2] = tested[first_tor:, 4] = up[first_tor:, :, :1]
         return tested
 
     def blindness(self, now: float) -> str | None:
@@ -68,9 +75,14 @@ class Surveyor:
     def report(self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], now: float) -> Coverage:
         site, inference, switches = self._site, self._inference, len(self._site.fabric)
         mirrors, links, faults = inference.mirrors, inference.links, inference.faults
-        floors = upper_bound(self._tested("lost"), self._tested("of")).max(axis=(1, 2))
-        is_thin = self._tested("recent").min(axis=(1, 2)) < HEALTHY_SHARE * site.rates.needed
-        is_unproven = upper_bound(np.zeros(1), self._tested("of").min(axis=(1, 2))) > site.promise.loss
+        lost, of, shares = (
+            self._tested("lost"),
+            self._tested("of"),
+            np.array([1, site.rates.large_needed / site.rates.needed]),
+        )
+        floors = (upper_bound(lost, of) * shares).max(axis=(1, 2, 3))
+        is_thin = (self._tested("recent") / shares).min(axis=(1, 2, 3)) < HEALTHY_SHARE * site.rates.needed
+        is_unproven = upper_bound(np.zeros(1), (of / shares).min(axis=(1, 2, 3))) > site.promise.loss
         flagged = self._flag(alerted, now)
         out_of_service = [node for node in links.unreachable if not links.is_dead_switch(node)]
         reasons = np.full(site.nodes, Reason.watched, np.uint8)
@@ -86,7 +98,7 @@ class Surveyor:
             (Reason.hosts_not_answering, flagged["hosts_overloaded"]),
             (Reason.loss_not_located, np.flatnonzero((now - self._unlocated_at < LINGER_S) | faults.is_known)),
             (Reason.last_hop_loss, flagged["last_hop_loss"]),
-            (Reason.mirror_lossy, mirrors.is_lossy() | (now - mirrors.swamped_at < SILENT_S)),
+            (Reason.mirror_lossy, mirrors.is_lossy | (now - mirrors.swamped_at < SILENT_S)),
             (Reason.mirror_silent, ~mirrors.is_heard(now)),
             (Reason.not_probed, ~inference.baselines.is_probed),
             (Reason.no_mirror_session, ~mirrors.has_session),
@@ -121,8 +133,8 @@ class Surveyor:
 
     def _is_short_of_marked(self) -> np.ndarray:
         site, screen = self._site, self._inference.screen
-        cells = screen.cells[: len(site.fabric), DOWN, :, 1]
-        return (cells["recent"] - cells["rate"]).min(axis=1) < HEALTHY_SHARE * site.rates.needed / 2
+        cells = screen.cells[: len(site.fabric), DOWN]
+        return (cells["recent"] - cells["rate"]).sum(axis=2).min(axis=1) < HEALTHY_SHARE * site.rates.needed / 2
 
     def _flag(self, alerted: list[int], now: float) -> dict[str, np.ndarray]:
         """The nodes that get each kind of notice about loss."""
@@ -138,8 +150,8 @@ class Surveyor:
         self._last_hop_at[is_lossy & ~inference.links.hosts_police() & ~is_overloaded & ~faults.is_known] = now
 
         is_ambiguous = np.zeros(site.nodes, bool)
-        for node, suspect in inference.suspects.items():
-            is_stuck = now - suspect.waiting_since > NOTICE_AFTER_S and not faults.is_known[node]
+        for node, suspect in self._suspects.items():
+            is_stuck = suspect.is_stuck(now, NOTICE_AFTER_S) and not faults.is_known[node]
             if is_stuck or (
                 screen.nodes["odds"][node, LOUDER]
                 and now - suspect.since > SEVERITY_WAIT_S

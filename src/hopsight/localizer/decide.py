@@ -17,16 +17,20 @@ from hopsight.localizer.tuning import (
     CRITICAL_ODDS,
     GROUP_COST,
     LEAST_EVENTS,
+    LOUD,
     PART_ODDS,
     PURITY,
     QUIET_SHARE,
     RIVAL_ODDS,
     SCALES_S,
 )
+from hopsight.messages import SCATTERED
 from hopsight.site import Site
 from hopsight.topology.graph import NONE, WAYS, ports_of
 
 PROMISING_ODDS, ENDED_ODDS, MOMENT_S = 3.0, 4.0, 0.6
+PLENTY_EVENTS = 25
+BLOCKED_S = 1.0  # for a link or a switch that passes nothing to be found out
 FAR_END_S = 0.4  # for an order to be sent, and two rounds of it to be looked at
 LISTED, SCALES_KEPT = 6, 3.5  # probes in an alert; beyond so many of a time scale, a loss has faded away
 
@@ -39,6 +43,7 @@ class Wait(Enum):
     rival = "its losses could as well be a neighbour's, or its hosts'"
     group = "its losses could as well be those of all its neighbours on one side"
     far_end = "the losses are on one of its links, and the switch at the far end has yet to be probed"
+    links_tested = "whole runs of probes are lost beside it, and its links and neighbours are being tested"
     some_links = "the losses are on only some of its links, and may be their far ends'"
     sure_probes = "too few of the lost probes are surely its own to be listed"
     ended = "the loss has stopped"
@@ -106,8 +111,14 @@ class Question:
     current: np.ndarray | None = None  # the hypothesis of its open alert
 
 
+def is_same_part(hypothesis: np.ndarray, other: np.ndarray) -> bool:
+    one, two = hypothesis[0], other[0]
+    return one["part"] == two["part"] and (one["part"] == WHOLE or one["value"] == two["value"])
+
+
 def decide(site: Site, evidence: Evidence, question: Question, scales: int = len(SCALES_S)) -> Verdict:
-    """By the shortest time scale that settles it. Failing that, by the one that says most."""
+    """By the shortest time scale that settles it, or that has losses enough to: a longer one has more from before the
+    onset, which favours whichever switch was probed least. Failing that, by the one that says most."""
     best, latest = Verdict(), None
     for scale in range(scales):
         problem, rows = evidence.pose(np.array([question.node]), question.congested, scale, question.now)
@@ -119,6 +130,8 @@ def decide(site: Site, evidence: Evidence, question: Question, scales: int = len
             return verdict
         if not best.finding and (verdict.finding or verdict.odds > best.odds):
             best = verdict
+        if verdict.lead is not None and verdict.lead["events"][0] > PLENTY_EVENTS and not best.finding:
+            return verdict
     return best
 
 
@@ -138,21 +151,25 @@ class _AtScale:
             return Verdict()
         if self._has_ended(hypothesis, *latest):
             return Verdict(Wait.ended)
-        side, by_port = rivals.shared_boundary(problem, window, rows, fit) if not question.congested else (NONE, None)
-        verdict = Verdict(Wait.more_losses, odds=float(fit["odds"]), lead=hypothesis)
+        verdict, graph = Verdict(Wait.more_losses, odds=float(fit["odds"]), lead=hypothesis), self.site.graph
+        is_settled = question.congested or (question.current is not None and is_same_part(question.current, hypothesis))
+        side, by_port = (NONE, None) if is_settled else rivals.shared_boundary(problem, window, rows, fit)
         if side != NONE:
-            against = rivals.odds_against_group(
-                problem, window, fit, side, question.is_known, SCALES_S[self.scale], question.now
-            )
+            scale_s = SCALES_S[self.scale]
+            against = rivals.odds_against_group(problem, window, fit, side, question.is_known, scale_s, question.now)
             if against + GROUP_COST < RIVAL_ODDS:
-                verdict.others = self.site.graph.peer[ports_of(self.site.graph, question.node, side)].tolist()
+                ports = [int(fit["value"])] if fit["part"] == PORT else ports_of(graph, question.node, side)
+                verdict.others = graph.peer[ports].tolist()
         if fit["odds"] < ALERT_ODDS or fit["events"] < LEAST_EVENTS:
             return verdict
+        is_total = fit["rate"] > LOUD / 2 and not (window["flags"][rows] & SCATTERED).mean() > 0.05
         if verdict.others:
             verdict.wait = Wait.group
-        elif far := self._far_end_to_probe(fit):
+        elif is_total and not is_settled and question.now - question.promising_since < BLOCKED_S:
+            verdict.wait = Wait.links_tested
+        elif not is_settled and (far := self._far_end_to_probe(fit)):
             verdict.wait, verdict.others = Wait.far_end, far
-        elif side != NONE and rivals.odds_for_some_links(problem, fit, side, by_port) > 0:
+        elif side != NONE and fit["part"] != PORT and rivals.odds_for_some_links(problem, fit, side, by_port) > 0:
             verdict.wait = Wait.some_links
         else:
             self._weigh_rivals(hypothesis, window, verdict)

@@ -26,6 +26,7 @@ class Fault:
     found_at: float
     finding: Finding | None = None  # None if it is known only from the ledger
     said: float = math.nan  # the time on the alert that it was taken from
+    earlier_rate: tuple[float, float] = (math.inf, math.inf)  # about one and two seconds ago
     exposure: float = math.nan  # when last looked at
     clean_odds: float = 0.0  # a running test of whether its loss has gone
     best_odds: float = 0.0
@@ -51,6 +52,11 @@ class Fault:
     def is_losing(self) -> bool:
         events, probes = self.hypothesis[["events", "probes"]][0].tolist()
         return self.since_loss * self.rate * events < PAUSED_DROPS * probes and self.clean_odds < CLEAN_ODDS
+
+    @property
+    def is_steady(self) -> bool:
+        """Whether its rate is no longer falling."""
+        return self.rate > 0.7 * self.earlier_rate[1]
 
     @property
     def is_gone(self) -> bool:
@@ -93,6 +99,11 @@ class Faults(dict[int, Fault]):
             fault.clean_odds = min(max(fault.clean_odds + sought * probes - gain, 0.0), MOST_CLEAN_ODDS)
             if fault.node in unprobed or (fault.port != NONE and self._net.is_shut[fault.port]):
                 fault.clean_odds, probes = MOST_CLEAN_ODDS, 1
+            if int(now) != int(now - seconds):
+                fault.earlier_rate = fault.rate, fault.earlier_rate[0]
+            if self.is_known[fault.node] and not fault.is_losing:  # what it lost must not bring it back
+                rows = evidence.window.since(-math.inf)
+                rows["masker"][rows["masker"] == fault.node] = NONE
             fault.probed_at = now if probes else fault.probed_at
             fault.best_odds = max(fault.best_odds, fault.clean_odds)
             if fault.clean_odds <= max(0.0, fault.best_odds - RELAPSE_ODDS) and gain > 0:

@@ -33,7 +33,7 @@ HYPOTHESIS = np.dtype(
 # A hop of a lost probe at which one node may have lost it.
 TOUCH = np.dtype(
     [
-        *((name, "i4") for name in ("row", "hop", "way", "traffic", "large")),
+        *((name, "i4") for name in ("row", "hop", "way", "traffic", "large", "is_counted")),
         ("ports", "i4", 2),
         ("chance", "f4"),
         ("weights", "f4", PLACES),
@@ -163,7 +163,7 @@ def weigh(problem, slot, hypothesis, anyway, least_rate):
                 chances[count - 1], nulls[count - 1] = 0.0, anyway[row]
                 probes[count - 1], events[count - 1] = problem.probes[row], problem.events[row]
             chances[count - 1] += chance
-            lost += chance * problem.probes[row]
+            lost += chance * problem.probes[row] * (not touch["is_counted"])
     hypothesis["cost"] = _cost(problem.graph, hypothesis)
     hypothesis["rate"] = hypothesis["probes"] = hypothesis["events"] = 0.0
     hypothesis["odds"] = -hypothesis["cost"]
@@ -173,7 +173,7 @@ def weigh(problem, slot, hypothesis, anyway, least_rate):
         problem.graph, problem.counts, problem.classes, problem.by_chip[slot], hypothesis
     )
     # A probe is counted at a hop by that hop's copy, or by a later one.
-    exposure = exposure + lost if hypothesis["place"] == EATEN else max(exposure, lost)
+    exposure = max(exposure + lost, 1e-3)
     rate, own_probes, own_events = min(1.0, probes[:count].sum() / exposure), 0.0, 0.0
     for _ in range(5):
         own_probes = own_events = 0.0

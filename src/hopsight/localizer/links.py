@@ -20,7 +20,7 @@ from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards, side_of, w
 
 DEATHS, DEAD_SHARE, VERDICT_S = 3, 0.6, 2.5  # probes; of those that routing would send; for which they are counted
 POLICED_TAILS, TAILS_MEMORY_S = 6, 3.0
-POLICED_S, POLICER_MEMORY_S = 5.0, 120.0  # a policing switch is avoided for the first, and excused for the second
+POLICED_S, POLICER_MEMORY_S = 5.0, 120.0  # for which all its losses are excused; for which follow-up spares it
 LINK_BEFORE, SWITCH_BEFORE, LINK_AFTER, SWITCH_AFTER, POLICED = 1, 2, 4, 8, 16  # in a hop's `was_alive`
 BY_SWITCH, BY_HOSTS = 0, 1
 
@@ -42,7 +42,7 @@ SWITCH = np.dtype(
     [
         ("tails", "f4", 2),
         ("scattered", "f4", 2),
-        ("policed_until", "f8"),
+        ("policed_at", "f8"),
         ("refused_at", "f8"),
         ("refused_port", "i4"),
         ("refusals", "i4"),
@@ -67,7 +67,10 @@ class Links:
         self.suspected: set[int] = set()  # ports
         self.blocked: dict[int, float] = {}  # for each port, since when `dying` has been counted
         self.refusing: set[int] = set()  # switches that end no IP-in-IP
-        self.policed: set[int] = set()  # those that have lately dropped some of it
+        self.policed: dict[int, float] = {}  # those that have dropped some of it, and when they last did
+        self.swamped: set[int] = set()  # of those, the ones that did so again with only the baseline
+        self.hosts_policing, self._tails = np.zeros(site.nodes, bool), np.zeros((site.nodes, 2))  # since it was cleared
+        self._state.switches["policed_at"] = -np.inf
         self.unreachable: set[int] = set()
         self.dead: set[int] = set()  # ports
 
@@ -103,8 +106,7 @@ class Links:
             switches[field] *= math.exp((self._reviewed_at - now) / TAILS_MEMORY_S)
         switches["refusals"] *= passed_on_at < switches["refused_at"]
         self._reviewed_at, self.refusing = now, set(np.flatnonzero(switches["refusals"] > DEATHS).tolist())
-        switches["policed_until"][self._is_policer(BY_SWITCH)] = now + POLICER_MEMORY_S
-        self.policed = set(np.flatnonzero(switches["policed_until"] > now + POLICER_MEMORY_S - POLICED_S).tolist())
+        self._note_policers(now)
         for port in self.suspected | self.blocked.keys():
             link = links[port]
             is_idle = port not in self.blocked and now - link["lost_at"] > VERDICT_S
@@ -124,6 +126,18 @@ class Links:
         for node, ports in into.items():
             for group in [ports] if node in self.unreachable else [[port] for port in ports]:
                 self._tell_dead_from_shut(group, now, routed_rates)
+
+    def _note_policers(self, now: float) -> None:
+        """A switch that polices even the baseline is avoided by that too, for as long as it is remembered."""
+        switches = self._state.switches
+        tails, self._tails = switches["tails"] > self._tails, switches["tails"].copy()
+        self.hosts_policing |= tails[:, BY_HOSTS] & self._is_policer(BY_HOSTS)
+        for node in np.flatnonzero(tails[:, BY_SWITCH] & self._is_policer(BY_SWITCH)).tolist():
+            if POLICED_S < now - self.policed.get(node, now):
+                self.swamped.add(node)
+            switches["policed_at"][node] = self.policed[node] = now
+        self.policed = {node: at for node, at in self.policed.items() if now - at < POLICER_MEMORY_S}
+        self.swamped &= self.policed.keys()
 
     def _clear(self, port: int, now: float) -> None:
         link = self._state.links[port]
@@ -239,25 +253,48 @@ def _note_routed(net, state, rows):
                     link["dying"][int(seen["flags"] & DEAD_FLOW != 0)] += turn * seen["probes"] / choices
 
 
+@inner
+def _towards_blocked(net, state, seen):
+    """For a routed probe whose next hop no copy showed, the chance that it was sent into a link that is not shut."""
+    graph, hop, chance = net.graph, (signed(seen["last"]) >> 1) + 1, 0.0
+    node, side = signed(seen["path"][hop]["node"]), seen["path"][hop]["way"] & 1
+    if seen["path"][hop + 1]["node"] == NONE and state.switches[node]["blocked_ports"]:
+        for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side + 1]):
+            if state.links[port]["is_blocked"]:
+                chance += visit(net, seen, hop + 1, signed(graph.peer[port]))[0]
+    return chance
+
+
+@inner
+def _is_policed(switch, seen, entry, now):
+    """A policer loses the ends of runs and whole runs; and, when a token comes just then, a few probes more."""
+    flags, has_tails = seen["flags"], switch["tails"][BY_SWITCH] > 1.5 + 2 * switch["scattered"][BY_SWITCH]
+    if switch["policed_at"] > now - (POLICED_S if flags & (SCATTERED | UNMARKED) else POLICER_MEMORY_S):
+        entry["was_alive"] |= POLICED
+    entry["was_alive"] |= POLICED * (has_tails and not flags & (TAIL | SCATTERED))
+    return entry["was_alive"] & POLICED != 0 or (has_tails and flags & TAIL != 0)
+
+
 @hot
 def _excuse(net, state, rows, now, in_doubt):
     for seen in rows:
-        if seen["nic"] >= 0 or seen["flags"] & SCATTERED:
+        flags, path, is_recent, excused = seen["flags"], seen["path"], now - seen["at"] < ALIVE_S, 0.0
+        if seen["nic"] >= 0:
+            if not flags & (SCATTERED | TAIL) and flags & (UNMARKED | DEAD_FLOW) != UNMARKED:
+                seen["excused"] = max(seen["excused"], _towards_blocked(net, state, seen))
             continue
-        excused, path, is_recent = 0.0, seen["path"], now - seen["at"] < ALIVE_S
+        is_whole, doubts = not flags & SCATTERED, in_doubt and not flags & UNMARKED
         for hop in range(max(seen["first"], 1), min(seen["stop"], seen["hops"] - 1)):
             entry, port = path[hop], signed(_link_into(net.graph, path[hop]))
-            switch = state.switches[entry["node"]]
-            if state.links[port]["is_dead"]:
+            switch, link = state.switches[entry["node"]], state.links[port]
+            if link["is_dead"]:
                 break
             entry["was_alive"] |= LINK_AFTER * (is_recent and state.passed_at[port] > seen["sent_by"])
             entry["was_alive"] |= SWITCH_AFTER * (is_recent and state.passed_on_at[entry["node"]] > seen["sent_by"])
-            doubts = ~signed(entry["was_alive"]) * in_doubt
-            if state.links[port]["is_blocked"] or doubts & (LINK_BEFORE | LINK_AFTER):
+            unproven = ~signed(entry["was_alive"]) * doubts
+            if is_whole and (link["is_blocked"] or unproven & (LINK_BEFORE | LINK_AFTER)):
                 excused += path[hop - 1]["weights"][INSIDE]
-            has_tails = switch["tails"][BY_SWITCH] > 1.5 + 2 * switch["scattered"][BY_SWITCH]
-            entry["was_alive"] |= POLICED * (switch["policed_until"] > now or (has_tails and not seen["flags"] & TAIL))
-            is_policed = has_tails or (entry["was_alive"] & POLICED != 0 and not seen["flags"] & UNMARKED)
-            if switch["refusals"] > DEATHS or is_policed or doubts & (SWITCH_BEFORE | SWITCH_AFTER):
+            may_refuse = switch["refusals"] > DEATHS or unproven & (SWITCH_BEFORE | SWITCH_AFTER) != 0
+            if _is_policed(switch, seen, entry, now) or (is_whole and may_refuse):
                 excused += entry["weights"][INSIDE]
         seen["excused"] = excused

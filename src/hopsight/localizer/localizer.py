@@ -12,8 +12,10 @@ from hopsight.localizer.alerting import Alerting
 from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.coverage import Surveyor
 from hopsight.localizer.decide import Wait
+from hopsight.localizer.followup import FollowUp
 from hopsight.localizer.inference import Inference
 from hopsight.localizer.publisher import Publisher
+from hopsight.localizer.suspects import Suspects
 from hopsight.messages import LOCALIZER, PROBER, Clerk, Post
 from hopsight.records import Coverage
 from hopsight.site import Site
@@ -34,9 +36,11 @@ class Localizer:
 
     def _start_afresh(self, now: float) -> None:
         """After a pause, or a spell out of use, what was known may be false by now."""
-        self.inference, self._active_since = Inference(self._site, self.counters, now), now
+        self.inference, self._active_since = Inference(self._site, now), now
+        self._suspects = Suspects(self._site, self.inference)
+        self._follow_up = FollowUp(self._site, self.inference, self._suspects, now)
         self._alerting = Alerting(self._site, self.inference, self._writer)
-        self._surveyor = Surveyor(self._site, self.inference, now)
+        self._surveyor = Surveyor(self._site, self.inference, self._suspects, now)
         self._publisher = Publisher(self._post, self._clerk)  # its first view is refused, which fetches the last one
 
     def is_active(self) -> bool:
@@ -60,7 +64,7 @@ class Localizer:
             self.inference.advance(now)
             self._alerting.adopt(now, not in_charge)
             if in_charge:
-                self.inference.decide(now)
+                self._suspects.weigh(now)
                 self._alerting.write(now)
                 self._order(now)
         if predecessor := self._publisher.refused_for(now):
@@ -87,12 +91,12 @@ class Localizer:
     def _order(self, now: float) -> None:
         """At once when the suspects, or what they wait for, have changed."""
         inference = self.inference
-        waits = {node: suspect.verdict.wait or Wait.severity for node, suspect in inference.suspects.items()}
+        waits = {node: suspect.verdict.wait or Wait.severity for node, suspect in self._suspects.items()}
         self.counters.update(f"waited_for_{wait.name}" for node, wait in waits.items() if self._waits.get(node) != wait)
         is_changed, self._waits = waits != self._waits or bool(inference.links.suspected), waits
         if is_changed or now >= self._ordered_at + ORDERS_S:
             self._ordered_at = now
-            orders = messages.Orders(*inference.orders(now), deaf=self._surveyor.blindness(now) is not None)
+            orders = self._follow_up.orders(now)._replace(deaf=self._surveyor.blindness(now) is not None)
             for prober in self._post.live(PROBER):
                 self._post.send(PROBER, prober, orders)
 

@@ -12,6 +12,7 @@ from hopsight.site import Site
 MEMORIES_S = np.array([0.3, 2.0, 30.0])  # for pacing follow-up; for weighing evidence; for what is usual
 NOW, LATELY, USUALLY = range(3)
 PRIOR_COPIES, PRIOR_LOSS = 5, 0.1
+BUSY_COPIES = 1000  # a second, beyond the census's
 LOSSY_SHARE, BEHIND_S = 0.5, 0.3  # of a switch's copies; in a capture's queue
 
 
@@ -24,6 +25,7 @@ class Mirrors:
         self._steady = self.copy_loss.copy(), self.held.copy()
         self.usual_copy_loss, self.swamped_at = 1.0, -math.inf
         self._latest = np.zeros((site.nodes, TALLIES), np.float32)
+        self.is_lossy = np.zeros(site.nodes, bool)
         self.moved: dict[str, list[tuple[int, int]]] = {}  # by analyzer
 
     def hear(self, analyzer: str, health: MirrorHealth, now: float) -> None:
@@ -54,8 +56,10 @@ class Mirrors:
     def is_heard(self, now: float) -> np.ndarray:
         return self.has_session & (now - self.copied_at < SILENT_S)
 
-    def is_lossy(self) -> np.ndarray:
-        return self.missing(LATELY) > LOSSY_SHARE
+    def judge(self, census_rates: np.ndarray) -> None:
+        """A mirror that is policed loses copies only of our follow-up, which then has plenty of them."""
+        is_busy = self.tallies[LATELY, :, DUE] / MEMORIES_S[LATELY] > BUSY_COPIES + 6 * census_rates
+        self.is_lossy = (self.missing(LATELY) > LOSSY_SHARE) & (self.is_lossy | ~is_busy)
 
     def is_working(self, node: int, now: float) -> bool:
         """Well enough for an alert to name it."""

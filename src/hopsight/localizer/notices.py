@@ -77,10 +77,8 @@ class Notices:
             by_tor[moved.get(nic, tor)].append(nic)
         for tor, nics in sorted(by_tor.items(), key=lambda item: -len(item[1])):
             delivered, undelivered = inference.mirrors.tallies[LATELY, tor, [DELIVERED, UNDELIVERED]].tolist()
-            if (
-                (inference.faults.is_known[tor]
-                and inference.faults[tor].rate > 0.5)
-                or delivered + undelivered < len(nics)
+            if (inference.faults.is_known[tor] and inference.faults[tor].rate > 0.5) or delivered + undelivered < len(
+                nics
             ):
                 continue
             hosts = _listed(list(dict.fromkeys(fabric.nic_host[nic] for nic in nics)))

@@ -17,6 +17,7 @@ from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop
 
 # Places at a hop: before its ingress copy, so that the copy is lost too; after it; or at the host beyond a ToR.
 EATEN, INSIDE, HOST = range(PLACES := 3)
+LIKE_HOST = 0.35  # hosts drop so much that a loss which is so likely to be theirs is no evidence against a switch
 SECOND_COPY_LOSS = 0.5  # a switch that lost one copy of a packet may well have lost the other
 
 # Where `node` is NONE, it is one of those at that `level` between `upper` and `lower`, each with that `chance`.
@@ -154,6 +155,9 @@ def _weigh(net, loss, seen, last, prober, is_located, usual_copy_loss, backgroun
             prober,
             signed(loss["nic"]),
         )
+    if loss["nic"] >= 0 and is_located and seen["path"][outward]["weights"][HOST] > LIKE_HOST:
+        for entry in seen["path"][seen["first"] : seen["stop"]]:
+            entry["weights"][EATEN] = entry["weights"][INSIDE] = 0
     seen["background"] = background * max(1.0, inside) * loss["events"] / loss["probes"]
     if not loss["flags"] & (SCATTERED | TAIL | CONGESTED | UNMARKED):
         seen["background"] += held * DROPS_PER_HELD[int(loss["run"] > 1)]
@@ -191,7 +195,7 @@ def anyway(seen, node):
 
 
 class Window:
-    """The marked losses of the last minutes, oldest first."""
+    """The latest losses, oldest first."""
 
     def __init__(self, capacity: int = 12_000) -> None:
         self._rows, self._stop = np.zeros(2 * capacity, OBSERVATION), 0
@@ -208,5 +212,6 @@ class Window:
         self._bytes[added], self._times[added] = rows.view(np.uint8).reshape(len(rows), OBSERVATION.itemsize), now
         self._stop = added.stop
 
-    def since(self, moment: float) -> np.ndarray:
-        return self._rows[int(self._times[: self._stop].searchsorted(moment)) : self._stop]
+    def since(self, moment: float, until: float = np.inf) -> np.ndarray:
+        times = self._times[: self._stop]
+        return self._rows[int(times.searchsorted(moment)) : int(times.searchsorted(until))]

@@ -100,6 +100,7 @@ def pose(net, window, nodes, congested, counts, fade, classes, chips, scale_s, n
                 if chance and filled < len(touches):
                     touch, entry, filled = touches[filled], seen["path"][hop], filled + 1
                     touch["row"], touch["hop"], touch["way"], touch["chance"] = row, hop, entry["way"], chance
+                    touch["is_counted"] = hop <= (seen["last"] >> 1) + 1
                     touch["traffic"], touch["large"] = seen["traffic"], entry["large"]
                     touch["ports"][ENTERING], touch["ports"][LEAVING] = entering, leaving
                     for place in range(PLACES):
@@ -108,9 +109,11 @@ def pose(net, window, nodes, congested, counts, fade, classes, chips, scale_s, n
         if count:
             exposure_by_chip(net.graph, counts, classes, node, by_chip[slot])
     probes, events, nulls = np.zeros(count), np.zeros(count), np.zeros(count)
+    # If there were too many, those that are kept stand for the older ones too.
+    kept = 1 - math.exp((window[rows[count - 1]]["at"] - now - 0.05) / scale_s) if count == MOST_ROWS else 1.0
     for row in range(count):
         seen = window[rows[row]]
-        faded = math.exp((seen["at"] - now) / scale_s)
+        faded = math.exp((seen["at"] - now) / scale_s) / kept
         probes[row], events[row], nulls[row] = faded * seen["probes"], faded * seen["events"], anyway(seen, nodes[0])
     scratch = np.zeros((4, count))
     return Problem(
@@ -209,7 +212,8 @@ def shared_boundary(problem, window, rows, hypothesis):
             if ports[stage] != NONE:
                 events[ports[stage] - first] += share
     side = np.argmax(by_side)
-    is_shared = by_side[side] > 0.7 * total and hypothesis["part"] != PORT and graph.level[node] + side > 0
+    is_shared = by_side[side] > 0.7 * total and graph.level[node] + side > 0
+    is_shared &= hypothesis["part"] != PORT or hypothesis["stage"] == stage
     return (side if is_shared else NONE), events[
         graph.sides[2 * node + side] - first : graph.sides[2 * node + side + 1] - first
     ]
@@ -218,19 +222,22 @@ def shared_boundary(problem, window, rows, hypothesis):
 @kernel
 def odds_against_group(problem, window, hypothesis, side, is_known, scale_s, now):
     """Against all its neighbours on that side losing alike, on all their links. Those to known faults do not count.
-    Infinite if they have no others."""
+    Infinite if they have no others. For a link, it is against all the links of the switch at its far end, which
+    must be clearly better, since rates that are changing are measured only roughly."""
     graph, node, stage = problem.graph, hypothesis["node"], ENTERING if hypothesis["place"] == INSIDE else LEAVING
     is_member, alike = np.zeros(len(graph.level), np.bool_), np.zeros(1, HYPOTHESIS)
-    alike[0] = hypothesis
+    alike[0], is_link = hypothesis, hypothesis["part"] == PORT
     alike[0]["ways"], own, others, links = ALL_WAYS, 0.0, 0.0, 0
     for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side + 1]):
+        if is_link and port != hypothesis["value"]:
+            continue
         member = signed(graph.peer[port])
         is_member[member], facing = True, side_of(graph, graph.far_port[port])
         for other in range(graph.sides[2 * member + facing], graph.sides[2 * member + facing + 1]):
             far = signed(graph.peer[other])
             if far == node:
                 own += problem.fade * port_exposure(graph, problem.counts, problem.classes, alike[0], other, stage)
-            elif far < len(is_known) and not is_known[far]:
+            elif far < len(is_known) and (is_link or not is_known[far]):
                 others += problem.fade * port_exposure(graph, problem.counts, problem.classes, alike[0], other, stage)
                 links += 1
     lost = 0.0
@@ -238,15 +245,17 @@ def odds_against_group(problem, window, hypothesis, side, is_known, scale_s, now
         for hop in range(max(seen["first"], 1), min(seen["stop"], seen["hops"] - 1)):
             entry, beside = seen["path"][hop], signed(seen["path"][hop + 2 * stage - 1]["node"])
             way, member = signed(entry["way"]), signed(entry["node"])
-            if member == NONE and beside != NONE:  # any of the neighbours of `beside`
+            if member == NONE and beside != NONE and not is_link:  # any of the neighbours of `beside`
                 member = signed(graph.peer[graph.sides[2 * beside + side]])
             faces = (way & 1 if stage else way >> 1) != side and takes(alike[0], way, seen["traffic"], entry["large"])
             is_near = entry["weights"][INSIDE if stage else EATEN] > 0.5 and beside != node and faces
             if is_near and 0 <= member < len(is_member) and is_member[member] and not seen["flags"] & CONGESTED:
-                share = hypothesis["rate"] / (hypothesis["rate"] + anyway(seen, NONE))
+                share = hypothesis["rate"] / (hypothesis["rate"] + (seen["excused"] if is_link else anyway(seen, NONE)))
                 lost += math.exp((seen["at"] - now) / scale_s) * seen["events"] * share
     others += max(0.0, own - hypothesis["exposure"])
-    return _contrast(hypothesis["events"], hypothesis["exposure"], lost, others) if links else np.inf
+    return (
+        _contrast(hypothesis["events"], hypothesis["exposure"], lost * (1 + 0.5 * is_link), others) if links else np.inf
+    )
 
 
 @kernel

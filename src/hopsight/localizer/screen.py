@@ -10,7 +10,7 @@ import math
 import numpy as np
 
 from hopsight.jit import hot, inner, signed
-from hopsight.localizer.observations import EATEN, HOST, INSIDE
+from hopsight.localizer.observations import EATEN, HOST, INSIDE, LIKE_HOST
 from hopsight.localizer.tuning import (
     BACKGROUND_SHARE,
     BOUND_S,
@@ -20,7 +20,7 @@ from hopsight.localizer.tuning import (
     QUIET_S_PER_SWITCH,
     SCREENED_SHARE,
 )
-from hopsight.messages import CONGESTED, DEAD_FLOW, UNMARKED
+from hopsight.messages import CONGESTED, DEAD_FLOW, TAIL, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.graph import BOUNCE, NONE, WAYS
 
@@ -61,8 +61,12 @@ class Screen:
         self._background = BACKGROUND_SHARE * site.alerting.warning
         self.hop_loss = self._background / 4  # the fleet's
 
-    def add_losses(self, rows: np.ndarray) -> None:
-        _add_losses(rows, self.screened, self.hop_loss, self.cells, self.quiet_cells, self.nodes)
+    def add_losses(self, rows: np.ndarray, copy_loss: np.ndarray) -> None:
+        _add_losses(rows, copy_loss, self.screened, self.hop_loss, self.cells, self.quiet_cells, self.nodes)
+
+    def add_unexplained(self, rows: np.ndarray) -> None:
+        """A little later, when there has been time to find their cause."""
+        _add_unexplained(rows, self.screened[LOUDER], self.cells, self.nodes)
 
     def add_boosts(self, crossings: np.ndarray) -> None:
         _add_boosts(crossings, self.cells.reshape(-1))
@@ -96,7 +100,7 @@ def _share(own, others):
 
 
 @inner
-def _count_loss(seen, hop, node, screened):
+def _count_loss(seen, hop, node, screened, copy_loss):
     entry, probes, explained = seen["path"][hop], seen["probes"], seen["masked"] + seen["excused"]
     unexplained, is_first = probes * _share(screened, explained), hop == seen["first"]
     if seen["flags"] & UNMARKED:
@@ -111,24 +115,23 @@ def _count_loss(seen, hop, node, screened):
     node["own"] += unexplained * (is_first and not is_congested and not is_at_host)
     # A reply that is lost further on looks like its host's loss whenever its first copy is missing too.
     at_hosts = probes * (is_at_host and not is_congested) - 0.3 * probes * (
-        is_first and hop == seen["outward_hops"] + 1
+        is_first and hop == seen["outward_hops"] + 1 and seen["nic"] >= 0
     )
-    node["at_hosts"] += at_hosts
+    is_plain = explained < screened and copy_loss < LIKE_HOST and not seen["flags"] & TAIL
+    node["at_hosts"] += at_hosts * (at_hosts < 0 or is_plain)
     for test in (LOUDER, QUIETER):
-        node["benign"][test] += probes * is_congested + at_hosts * (at_hosts < 0 or explained < screened) * (
-            seen["nic"] >= 0
-        )
+        node["benign"][test] += probes * is_congested + at_hosts * (at_hosts < 0 or is_plain)
 
 
 @hot
-def _add_losses(rows, screened, hop_loss, cells, quiet_cells, nodes):
+def _add_losses(rows, copy_loss, screened, hop_loss, cells, quiet_cells, nodes):
     for seen in rows:
         is_marked, path, probes = not seen["flags"] & UNMARKED, seen["path"], seen["probes"]
         louder = quieter = seen["masked"] + seen["excused"]
         for hop in range(seen["first"], seen["stop"]):
             if path[hop]["node"] != NONE:
                 node = nodes[path[hop]["node"]]
-                _count_loss(seen, hop, node, screened[LOUDER])
+                _count_loss(seen, hop, node, screened[LOUDER], copy_loss[path[hop]["node"]])
                 louder += (hop_loss + node["usual"][LOUDER]) * (not is_marked and 0 < hop < seen["hops"] - 1)
                 quieter += (hop_loss + node["usual"][QUIETER]) * (not is_marked and 0 < hop < seen["hops"] - 1)
         if is_marked:
@@ -140,9 +143,21 @@ def _add_losses(rows, screened, hop_loss, cells, quiet_cells, nodes):
             cell = cells[entry["node"], entry["way"], signed(seen["traffic"]) % cells.shape[2], entry["large"]]
             nodes[entry["node"]]["has_news"] |= is_marked and weight > 0.1
             cell["gain"] += probes * math.log1p(screened[LOUDER] * weight / (louder + 1e-9))
-            cell["lost"] += probes * _share(screened[LOUDER] * weight, louder + 1e-9) ** 2
             quiet = quiet_cells[entry["node"], entry["way"]]
             quiet["gain"] += probes * math.log1p(screened[QUIETER] * weight / (quieter + 1e-9))
+
+
+@hot
+def _add_unexplained(rows, screened, cells, nodes):
+    for seen in rows:
+        is_marked, others = not seen["flags"] & UNMARKED, seen["masked"] + seen["excused"] + seen["background"] / 2
+        for entry in seen["path"][seen["first"] : seen["stop"] * (not is_marked)]:
+            others += nodes[entry["node"]]["usual"][LOUDER] if entry["node"] != NONE else 0.0
+        for entry in seen["path"][seen["first"] : seen["stop"] * (not seen["flags"] & CONGESTED)]:
+            if entry["node"] != NONE:
+                cell = cells[entry["node"], entry["way"], signed(seen["traffic"]) % cells.shape[2], entry["large"]]
+                own = screened * max(entry["weights"][EATEN], entry["weights"][INSIDE])
+                cell["lost"] += seen["probes"] * _share(own, others) ** 2
 
 
 @hot
@@ -205,4 +220,5 @@ def _fade(seconds, background, nodes):
             node["benign"][test] *= memories[test]
             node["tested"][test] *= memories[test]
             node["usual"][test] = max(0.0, node["benign"][test] - 1) / (node["tested"][test] + PRIOR_PROBES[test])
-        node["usual"][QUIETER] += min(background, node["own"] / (node["tested"][QUIETER] + PRIOR_PROBES[QUIETER]))
+        own = node["own"] / (node["tested"][QUIETER] + PRIOR_PROBES[QUIETER])
+        node["usual"][QUIETER] += min(background, own) * (own < 2 * background)  # more may be a fault

@@ -35,6 +35,7 @@ CLEAN_ODDS, CLEAN_S = 10.0, 38.0  # chosen: the loss is shown to be gone, for so
 FULL_RATE = 24_000  # measured: 0.1% is critical in 0.6 s, and a rack of 13 servers can take it
 SLOWEST_SHARE = 0.2  # derived: of that, where copies thin out; it fits a mirror that is policed at 20,000 a second
 WATCH_RATE = 4000  # measured: for a rack whose unmarked probes say nothing
+QUIET_RATE = 130_000  # chosen: for all suspicions of quiet loss together
 RECHECK_RATE = 2000  # chosen: for a known fault
 LOUD = 0.01  # chosen: loopbacks go round a fault that loses this much
 

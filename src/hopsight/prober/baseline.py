@@ -1,16 +1,16 @@
 """The steady probes: one prober's share of them, half a second at a time.
 
 Marked: the census of every NIC, and loopbacks that test each mirror. Unmarked, in each class of traffic: large and
-small probes to each rack's hosts, and large zigzags through each level.
+small probes to each rack's hosts, and zigzags through each level.
 """
 
 import math
-from itertools import pairwise
+from itertools import pairwise, product
 from random import Random
 
 import numpy as np
 
-from hopsight.plan import BASELINE, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
+from hopsight.plan import BASELINE, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import BASELINE_SLICES, CENSUS_RUN, LARGE_CENSUS_SHARE
 from hopsight.site import Site
@@ -61,10 +61,9 @@ class BaselinePlanner:
                 rate = min(room, rates.large) * math.sqrt(pace) if large else max(0.0, room - rates.large) * pace
                 for traffic in range(site.classes):
                     self._add(RACKS, racks, rate * len(racks), False, traffic, large)
-        for level, switches in levels:
-            rate, visits = rates.zigzags[level] * math.sqrt(pace) / probers, most_visits(level) if level else 1
-            for traffic in range(site.classes):
-                self._add(SWITCHES, switches, rate, False, traffic, True, visits)
+        for (level, switches), large, traffic in product(levels, (False, True), range(site.classes)):
+            rate, visits = rates.zigzags[level][large] * math.sqrt(pace) / probers, most_visits(level) if level else 1
+            self._add(SWITCHES, switches, rate, False, traffic, large, visits)
         return np.array(self._rows, SEGMENT)
 
     def _add(
@@ -83,4 +82,5 @@ class BaselinePlanner:
         self._due[stream] = due + rate * BASELINE_S / run
         if items and (runs := int(self._due[stream]) - key):
             shape = {"marked": marked, "traffic": traffic, "large": large, "visits": visits, "run": run}
+            shape["every"] = 2 if kind == RACKS and not large else EVERY_MS
             self._rows.append(segment(kind, items.start, runs, span=len(items), purpose=BASELINE, key=key, **shape))  # type: ignore[arg-type]

@@ -12,8 +12,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from hopsight.jit import kernel, signed
-from hopsight.messages import COUNT
-from hopsight.plan import BOOST, NICS, RACKS, REPEAT, SEGMENT, SWITCHES, Plan, aim
+from hopsight.messages import COUNT, Orders
+from hopsight.plan import BOOST, EVERY_MS, NICS, RACKS, REPEAT, SEGMENT, SWITCHES, Plan, aim
 from hopsight.prober.allowance import Allowance
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import BOOST_DROPS, BOOST_RATE, FOLLOW_UP_SLICES, MOST_REPEATS
@@ -47,15 +47,18 @@ class FollowUpPlanner:
         self._owed_until = np.zeros(len(nic_rate) + 1)  # the last is for all routes together
         self._found, self._repeated = np.zeros((2, len(nic_rate) + 1))
         self._planned_at, self._probers = -math.inf, 1
-        self.streams = np.zeros(0, SEGMENT)
+        self.streams, self.rack_shares = np.zeros(0, SEGMENT), np.ones(len(nic_rate), np.float32)
 
     def share_out(self, probers: int) -> None:
         self._probers = probers
         self._allowance.resize(self._site.rates.follow_up / probers)
 
-    def take_orders(self, streams: np.ndarray, racks: range, position: int) -> None:
+    def take_orders(self, orders: Orders, racks: range, position: int) -> None:
         """A rack's probes all come from one prober, which can so keep `nic_cap`. All share the loopbacks through a
         switch that probers are linked to, or near; only then can its loss be told from one prober's."""
+        streams, self.rack_shares[:] = orders.streams, 1
+        for rack_number, share in orders.limited_racks:
+            self.rack_shares[rack_number] = share
         kind, first = streams["kind"], streams["first"]
         rack = np.where(kind == NICS, self._rack_of[first * (kind == NICS)], first)
         by_all = (kind == SWITCHES) & (self._site.graph.level[first * (kind == SWITCHES)] == 0)
@@ -87,6 +90,7 @@ class FollowUpPlanner:
         seconds, self._planned_at = min(now - self._planned_at, FOLLOW_UP_S), now
         self._allowance.refill(now)
         repeats, streams = self._repeats(now), self.streams[self._random.permutation(len(self.streams))]
+        streams = streams[np.lexsort((self._shape_of(streams), streams["large"]))]  # those alike share a train
         streams["key"] = self._random.integers(1 << 36, size=len(streams))
         boosts = np.array([boost.flow for boost in self._boosts.values()], SEGMENT)
         segments = np.concatenate([part.view(np.uint8) for part in (repeats, streams, boosts)]).view(SEGMENT)
@@ -96,7 +100,9 @@ class FollowUpPlanner:
             streams["runs"] * seconds,
             np.minimum(left, BOOST_RATE * seconds * pace),
         ])  # fmt: skip
-        wanted = _keep_nic_cap(segments, wanted, self._rack_of, self._site.graph.rack_start, self._room * seconds)
+        wanted = _keep_nic_cap(
+            segments, wanted, self._rack_of, self._site.graph.rack_start, self._room * self.rack_shares * seconds
+        )
         for part in (slice(0, len(repeats) + len(streams)), slice(len(repeats) + len(streams), None)):
             probes = float(wanted[part] @ segments["run"][part])
             wanted[part] *= min(1.0, max(self._allowance.level, 0.0) / max(probes, 1e-9))
@@ -106,6 +112,10 @@ class FollowUpPlanner:
         np.add.at(self._repeated, self._group_of(sent), sent["runs"])
         self._spend_boosts(segments[len(repeats) + len(streams) :], seconds)
         return segments[segments["runs"] > 0]
+
+    def _shape_of(self, streams: np.ndarray) -> np.ndarray:
+        is_loopback = streams["kind"] == SWITCHES
+        return is_loopback * (1 + self._site.graph.level[streams["first"] * is_loopback])
 
     def _group_of(self, flows: np.ndarray) -> np.ndarray:
         is_routed = flows["kind"] == NICS
@@ -126,7 +136,8 @@ class FollowUpPlanner:
             flows, groups = flows[kept], groups[kept]
         for at in np.flatnonzero(self._owed_until[groups] < now + self._credit_s).tolist():
             self._boost(flows[at], int(groups[at]), now)
-        flows["purpose"], flows["marked"], flows["run"] = REPEAT, True, REPEAT_RUN
+        flows["purpose"], flows["marked"], flows["run"], flows["every"] = REPEAT, True, REPEAT_RUN, EVERY_MS
+        flows = flows[np.argsort(flows["large"], kind="stable")]
         return flows
 
     def _boost(self, lost: np.void, group: int, now: float) -> None:
@@ -137,7 +148,7 @@ class FollowUpPlanner:
         cost_s /= 1 if is_rack else LEAST_ROUTES + len(self._room) / self._probers / RACKS_PER_ROUTE
         self._owed_until[group] = max(self._owed_until[group], now) + cost_s
         flow = lost.copy()
-        flow["purpose"] = BOOST
+        flow["purpose"], flow["every"] = BOOST, EVERY_MS
         if is_rack:
             flow["kind"], flow["first"], flow["stride"], flow["key"] = RACKS, group, 1, 0
         boost = self._boosts.setdefault(flow.item(), Boost(flow.item(), 0.0))

@@ -42,7 +42,7 @@ class Prober:
         self._dscp = np.array([(each.dscp, each.mark) for each in site.probing.classes.values()], np.uint8)
         self._rounds: dict[int, Round] = {}  # until they are reported, and have had their last look
         self._busy: list[Round] = []  # those still to be sent or looked over
-        self._orders, self._ordered_at = messages.Orders(self._follow_up.streams, Avoided(), False), -math.inf
+        self._orders, self._ordered_at = messages.Orders(self._follow_up.streams), -math.inf
         self._baseline_until = self._follow_up_until = self._watched = 0  # in slices
         self._ready_at = self._reported_at = 0.0
         self._look_at, self._position = math.inf, 0
@@ -71,10 +71,13 @@ class Prober:
         match message:
             case messages.Traced(first) if sent := self._rounds.get(first):
                 self._tell_heard(sent, now)
-            case messages.Orders(streams, avoided) if [sender] == self._post.live(LOCALIZER)[:1]:
-                if Plan(0, streams, avoided=avoided).fits(self._site.fabric, self._site.graph):
+            case messages.Orders(streams, avoided, spared) if [sender] == self._post.live(LOCALIZER)[:1]:
+                if all(
+                    Plan(0, streams, avoided=each).fits(self._site.fabric, self._site.graph)
+                    for each in (avoided, spared)
+                ):
                     self._orders, self._ordered_at = message, now
-                    self._follow_up.take_orders(streams, self._baseline.racks, self._position)
+                    self._follow_up.take_orders(message, self._baseline.racks, self._position)
 
     # Before a round is sent
 
@@ -98,15 +101,15 @@ class Prober:
         if self._is_blind():
             self._follow_up.drop_all()
         elif number >= self._follow_up_until and not self._follow_up.is_idle and self._batches.room_for(1, now):
-            plan = self._plan_of(self._follow_up.segments(now, self._pacer.pace), FOLLOW_UP_SLICES)
+            plan = self._plan_of(self._follow_up.segments(now, self._pacer.pace), FOLLOW_UP_SLICES, self._orders.spared)
             self._follow_up_until = number + FOLLOW_UP_SLICES
             if batch := self._batches.room_for(plan.count, now):
                 self._begin(batch, replace(plan, round=len(batch.rounds)), number)
 
-    def _plan_of(self, segments: np.ndarray, slices: int) -> Plan:
+    def _plan_of(self, segments: np.ndarray, slices: int, avoided: Avoided) -> Plan:
         segments["dscp"] = self._dscp[segments["traffic"] % len(self._dscp), segments["marked"]]
         topology = self._site.fabric.fingerprint
-        return Plan(self._number, segments, slices * SLICE_STEPS, self._orders.avoided, topology=topology)
+        return Plan(self._number, segments, slices * SLICE_STEPS, avoided, topology=topology)
 
     def _baseline_plan(self) -> Plan:
         probers = self._post.live(PROBER)
@@ -122,7 +125,7 @@ class Prober:
         segments["runs"][unmarked] = segments["runs"][unmarked] * min(
             1.0, room / max(segments["runs"][unmarked].sum(), 1)
         )
-        return self._plan_of(segments[segments["runs"] > 0], BASELINE_SLICES)
+        return self._plan_of(segments[segments["runs"] > 0], BASELINE_SLICES, self._orders.avoided)
 
     def _begin_baseline(self, plan: Plan, batch: Batch) -> None:
         first_slice = max(self._baseline_until, self._sender.next_slice)
@@ -204,7 +207,12 @@ class Prober:
         racks, followed, is_deaf = self._baseline.racks, self._follow_up.take_followed(), self._sender.is_deaf()
         answered, hosts, silent = self._losses.take_counts(racks, now)
         answered *= followed[racks.start : racks.stop, None, None]
-        loopbacks = (self._writer.loopbacks * (followed[-1] * (not is_deaf))).astype(np.float32)
+        keys = np.flatnonzero(self._writer.loopbacks)
+        loopbacks = np.zeros(len(keys), messages.COUNT)
+        loopbacks["key"], loopbacks["probes"] = (
+            keys,
+            self._writer.loopbacks.ravel()[keys] * (followed[-1] * (not is_deaf)),
+        )
         # Whole slices are counted, so their time is the truer measure unless some were never sent.
         seconds = self._watched * SLICE_S if abs(self._watched * SLICE_S - elapsed) < 4 * SLICE_S else elapsed
         self._writer.loopbacks[:], self._watched = 0, 0

@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.jit import hot, signed, step
 from hopsight.messages import OUT
-from hopsight.plan import BASELINE, STEP_S, Avoided, Plan, aim, key_of, payload_of, port_of, runs_before
+from hopsight.plan import BASELINE, EVERY_MS, STEP_S, Avoided, Plan, aim, key_of, payload_of, port_of, runs_before
 from hopsight.prober.rows import FLIGHT, STEPS_KEPT, Round
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.records import INDEX_BITS, batch_of
@@ -20,10 +20,8 @@ from hopsight.wire.trains import TRAIN, Packets
 
 BUFFER_BYTES, BLOCK = 768 << 10, 256  # the buffer stays in a core's second cache
 # For each segment of the rounds under way. `base` is its first probe's index in its round, and `origin` the step at
-# which that round began. It is written only in each `every`-th step. Its runs are `written` up to there.
-JOB = np.dtype(
-    [(name, "i8") for name in ("first", "base", "offset", "stamp", "origin", "steps", "every", "lane", "written")]
-)
+# which that round began. Its runs are `written` up to there.
+JOB = np.dtype([(name, "i8") for name in ("first", "base", "offset", "stamp", "origin", "steps", "lane", "written")])
 
 
 class Writer:
@@ -34,8 +32,8 @@ class Writer:
         self._scratch = np.zeros(BLOCK, np.uint32), np.zeros(MAX_HOPS, np.int32)
         self._left = lru_cache(maxsize=2)(self._stack)
         self._rounds: list[int] = []
-        # Unmarked loopbacks of the baseline that were sent, by node, way and class, since someone last cleared it.
-        self.loopbacks = np.zeros((site.nodes, WAYS, site.classes), np.int32)
+        # Unmarked loopbacks of the baseline that were sent, by node, way, class and size, since someone last cleared it.
+        self.loopbacks = np.zeros((site.nodes, WAYS, site.classes, 2), np.int32)
 
     def _stack(self, *lanes: Avoided) -> tuple[np.ndarray, ...]:
         return tuple(map(np.array, zip(*map(self._site.routing.left, lanes), strict=True)))
@@ -50,7 +48,6 @@ class Writer:
             stamp,
             sent.first_slice * SLICE_STEPS,
             plan.steps,
-            1 + sent.is_baseline,
             lane,
             NONE,
         )
@@ -103,19 +100,19 @@ def _write_steps(
     graph, is_open, is_usable, segments, jobs, first_step, done, due_at, source, closed_port, keys,
     nics, switches, rows, loopbacks, tokens, route, data, trains,
 ):  # fmt: skip
-    """Visits each job in each step, from visit `done` until the buffer is full. Odd steps take the jobs backwards, so
+    """Visits each job in each step, from visit `done` until the buffer is full. Odd milliseconds take the jobs backwards, so
     that a policer's tokens do not always go to the same ones. Returns where to go on, and the probes and trains."""
     at = probes = filled = shape = 0
     for visit in range(done, SLICE_STEPS * len(jobs)):
         turn, number = divmod(visit, len(jobs))
-        number = len(jobs) - 1 - number if turn & 1 else number
+        number = len(jobs) - 1 - number if turn & EVERY_MS else number
         job, row = jobs[number], segments[number]
-        if turn % job["every"]:
+        if turn % row["every"]:
             continue
         own_step, run, lane = first_step + turn - job["origin"], signed(row["run"]), job["lane"]
         if job["written"] == NONE:
             job["written"] = runs_before(row, own_step, job["steps"])
-        stop, longest = runs_before(row, own_step + job["every"], job["steps"]), _longest(row)
+        stop, longest = runs_before(row, own_step + row["every"], job["steps"]), _longest(row)
         while job["written"] < stop:
             runs = min(stop - job["written"], BLOCK // run, (BUFFER_BYTES - at) // (longest * run))
             if runs <= 0 or filled == len(trains):
@@ -131,7 +128,7 @@ def _write_steps(
                 port, payload, dscp = port_of(row, key), payload_of(row, layers), signed(row["dscp"])
                 size, target = IP_BYTES * (layers + 1) + TCP_BYTES + payload, source if layers else signed(nics[nic])
                 for hop in range(layers if row["purpose"] == BASELINE and not row["marked"] else 0):
-                    loopbacks[route[hop], way_at(graph, route, layers, hop), row["traffic"]] += run
+                    loopbacks[route[hop], way_at(graph, route, layers, hop), row["traffic"], row["large"]] += run
                 for probe in range(i * run, (i + 1) * run):
                     for layer in range(layers):
                         waypoint = signed(switches[route[layer]])
@@ -144,7 +141,10 @@ def _write_steps(
                     flight["nic"], flight["step"] = nic, (first_step + turn) % STEPS_KEPT
                     flight["port"], flight["state"] = port, OUT
             # A train's packets are alike, which lets whatever reads them do so in bulk.
-            before, shape = shape, ((turn * 2 + signed(row["marked"])) * 2 * MAX_HOPS + layers) * 2 * MTU + size
+            before, shape = (
+                shape,
+                ((turn * 2 + signed(row["marked"])) * 2 * MAX_HOPS + layers * (not row["marked"])) * 2 * MTU + size,
+            )
             if shape != before:
                 train, filled = trains[filled], filled + 1
                 train["offset"], train["size"], train["count"] = start, size, 0

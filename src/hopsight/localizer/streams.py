@@ -9,16 +9,17 @@ from hopsight.localizer.links import Links
 from hopsight.localizer.observations import Network
 from hopsight.localizer.tuning import SLOWEST_SHARE
 from hopsight.messages import UNMARKED
-from hopsight.plan import NICS, RACKS, RUN, SEGMENT, SWITCHES, segment
+from hopsight.plan import EVERY_MS, NICS, RACKS, RUN, SEGMENT, SWITCHES, segment
 from hopsight.site import Site
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, WAYS, side_of
 
 FOCUS = 0.7  # of a switch's probes go to the ways, classes and sizes that are suspected; the rest tell them from others
+SIZES = np.array([0.7, 0.3])  # a large probe's copies cost several times as much
 FLOWS_KEPT, RACKS_BELOW = 8, 6
 TEST_RATES = {"suspected": 100, "dead": 200, "blocked": 10}  # probes a second, for one link
 
 
-class Orders:
+class Streams:
     def __init__(self, site: Site, net: Network, links: Links) -> None:
         self._site, self._net, self._links, self._random = site, net, links, Random(0)
         self._flows: defaultdict[int, deque[tuple[int, int]]] = defaultdict(lambda: deque(maxlen=FLOWS_KEPT))
@@ -31,13 +32,13 @@ class Orders:
         self._rows: list[tuple] = []
         self.left = self._site.rates.marked
 
-    def streams(self) -> np.ndarray:
+    def table(self) -> np.ndarray:
         streams = np.array(self._rows, SEGMENT)
         return streams[streams["runs"] > 0]
 
     def pace(self, is_overrun: np.ndarray, seconds: float) -> None:
-        """Slows down where a mirror or a rack's hosts cannot keep up, and speeds up again slowly."""
-        self._share = np.clip(self._share * np.where(is_overrun, 0.1, 1.4) ** seconds, SLOWEST_SHARE, 1)
+        """Slows down where a mirror cannot keep up, and speeds up again slowly."""
+        self._share[:] = np.clip(self._share * np.where(is_overrun, 0.1, 1.4) ** seconds, SLOWEST_SHARE, 1)
 
     def note_flows(self, rows: np.ndarray) -> None:
         """Where no probe can be pinned to a switch, the flows that were lost through it are the way to reach it."""
@@ -61,25 +62,25 @@ class Orders:
     def everywhere(self) -> np.ndarray:
         return np.ones((WAYS, self._site.classes, 2))
 
-    def follow(self, node: int, rate: float, suspected: np.ndarray, port: int = NONE, hosts_only: bool = False) -> bool:
-        """Whether there was room for it. `suspected` is by way, class and size. Half go by `port`, if there is one."""
+    def follow(self, node: int, rate: float, suspected: np.ndarray, port: int = NONE, finely: bool = False) -> bool:
+        """Whether there was room for it. `suspected` is by way, class and size. Half go by `port`, if there is one.
+        They are spread `finely` in time if the loss may come in short outages."""
         fabric, graph = self._site.fabric, self._site.graph
         rate = min(rate * self._share[node], self.left)
         if rate < 1 or node in self._links.unreachable:
             return False
-        shares = FOCUS * suspected / max(suspected.sum(), 1e-9)
+        shares = FOCUS * suspected * SIZES / max((suspected * SIZES).sum(), 1e-9)
         is_tor = fabric.first_tor <= node < len(fabric)
-        routed, pinned = np.zeros(shares.shape[1:]), shares.sum(axis=0)
+        others = np.broadcast_to(SIZES * (1 - FOCUS) / (1 + is_tor) / self._site.classes, shares.shape[1:])
+        routed, pinned = np.zeros(others.shape), shares.sum(axis=0) + others
         if is_tor:
-            routed, pinned = shares[DOWN].copy(), shares[BOUNCE]
+            routed, pinned = shares[DOWN] + others, shares[BOUNCE] + others
             routed[:, 0] += shares[UP].sum(axis=1)
-            routed += (1 - FOCUS) / 2 / routed.size
-        pinned = (pinned + (1 - FOCUS) / (1 + is_tor) / pinned.size) * (not hosts_only)
         if not self.can_pin[node]:
             routed, pinned = routed + pinned * (not is_tor), pinned * (0.05 if node in self._links.policed else 0)
         scale, via_nic = rate / max(routed.sum() + pinned.sum(), 1e-9), port != NONE and graph.far_port[port] == NONE
         for traffic, large in np.ndindex(*routed.shape):
-            shape = {"traffic": traffic, "large": bool(large), "run": RUN}
+            shape = {"traffic": traffic, "large": bool(large), "run": RUN, "every": 1 if finely else EVERY_MS}
             if share := scale * routed[traffic, large]:
                 self._route(node, share / (1 + via_nic), shape)
                 if via_nic:
@@ -87,7 +88,7 @@ class Orders:
             share, by_port = scale * pinned[traffic, large], port != NONE and not via_nic
             if node >= len(fabric):
                 self._add(SWITCHES, 0, share, span=self._borders, visits=1, **shape)
-            for via in (NONE, port)[: 1 + by_port] if node < len(fabric) else ():
+            for via in (NONE, port)[: 1 + by_port] if node < len(fabric) and share else ():
                 self._add(SWITCHES, node, share / (1 + by_port), visits=int(is_tor), via=via, **shape)
         return True
 
