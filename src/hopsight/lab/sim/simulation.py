@@ -103,15 +103,17 @@ class Simulation:
         network.recorder.start(ZERO)
         network.recorder.stop(ZERO + duration)
 
-    def run(self) -> Record:
+    def run(self, watch: Callable[[float, console.Picture], None] = lambda at, picture: None) -> Record:
+        """`watch` is shown what the API would answer, several times a second."""
         truth, readings, view = [], [], console.Reading()
         for second in range(-1, math.ceil(self._length_s()) + 1):
             for now in np.linspace(ZERO + second - 1, ZERO + second, DRAINS_PER_S + 1)[1:].tolist():
                 self._agenda.run_until(now)
                 truth.append(self._network.recorder.drain())
                 view = view.followed_by(self.ledger.read_coverage()[0], now)
-            alerting = [name for name, event in self.ledger.latest_alerts().items() if event.state != "resolved"]
-            report = console.Picture(self.site.fabric, view, alerting, now).report()
+                alerting = [name for name, event in self.ledger.latest_alerts().items() if event.state != "resolved"]
+                watch(now - ZERO, picture := console.Picture(self.site.fabric, view, alerting, now))
+            report = picture.report()
             notices = frozenset((notice.kind, notice.switch) for notice in report.notices)
             self.noticed |= notices
             faulty, unobserved, partly = map(frozenset, (report.faulty, report.unobserved, report.partial))
