@@ -15,7 +15,7 @@ MIRROR_TESTS_PER_SWITCH = 5.0  # chosen: marked loopbacks a second; only a pinne
 FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to a durable alert
 FOLLOW_UP_SUCCESS = 0.95  # chosen: the share of a fault's missing replies that lead there
 MARKED_PER_SWITCH, LEAST_MARKED = 50, 250_000  # chosen: the fleet's follow-up, a second; about as much as the census
-LOOPBACK_HEADROOM, EAST_WEST_HEADROOM = 2.0, 1.4  # chosen: at most; probes to hosts have the rest
+LOOPBACK_HEADROOM, EAST_WEST_HEADROOM = 1.4, 1.4  # chosen: at most; probes to hosts have the rest
 FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
 
 

@@ -21,7 +21,8 @@ from hopsight.site import Site
 from hopsight.wire.trains import Packets
 
 SHUFFLE_S, HEALTH_S, KEEP_S, LONGEST_WAIT_S = 0.015, 0.5, 8.0, 0.8
-COPY_WAIT_S = 0.025  # measured: once the replies are in, about nine copies in ten; later ones count as lost
+# Once the replies are in, a look waits until all but a few copies have usually come. Later ones count as lost.
+COPY_WAITS_S, LATE_SHARE, WAIT_MEMORY_COPIES = (0.015, 0.25), 0.07, 20_000
 READS_PER_TICK = 1024
 
 
@@ -31,6 +32,8 @@ class Owned:
     traces: np.ndarray
     expires_at: float
     is_sealed: bool = False
+    waited_s: float = 0.0  # for its first look, and the copies that had come by then
+    copies_seen: int = 0
     wants_look: bool = False  # its prober has said that it will ask for another
     seen: np.ndarray | None = None  # as it was when the prober was last told `Traced`
 
@@ -48,6 +51,7 @@ class Analyzer:
         self._backlog_s = 0.0  # the longest that copies have lately waited at any capture
         self._least_backlog_s, self._behind_s = np.inf, 0.0  # at this capture since its last word of health; before it
         self._sent: list[tuple[float, str, int]] = []  # rounds to set aside once their copies can be in
+        self._copy_wait_s = 0.03
         self._unheard = 0  # rounds set aside lately whose prober has not yet said what it heard
 
     def tick(self, letters: list[tuple[str, tuple]], now: float) -> float:
@@ -114,13 +118,25 @@ class Analyzer:
         del self._owned[first]
 
     def _await_copies(self, prober: str, first: int, now: float) -> None:
-        due = now + COPY_WAIT_S + self._backlog_s * (self._backlog_s > 2 * SHUFFLE_S)
+        due = now + self._copy_wait_s + self._backlog_s * (self._backlog_s > 2 * SHUFFLE_S)
         heappush(self._sent, (due, prober, first))
 
     def _set_aside(self, prober: str, first: int) -> None:
         if owned := self._owned.get(first):
             self._unheard, owned.seen = self._unheard + 1, owned.traces["seen"].copy()
             self._post.send(PROBER, prober, messages.Traced(first))
+            if not owned.waited_s:
+                owned.waited_s, owned.copies_seen = self._copy_wait_s, int(np.bitwise_count(owned.seen).sum())
+
+    def _learn_copy_wait(self, owned: Owned) -> None:
+        """From a short round that is over, and whose hosts were prompt."""
+        copies = int(np.bitwise_count(owned.traces["seen"]).sum())
+        if copies and owned.waited_s and owned.plan.seconds < COPY_WAITS_S[1]:
+            late, weight = 1 - owned.copies_seen / copies, min(0.2, copies / WAIT_MEMORY_COPIES + 0.01)
+            better_s = owned.waited_s * np.clip(late / LATE_SHARE, 0.7, 4) ** 0.7
+            self._copy_wait_s = float(
+                np.clip(self._copy_wait_s + weight * (better_s - self._copy_wait_s), *COPY_WAITS_S)
+            )
 
     def _tell_evidence(self, heard: messages.Heard) -> None:
         owned = self._owned[heard.first]
@@ -141,6 +157,8 @@ class Analyzer:
             lost = np.full(len(part.missing), Outcome.insufficient_evidence, np.uint8)
             if owned:
                 paths, owned.is_sealed = paths + self._judge_marked(owned, part, lost, offset), True
+                if len(part.late) < LATE_SHARE * len(owned.traces) / 4:
+                    self._learn_copy_wait(owned)
                 if not owned.wants_look:
                     self._disown(part.first)
             exceptions += [part.missing + offset, part.late + offset]

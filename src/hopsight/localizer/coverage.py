@@ -4,8 +4,6 @@ A switch is healthy if its mirror works, enough probes cross it in every way and
 bound on its loss, from all that was lost on paths through it and is not yet explained, is under the promise.
 """
 
-import math
-
 import numpy as np
 
 from hopsight.localizer.decide import Wait
@@ -151,14 +149,12 @@ class Surveyor:
 
         is_ambiguous = np.zeros(site.nodes, bool)
         for node, suspect in self._suspects.items():
-            is_stuck = suspect.is_stuck(now, NOTICE_AFTER_S) and not faults.is_known[node]
+            is_stuck = suspect.is_stuck(now) and suspect.is_promising and not faults.is_known[node]
             if is_stuck or (
-                screen.nodes["odds"][node, LOUDER]
-                and now - suspect.since > SEVERITY_WAIT_S
-                and suspect.verdict.odds > -math.inf
+                screen.nodes["odds"][node, LOUDER] and now - suspect.since > SEVERITY_WAIT_S and suspect.is_promising
             ):
                 self._unlocated_at[[node, *suspect.verdict.others * is_stuck]] = now
-            is_ambiguous[node] = is_stuck and bool(suspect.verdict.others)
+            is_ambiguous[node] = is_stuck and suspect.verdict.wait == Wait.group
         is_switch, is_quiet = np.arange(site.nodes) < len(fabric), np.ones(site.nodes, bool)
         is_quiet[alerted] = False
         is_unseen = faults.is_known & ~inference.mirrors.is_heard(now)

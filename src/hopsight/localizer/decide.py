@@ -17,7 +17,6 @@ from hopsight.localizer.tuning import (
     CRITICAL_ODDS,
     GROUP_COST,
     LEAST_EVENTS,
-    LOUD,
     PART_ODDS,
     PURITY,
     QUIET_SHARE,
@@ -31,6 +30,7 @@ from hopsight.topology.graph import NONE, WAYS, ports_of
 PROMISING_ODDS, ENDED_ODDS, MOMENT_S = 3.0, 4.0, 0.6
 PLENTY_EVENTS = 25
 BLOCKED_S = 1.0  # for a link or a switch that passes nothing to be found out
+FAR_CHIP_S = 3.0
 FAR_END_S = 0.4  # for an order to be sent, and two rounds of it to be looked at
 LISTED, SCALES_KEPT = 6, 3.5  # probes in an alert; beyond so many of a time scale, a loss has faded away
 
@@ -41,6 +41,7 @@ class Wait(Enum):
     no_located_loss = "probes that cross it are being lost, but none has yet been traced to it"
     more_losses = "probes have been traced to it, but too few to rule out ordinary background loss"
     rival = "its losses could as well be a neighbour's, or its hosts'"
+    explained = "another switch, a prober or its hosts explain its losses better"
     group = "its losses could as well be those of all its neighbours on one side"
     far_end = "the losses are on one of its links, and the switch at the far end has yet to be probed"
     links_tested = "whole runs of probes are lost beside it, and its links and neighbours are being tested"
@@ -128,6 +129,8 @@ def decide(site: Site, evidence: Evidence, question: Question, scales: int = len
         verdict = _AtScale(site, evidence, question, scale).verdict(problem, rows, latest)
         if verdict.finding and (verdict.finding.is_critical or not verdict.finding.may_be_critical):
             return verdict
+        if verdict.wait == Wait.explained and not best.finding:
+            return verdict
         if not best.finding and (verdict.finding or verdict.odds > best.odds):
             best = verdict
         if verdict.lead is not None and verdict.lead["events"][0] > PLENTY_EVENTS and not best.finding:
@@ -154,7 +157,7 @@ class _AtScale:
         verdict, graph = Verdict(Wait.more_losses, odds=float(fit["odds"]), lead=hypothesis), self.site.graph
         is_settled = question.congested or (question.current is not None and is_same_part(question.current, hypothesis))
         side, by_port = (NONE, None) if is_settled else rivals.shared_boundary(problem, window, rows, fit)
-        if side != NONE:
+        if side != NONE and graph.level[question.node] + side > 0:  # probers are no group
             scale_s = SCALES_S[self.scale]
             against = rivals.odds_against_group(problem, window, fit, side, question.is_known, scale_s, question.now)
             if against + GROUP_COST < RIVAL_ODDS:
@@ -162,12 +165,14 @@ class _AtScale:
                 verdict.others = graph.peer[ports].tolist()
         if fit["odds"] < ALERT_ODDS or fit["events"] < LEAST_EVENTS:
             return verdict
-        is_total = fit["rate"] > LOUD / 2 and not (window["flags"][rows] & SCATTERED).mean() > 0.05
+        own = fit["rate"] * hypotheses.column(problem, 0, fit, False)
+        own *= problem.probes / (own + problem.anyway)
+        is_total = own @ (window["flags"][rows] & SCATTERED) < 0.1 * own.sum()
         if verdict.others:
             verdict.wait = Wait.group
         elif is_total and not is_settled and question.now - question.promising_since < BLOCKED_S:
             verdict.wait = Wait.links_tested
-        elif not is_settled and (far := self._far_end_to_probe(fit)):
+        elif not is_settled and (far := self._far_end_to_probe(fit, side != NONE)):
             verdict.wait, verdict.others = Wait.far_end, far
         elif side != NONE and fit["part"] != PORT and rivals.odds_for_some_links(problem, fit, side, by_port) > 0:
             verdict.wait = Wait.some_links
@@ -175,11 +180,13 @@ class _AtScale:
             self._weigh_rivals(hypothesis, window, verdict)
         return verdict
 
-    def _far_end_to_probe(self, fit: np.void) -> list[int]:
-        """A switch that has just failed still looks clean on its other links, from the probes before that."""
-        question, graph = self.question, self.site.graph
+    def _far_end_to_probe(self, fit: np.void, is_shared: bool) -> list[int]:
+        """A switch that has just failed still looks clean on its other links, from the probes before that. And if the
+        far end has line chips, the fault may be one chip's, so that end is left to stand for the link."""
+        question, graph, chips = self.question, self.site.graph, self.site.fabric.chips
         far = int(graph.peer[fit["value"]]) if fit["part"] == PORT else NONE
-        return [far] if 0 <= far < len(self.site.fabric) and question.now - question.promising_since < FAR_END_S else []
+        wait_s = FAR_CHIP_S if far in chips and question.node not in chips and is_shared else FAR_END_S
+        return [far] if 0 <= far < len(self.site.fabric) and question.now - question.promising_since < wait_s else []
 
     def _likeliest(self, problem: Problem) -> np.ndarray:
         """A link or a chip is named only on clear evidence, and an open alert is changed only on clearer."""
@@ -217,6 +224,9 @@ class _AtScale:
         places = 1 << INSIDE if question.congested else 1 << INSIDE | 1 << EATEN | 1 << HOST
         with_it, _, masked = rivals.explain(problem, hypothesis, places, far_port, question.is_known)
         without, others, _ = rivals.explain(problem, hypothesis[:0], places, far_port, question.is_known)
+        if with_it - without < -PROMISING_ODDS:
+            verdict.wait, verdict.odds = Wait.explained, 0.0
+            return
         if with_it - without < RIVAL_ODDS or hypotheses.weigh(problem, 0, fit, masked, 0.0) < ALERT_ODDS:
             verdict.wait, verdict.others = Wait.rival, [n for n in others["node"].tolist() if n != question.node]
             return
@@ -225,7 +235,7 @@ class _AtScale:
         listed, hops, newest_at = self._sure_probes(problem, window, rows, fit, masked)
         if len(listed) < LEAST_EVENTS or (question.congested and not is_loud):
             verdict.wait = Wait.sure_probes
-        elif question.now - newest_at > 1 + min(SCALES_S[self.scale] / 3, 5):
+        elif question.now - newest_at > min(1.5 + SCALES_S[self.scale] / 2, 8):
             verdict.wait, verdict.odds = Wait.ended, -math.inf
         else:
             at_host = fit["part"] == PORT and graph.far_port[fit["value"]] == NONE
@@ -245,7 +255,7 @@ class _AtScale:
     def _sure_probes(
         self, problem: Problem, window: np.ndarray, rows: np.ndarray, fit: np.void, masked: np.ndarray
     ) -> tuple[np.ndarray, list[int], float]:
-        """Some of those that it is surest to have lost, their hops, and when the last such one was lost. Background
+        """Some of those that it is surest to have lost, their hops, and since when a few have been. Background
         loss at that place is its own too. They are spread over time, since the last may be from after its end."""
         chances = hypotheses.column(problem, 0, fit, False)
         background = 0.9 * BACKGROUND_SHARE * self.site.alerting.warning * problem.events / problem.probes
@@ -254,7 +264,7 @@ class _AtScale:
         surest = sure[np.argsort(np.maximum(doubt[sure], (1 - PURITY) / 4) - (chances[sure] > 0.9), kind="stable")]
         surest = surest[: max(LISTED, min(4 * LISTED, np.count_nonzero(chances[sure] > 0.9) // 2))]
         chosen = np.sort(surest[:: max(1, len(surest) // LISTED)][:LISTED])
-        touches = problem.touches[: problem.starts[1]]
+        times, touches = window["at"][rows[sure]], problem.touches[: problem.starts[1]]
         weights = touches["weights"][:, fit["place"]] * (fit["ways"] >> touches["way"] & 1)
         hops = [int(touches["hop"][np.argmax(weights * (touches["row"] == row))]) for row in chosen.tolist()]
-        return window[rows[chosen]], hops, float(window["at"][rows[sure]].max(initial=-np.inf))
+        return window[rows[chosen]], hops, float(times[min(len(times), LEAST_EVENTS) - 1]) if len(times) else -math.inf

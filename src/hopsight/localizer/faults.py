@@ -14,7 +14,7 @@ from hopsight.messages import CONGESTED, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.graph import NONE
 
-MOST_CLEAN_ODDS, RELAPSE_ODDS = CLEAN_ODDS + 4, 8.0
+MOST_CLEAN_ODDS = CLEAN_ODDS + 4
 PAUSED_DROPS = 7  # it has stopped, for now, once so many would have been dropped
 TRACK = np.dtype([("sought", "f8"), ("gain", "f8"), ("lost", "f8"), ("is_congestion", "?")])
 
@@ -29,8 +29,7 @@ class Fault:
     earlier_rate: tuple[float, float] = (math.inf, math.inf)  # about one and two seconds ago
     exposure: float = math.nan  # when last looked at
     clean_odds: float = 0.0  # a running test of whether its loss has gone
-    best_odds: float = 0.0
-    clean_s: float = 0.0
+    clean_s: float = 0.0  # since it was last found, for which it was probed and lost nothing
     since_loss: float = 0.0  # probes
     probed_at: float = -math.inf
     lost: float = 0.0  # of `probed`, since this localizer learnt of it
@@ -105,11 +104,7 @@ class Faults(dict[int, Fault]):
                 rows = evidence.window.since(-math.inf)
                 rows["masker"][rows["masker"] == fault.node] = NONE
             fault.probed_at = now if probes else fault.probed_at
-            fault.best_odds = max(fault.best_odds, fault.clean_odds)
-            if fault.clean_odds <= max(0.0, fault.best_odds - RELAPSE_ODDS) and gain > 0:
-                fault.clean_s, fault.best_odds = 0.0, fault.clean_odds
-            elif now - fault.probed_at < 1:
-                fault.clean_s += min(seconds, 1)
+            fault.clean_s += min(seconds, 1) * (now - fault.probed_at < 1 and fault.clean_odds > 1)
         self._tracks["gain"] = self._tracks["lost"] = 0
         self.refresh()
 

@@ -6,14 +6,15 @@ import math
 import numpy as np
 
 from hopsight import messages
+from hopsight.localizer.decide import Wait
 from hopsight.localizer.faults import MOST_CLEAN_ODDS, Fault
-from hopsight.localizer.hypotheses import ANY
+from hopsight.localizer.hypotheses import ANY, PORT
 from hopsight.localizer.inference import Inference
 from hopsight.localizer.mirrors import NOW, USUALLY
 from hopsight.localizer.screen import LOUDER, QUIETER
 from hopsight.localizer.streams import Streams
 from hopsight.localizer.suspects import Suspects
-from hopsight.localizer.tuning import FULL_RATE, LOUD, QUIET_RATE, RECHECK_RATE, WATCH_RATE
+from hopsight.localizer.tuning import FULL_RATE, LOUD, QUIET_RATE, QUIET_SHARE, RECHECK_RATE, WATCH_RATE
 from hopsight.plan import Avoided
 from hopsight.site import Site
 from hopsight.topology.graph import DOWN, NONE, WAYS
@@ -86,13 +87,19 @@ class FollowUp:
         promising = [node for node, suspect in suspects.items() if suspect.is_promising and not is_known[node]]
         promising.sort(key=lambda node: -suspects[node].promising_since)
         is_followed = np.zeros(self._site.nodes, bool)
-        for node in dict.fromkeys([*promising, *self._inference.screen.suspects(LOUDER)]):
+        screen, quiet_rate = self._inference.screen, QUIET_SHARE * self._site.alerting.critical
+        wanted = dict.fromkeys([*promising, *screen.suspects(LOUDER)])
+        each = max(1.5 * streams.left / max(len(wanted), 1), FULL_RATE / 3)  # many at once share what there is
+        for node in wanted:
             if streams.left < 1:
                 break
             suspect, cells = suspects.get(node), self._suspected_cells(node)
-            rate = FULL_RATE / (4 if suspect and suspect.is_stuck(now) else 1)
             lead, others = (suspect.verdict.lead, suspect.verdict.others) if suspect else (None, [])
-            is_followed[node] = streams.follow(node, rate, cells, finely=lead is not None and _comes_in_outages(lead))
+            is_aside = suspect and (suspect.is_stuck(now) or suspect.verdict.wait == Wait.explained)
+            is_quiet = lead is not None and lead["rate"][0] < quiet_rate and not screen.nodes["odds"][node, LOUDER]
+            rate = min(FULL_RATE / (4 if is_aside else 1), each * (0.5 if is_quiet else 1))
+            port = int(lead["value"][0]) if lead is not None and lead["part"][0] == PORT else NONE
+            is_followed[node] = streams.follow(node, rate, cells, port, lead is not None and _comes_in_outages(lead))
             turns = math.ceil(len(others) / MOST_OTHERS)
             for other in others[int(now) % turns :: turns] if others else ():
                 share = OTHERS_SHARE / min(len(others), MOST_OTHERS)

@@ -211,15 +211,17 @@ def _try_parts(problem, slot, anyway, banned_port, trial, best):
             if ways not in ((UPWARDS, DOWNWARDS) if choice & 1 == ENTERING else (FROM_ABOVE, FROM_BELOW)):
                 hypothesis["part"], hypothesis["stage"], hypothesis["value"] = CHIP, choice & 1, choice >> 1
                 _try(problem, slot, anyway, trial, best)
-    if graph.level[node] < 0:  # a prober's link is its switch's to be named for
+    if graph.level[node] < 0:
         return
+    if graph.level[node] == 0:  # a link to a prober carries no customer's packets
+        first = signed(graph.sides[2 * node + 1])
     hits = np.zeros(2 * (stop - first))
     for touch in problem.touches[problem.starts[slot] : problem.starts[slot + 1]]:
         news = problem.events[touch["row"]] * min(
             1.0, touch["weights"][hypothesis["place"]] * touch["chance"] / anyway[touch["row"]] / 100
         )
         for stage in (ENTERING, LEAVING):
-            if NONE != touch["ports"][stage] != banned_port:
+            if first <= touch["ports"][stage] != banned_port:
                 hits[2 * (touch["ports"][stage] - first) + stage] += news
     for _ in range(4):
         choice = np.argmax(hits)

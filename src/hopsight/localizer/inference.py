@@ -19,7 +19,7 @@ from hopsight.topology.graph import ancestry
 
 SLOW_PASS_S, RATES_S = 0.25, 0.5
 EXPLAINED_WITHIN_S = 2.5  # a loss that has no known cause by then counts against every switch that it may belong to
-MASKED_SHARE = 0.6  # of the screened loss
+MASKED_SHARE = 0.7  # of the screened loss
 
 
 class Inference:

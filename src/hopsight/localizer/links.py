@@ -30,7 +30,7 @@ LINK = np.dtype(
         ("lost_at", "f8"),
         ("blocked_until", "f8"),
         ("dying", "f4", 2),
-        ("deaths", "u1"),
+        ("deaths", "f4"),
         ("is_blocked", "?"),
         ("is_dead", "?"),
     ],
@@ -63,6 +63,7 @@ class Links:
     def __init__(self, site: Site, net: Network, passed_at: np.ndarray, passed_on_at: np.ndarray) -> None:
         self._graph, self._net = site.graph, net
         self._state = State(np.zeros(len(site.graph.peer), LINK), np.zeros(site.nodes, SWITCH), passed_at, passed_on_at)
+        self._least_rates = 0.0, site.rates.needed  # so that a few repeats are never all that routing would send
         self._hits, self._reviewed_at = np.zeros(4096, np.int32), 0.0
         self.suspected: set[int] = set()  # ports
         self.blocked: dict[int, float] = {}  # for each port, since when `dying` has been counted
@@ -160,7 +161,10 @@ class Links:
             now - np.array([self.blocked[port] for port in ports]),
         )
         uplinks = graph.sides[2 * lower + LOWER] - graph.sides[2 * lower + UPPER]
-        expected, dying = (seconds / uplinks) @ routed_rates[lower], links["dying"][ports].sum(axis=0)
+        expected, dying = (
+            (seconds / uplinks) @ np.maximum(routed_rates[lower], self._least_rates),
+            links["dying"][ports].sum(axis=0),
+        )
         is_dead = bool((dying >= np.maximum(DEAD_SHARE * expected, DEATHS + 1)).any()) and seconds.max() > ALIVE_S / 2
         is_over = seconds.max() > VERDICT_S
         if is_dead or is_over:
@@ -183,7 +187,9 @@ def _link_into(graph, entry):
 def _count_pattern(switches, seen):
     """A loss is also put one hop too early whenever a copy is missing, so it counts against a policer there."""
     path, first, by = seen["path"], signed(seen["first"]), BY_SWITCH if seen["nic"] < 0 else BY_HOSTS
-    if path[first]["node"] == NONE or path[first]["weights"][HOST if by else INSIDE] < 1:
+    following = min(first + 1, seen["hops"] - 1)
+    is_unsure = by == BY_SWITCH and following < seen["hops"] - 1 and path[following]["weights"][INSIDE] > 0.5
+    if is_unsure or path[first]["node"] == NONE or path[first]["weights"][HOST if by else INSIDE] < 1:
         return
     switch = switches[path[first]["node"]]
     (switch["tails"] if seen["flags"] & TAIL else switch["scattered"])[by] += seen["probes"]
@@ -209,14 +215,18 @@ def _note(net, state, rows, hits):
             entry["was_alive"] = LINK_BEFORE * link_was_alive | SWITCH_BEFORE * switch_was_alive
             if is_placed:
                 continue
+            behind = state.switches[path[hop - 1]["node"]]
             if not link_was_alive and entry["weights"][EATEN] > 0.5:
-                link["deaths"] = min(link["deaths"] + (not entry["large"]), DEATHS)
+                if behind["tails"][BY_SWITCH] > 1.5 or behind["policed_at"] > seen["at"] - POLICED_S:
+                    break
+                link["deaths"] += seen["events"] * (not entry["large"])
                 link["lost_at"], is_placed = max(link["lost_at"], seen["sent_by"]), True
                 hits[found], found = port, min(found + 1, len(hits) - 1)
             elif not switch_was_alive and hop == first and entry["weights"][EATEN] == 0 and not entry["large"]:
                 leaving = signed(entry["ports"][LEAVING])  # one dead link must not pass for this
                 is_only = width(net.graph, entry["node"], side_of(net.graph, leaving)) == 1
-                switch["refusals"] += leaving != switch["refused_port"] or is_only
+                is_sure = hop + 2 == seen["hops"] or path[hop + 1]["weights"][INSIDE] < 0.9
+                switch["refusals"] += is_sure and (leaving != switch["refused_port"] or is_only)
                 switch["refused_port"], switch["refused_at"] = leaving, max(switch["refused_at"], seen["sent_by"])
     return found
 

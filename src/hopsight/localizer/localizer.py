@@ -30,12 +30,12 @@ class Localizer:
         self._site, self._post, self._clerk = site, post, clerk
         self.counters: Counter[str] = Counter()
         self._writer = AlertWriter(alerts_clerk, self.counters)
-        self._now = self._passed_at = self._ordered_at = self._published_at = -math.inf
+        self._now = self._fed_at = self._passed_at = self._ordered_at = self._published_at = -math.inf
         self._active_since = math.inf
         self._waits: dict[int, Wait] = {}
 
     def _start_afresh(self, now: float) -> None:
-        """After a pause, or a spell out of use, what was known may be false by now."""
+        """After a pause, or a spell out of use or without evidence, what was known may be false by now."""
         self.inference, self._active_since = Inference(self._site, now), now
         self._suspects = Suspects(self._site, self.inference)
         self._follow_up = FollowUp(self._site, self.inference, self._suspects, now)
@@ -53,6 +53,9 @@ class Localizer:
         if not self.is_active():
             self._active_since = math.inf
             return now + PUBLISH_S
+        is_fed = any(isinstance(message, messages.Evidence) for _, message in letters)
+        was_asleep |= is_fed and now - self._fed_at > ASLEEP_S and now - self._active_since > ASLEEP_S
+        self._fed_at = now if is_fed else self._fed_at
         if was_asleep or self._active_since == math.inf:
             self._start_afresh(now)
         for sender, message in letters:

@@ -212,7 +212,7 @@ def shared_boundary(problem, window, rows, hypothesis):
             if ports[stage] != NONE:
                 events[ports[stage] - first] += share
     side = np.argmax(by_side)
-    is_shared = by_side[side] > 0.7 * total and graph.level[node] + side > 0
+    is_shared = by_side[side] > 0.7 * total and graph.level[node] >= 0
     is_shared &= hypothesis["part"] != PORT or hypothesis["stage"] == stage
     return (side if is_shared else NONE), events[
         graph.sides[2 * node + side] - first : graph.sides[2 * node + side + 1] - first

@@ -133,9 +133,11 @@ def _add_losses(rows, copy_loss, screened, hop_loss, cells, quiet_cells, nodes):
                 node = nodes[path[hop]["node"]]
                 _count_loss(seen, hop, node, screened[LOUDER], copy_loss[path[hop]["node"]])
                 louder += (hop_loss + node["usual"][LOUDER]) * (not is_marked and 0 < hop < seen["hops"] - 1)
-                quieter += (hop_loss + node["usual"][QUIETER]) * (not is_marked and 0 < hop < seen["hops"] - 1)
+                quieter += (min(hop_loss, screened[QUIETER] / 30) + node["usual"][QUIETER]) * (
+                    not is_marked and 0 < hop < seen["hops"] - 1
+                )
         if is_marked:
-            louder, quieter = louder + seen["background"] / 2, quieter + seen["background"]
+            louder, quieter = louder + seen["background"] / 2, quieter + seen["background"] / 2
         for hop in range(seen["first"], seen["stop"] * (not seen["flags"] & CONGESTED)):
             entry, weight = path[hop], max(path[hop]["weights"][EATEN], path[hop]["weights"][INSIDE])
             if entry["node"] == NONE or (nodes[entry["node"]]["is_followed"] and not is_marked):
@@ -221,4 +223,4 @@ def _fade(seconds, background, nodes):
             node["tested"][test] *= memories[test]
             node["usual"][test] = max(0.0, node["benign"][test] - 1) / (node["tested"][test] + PRIOR_PROBES[test])
         own = node["own"] / (node["tested"][QUIETER] + PRIOR_PROBES[QUIETER])
-        node["usual"][QUIETER] += min(background, own) * (own < 2 * background)  # more may be a fault
+        node["usual"][QUIETER] += min(background, own) * (own < 1.2 * background)  # more may be a fault

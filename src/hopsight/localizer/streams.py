@@ -11,12 +11,13 @@ from hopsight.localizer.tuning import SLOWEST_SHARE
 from hopsight.messages import UNMARKED
 from hopsight.plan import EVERY_MS, NICS, RACKS, RUN, SEGMENT, SWITCHES, segment
 from hopsight.site import Site
-from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, WAYS, side_of
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, WAYS, ports_of, side_of
 
 FOCUS = 0.7  # of a switch's probes go to the ways, classes and sizes that are suspected; the rest tell them from others
 SIZES = np.array([0.7, 0.3])  # a large probe's copies cost several times as much
+POLICED_SHARE = 0.05  # of the full rate, which a switch that polices IP-in-IP is still sent
 FLOWS_KEPT, RACKS_BELOW = 8, 6
-TEST_RATES = {"suspected": 100, "dead": 200, "blocked": 10}  # probes a second, for one link
+TEST_RATES = {"suspected": 120, "dead": 240, "blocked": 20}  # probes a second, for one link
 
 
 class Streams:
@@ -46,7 +47,7 @@ class Streams:
             return
         for seen in rows[(rows["nic"] >= 0) & (rows["flags"] & UNMARKED != 0)][:64]:
             for node in seen["path"]["node"][: seen["hops"]].tolist():
-                if node != NONE and not self.can_pin[node]:
+                if NONE != node < self._site.fabric.first_tor:
                     self._flows[node].append((int(seen["nic"]), int(seen["port"])))
 
     def test_links(self) -> None:
@@ -55,9 +56,11 @@ class Streams:
         for port in sorted(links.suspected | links.blocked.keys()):
             state = "dead" if port in links.dead else "blocked" if port in links.blocked else "suspected"
             upwards = graph.far_port[port] if side_of(graph, port) == LOWER else port
-            self._add(SWITCHES, graph.owner[upwards], min(TEST_RATES[state], self.left / 20), visits=1, via=upwards)
+            self._add(
+                SWITCHES, graph.owner[upwards], min(TEST_RATES[state], self.left / 20), visits=1, via=upwards, run=RUN
+            )
         for node in sorted(links.refusing):
-            self._add(SWITCHES, node, TEST_RATES["blocked"], visits=1)
+            self._add(SWITCHES, node, TEST_RATES["blocked"], visits=1, run=RUN)
 
     def everywhere(self) -> np.ndarray:
         return np.ones((WAYS, self._site.classes, 2))
@@ -76,8 +79,8 @@ class Streams:
         if is_tor:
             routed, pinned = shares[DOWN] + others, shares[BOUNCE] + others
             routed[:, 0] += shares[UP].sum(axis=1)
-        if not self.can_pin[node]:
-            routed, pinned = routed + pinned * (not is_tor), pinned * (0.05 if node in self._links.policed else 0)
+        if (share := self._pinned_share(node)) < 1:
+            routed, pinned = routed + pinned * (1 - share) * (not is_tor), pinned * share
         scale, via_nic = rate / max(routed.sum() + pinned.sum(), 1e-9), port != NONE and graph.far_port[port] == NONE
         for traffic, large in np.ndindex(*routed.shape):
             shape = {"traffic": traffic, "large": bool(large), "run": RUN, "every": 1 if finely else EVERY_MS}
@@ -91,6 +94,16 @@ class Streams:
             for via in (NONE, port)[: 1 + by_port] if node < len(fabric) and share else ():
                 self._add(SWITCHES, node, share / (1 + by_port), visits=int(is_tor), via=via, **shape)
         return True
+
+    def _pinned_share(self, node: int) -> float:
+        """A crossing is turned round by the switches below, so it needs some there that can take it."""
+        graph = self._site.graph
+        if not self.can_pin[node]:
+            return POLICED_SHARE * (node in self._links.policed)
+        if node >= self._site.fabric.first_tor or not self._links.policed:
+            return 1.0
+        below = graph.peer[ports_of(graph, node, LOWER)]
+        return 1.0 if self.can_pin[below].sum() >= min(3, len(below)) else min(1.0, POLICED_SHARE * len(below) / 2)
 
     def _route(self, node: int, rate: float, shape: dict) -> None:
         fabric = self._site.fabric

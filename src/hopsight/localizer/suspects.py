@@ -46,6 +46,8 @@ class Suspects(dict[int, Suspect]):
         inference, nodes = self._inference, self._inference.screen.nodes
         inference.links.excuse(inference.evidence.window.since(now - EXCUSED_S), now, in_doubt=True)
         is_suspect = (nodes["odds"][:, 0] + nodes["odds"][:, 1] > 0) | inference.faults.is_known
+        for port in inference.links.dead:  # no probe gets through to move the screen
+            is_suspect[[self._site.graph.owner[port], self._site.graph.peer[port]]] = True
         is_congested = nodes["congested"] >= LEAST_EVENTS
         wanted = {*np.flatnonzero(is_suspect | is_congested).tolist(), *(n for n in self if self[n].is_promising)}
         for node in self.keys() - wanted:
@@ -72,7 +74,7 @@ class Suspects(dict[int, Suspect]):
         if is_congested and question.current is None and verdict.lead is None:
             question.congested = True
             verdict = decide(self._site, evidence, question, len(SCALES_S) - 1)
-        if in_full or verdict.odds > 0:
+        if in_full or verdict.lead is not None:
             suspect.verdict = verdict
             suspect.promising_since = min(suspect.promising_since, now) if suspect.is_promising else math.inf
         if in_full or verdict.wait in STUCK or verdict.finding:
@@ -93,7 +95,7 @@ class Suspects(dict[int, Suspect]):
             fault.found_at = old.found_at if old.is_losing and is_same_part(old.hypothesis, fault.hypothesis) else now
             if old.hypothesis[SAME_PROBES] == fault.hypothesis[SAME_PROBES]:
                 old.hypothesis, old.found_at, fault = fault.hypothesis, fault.found_at, old
-        faults[fault.node], fault.finding = fault, finding
+        faults[fault.node], fault.finding, fault.clean_s = fault, finding, 0.0
         faults.refresh()
         if is_news or fault.found_at == now:
             faults.attribute(self._inference.evidence.window.since(now - 2 * SCALES_S[1]), are_new=False)

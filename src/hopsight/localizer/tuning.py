@@ -11,7 +11,7 @@ DROPS_PER_HELD = (10.0, 0.3)  # chosen: a full queue's drops for each probe that
 ALIVE_S = 0.4  # chosen: a link that carries nothing for longer may be shut
 
 # Screening: which switches to follow up
-SCREENED_SHARE = 0.7  # chosen: of the promised loss; lower finds one bad link sooner, and clears a switch later
+SCREENED_SHARE = 0.5  # chosen: of the promised loss; lower finds one bad link sooner, and clears a switch later
 # Derived: background raises a suspicion this seldom in each cell, for promised and for quiet loss. That comes to
 # about as many a second in any large fleet, and to what the allowance for marked probes can clear.
 QUIET_S_PER_SWITCH, LEAST_QUIET_S = (0.08, 2.0), (300.0, 1000.0)
@@ -33,7 +33,7 @@ CLEAN_ODDS, CLEAN_S = 10.0, 38.0  # chosen: the loss is shown to be gone, for so
 
 # Follow-up, in marked probes a second
 FULL_RATE = 24_000  # measured: 0.1% is critical in 0.6 s, and a rack of 13 servers can take it
-SLOWEST_SHARE = 0.2  # derived: of that, where copies thin out; it fits a mirror that is policed at 20,000 a second
+SLOWEST_SHARE = 0.12  # derived: of that, where copies thin out; it fits a mirror that is policed at 10,000 a second
 WATCH_RATE = 4000  # measured: for a rack whose unmarked probes say nothing
 QUIET_RATE = 130_000  # chosen: for all suspicions of quiet loss together
 RECHECK_RATE = 2000  # chosen: for a known fault

@@ -25,6 +25,7 @@ FOLLOW_UP_S = FOLLOW_UP_SLICES * SLICE_S
 REPEAT_RUN = 2  # so that one lost copy leaves no hole in the path
 SAVED_BOOSTS = 8  # in a row
 LEAST_ROUTES, RACKS_PER_ROUTE = 5, 20
+POLICED_SHARE = 0.06  # of BOOST_RATE, for routes, in a fabric where some switches police IP-in-IP
 SINGLE_SHARE = 0.3  # of a NIC's room, for probes aimed at it alone
 
 
@@ -46,6 +47,7 @@ class FollowUpPlanner:
         self._boosts: dict[tuple, Boost] = {}
         self._owed_until = np.zeros(len(nic_rate) + 1)  # the last is for all routes together
         self._found, self._repeated = np.zeros((2, len(nic_rate) + 1))
+        self._route_share = 1.0
         self._planned_at, self._probers = -math.inf, 1
         self.streams, self.rack_shares = np.zeros(0, SEGMENT), np.ones(len(nic_rate), np.float32)
 
@@ -57,6 +59,7 @@ class FollowUpPlanner:
         """A rack's probes all come from one prober, which can so keep `nic_cap`. All share the loopbacks through a
         switch that probers are linked to, or near; only then can its loss be told from one prober's."""
         streams, self.rack_shares[:] = orders.streams, 1
+        self._route_share = 1.0 if orders.spared == orders.avoided else POLICED_SHARE
         for rack_number, share in orders.limited_racks:
             self.rack_shares[rack_number] = share
         kind, first = streams["kind"], streams["first"]
@@ -98,7 +101,7 @@ class FollowUpPlanner:
         wanted = np.concatenate([
             np.ones(len(repeats)),
             streams["runs"] * seconds,
-            np.minimum(left, BOOST_RATE * seconds * pace),
+            np.minimum(left, BOOST_RATE * seconds * pace * np.where(boosts["kind"] == SWITCHES, self._route_share, 1)),
         ])  # fmt: skip
         wanted = _keep_nic_cap(
             segments, wanted, self._rack_of, self._site.graph.rack_start, self._room * self.rack_shares * seconds
