@@ -215,15 +215,23 @@ def key_of(row, run):
 
 
 @step
+def _divide(number, by):
+    """`divmod` for numbers that are never negative, which is quicker."""
+    quotient = signed(np.uint64(number) // np.uint64(by))
+    return quotient, number - quotient * by
+
+
+@step
 def item_of(graph, is_usable, row, key):
     """A run's NIC, or for a loopback its first switch. A switch that is avoided leaves its turn to the next."""
     span, first = signed(row["span"]), signed(row["first"])
-    lap, item = divmod(key, span)
+    lap, item = _divide(key, span)
     if row["kind"] == RACKS:
         lowest = signed(graph.rack_start[first + item])
-        turn, place = divmod(lap + item, graph.rack_start[first + item + 1] - lowest)
+        nics = graph.rack_start[first + item + 1] - lowest
+        turn, place = _divide(lap + item, nics)
         # Each turn through a rack starts elsewhere, so that a probe's ID says nothing of its NIC.
-        return lowest + (place + (turn * 40503 >> 5)) % (graph.rack_start[first + item + 1] - lowest)
+        return lowest + _divide(place + (turn * 40503 >> 5), nics)[1]
     for _ in range(span - 1 if row["kind"] == SWITCHES else 0):
         if is_usable[first + item]:
             break

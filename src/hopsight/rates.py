@@ -16,6 +16,9 @@ FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to
 FOLLOW_UP_SUCCESS = 0.95  # chosen: the share of a fault's missing replies that lead there
 MARKED_PER_SWITCH, LEAST_MARKED = 50, 250_000  # chosen: the fleet's follow-up, a second; about as much as the census
 LOOPBACK_HEADROOM, EAST_WEST_HEADROOM = 1.4, 1.4  # chosen: at most; probes to hosts have the rest
+HEADROOM_SHARE = 0.6  # measured: of `max_rate`; headroom is bought only up to here, so a prober has time in hand
+LARGE_COST = 4.0  # measured: a prober's work for a large probe, against a small one
+KEPT_LARGE_SHARE = 0.65  # derived: a switch is still healthy with this share of its large probes
 FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
 
 
@@ -73,7 +76,8 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
     )
     least_follow_up = min(FOLLOW_UP_SHARE * spare, 4 * marked)
     share = min(1.0, (spare - least_follow_up) / promised)
-    faster_share = min(1.0, (spare - least_follow_up - share * promised) / max(faster, 1.0))
+    easy = min(spare - least_follow_up, HEADROOM_SHARE * probing.max_rate * probers)
+    faster_share = min(1.0, max(0.0, easy - share * promised) / max(faster, 1.0))
     follow_up = min(
         spare - share * promised - faster_share * faster, 2 * marked + FOLLOW_UP_SHARE * (promised + faster)
     )
@@ -88,3 +92,12 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
         marked=min(marked, 0.6 * follow_up),
         large_needed=large,
     )
+
+
+def shed(small: float, large: float, needed: float, pace: float) -> tuple[float, float]:
+    """A rack's small and large probes, for that share of the work. Headroom goes first. Then small probes stand in for
+    some of the large, and only then are there fewer than the promise needs."""
+    work, least = pace * (small + LARGE_COST * large), min(needed, small + large)
+    kept = min(large, max((work - least) / (LARGE_COST - 1), KEPT_LARGE_SHARE * large))
+    kept *= min(1.0, work / max(least + (LARGE_COST - 1) * kept, 1e-9))
+    return max(0.0, work - LARGE_COST * kept), kept

@@ -4,11 +4,13 @@ import numpy as np
 
 from hopsight.jit import hot, inner, signed
 from hopsight.localizer.tuning import SCALES_S
+from hopsight.memory import claim
 from hopsight.messages import crossing_key
 from hopsight.site import Site
 from hopsight.topology.graph import NONE, side_of, width
 
 ENTERING, LEAVING = 0, 1  # a port's two stages
+AHEAD = 16  # crossings: a count is fetched from memory while these are added
 RESCALE_S = 40 * SCALES_S[0]
 
 
@@ -35,14 +37,15 @@ class Exposure:
 @hot
 def _add(graph, crossings, growth, sent_at, counts, passed_at, by_way):
     classes = by_way.shape[2]
-    for crossing in crossings:
+    for at, crossing in enumerate(crossings):
+        claim(counts, signed(crossings[min(at + AHEAD, len(crossings) - 1)]["key"]) * counts.shape[1])
         key, probes = signed(crossing["key"]), crossing["probes"]
         if not 0 <= key < len(counts):
             continue
         for scale in range(len(growth)):
             counts[key, scale] += probes * growth[scale]
-        slot, other_side = divmod(key // (2 * classes), 2)
-        port, traffic = slot >> 1, (key >> 1) % classes
+        slot, other_side = divmod(signed(np.uint32(key >> 1) // np.uint32(classes)), 2)
+        port, traffic = slot >> 1, (key >> 1) - (2 * slot + other_side) * classes
         if port >= len(graph.peer):
             by_way[port - len(graph.peer), 2 * (slot & 1) + other_side, traffic, key & 1] += probes
         elif slot & 1 == ENTERING:

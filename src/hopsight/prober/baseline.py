@@ -4,7 +4,6 @@ Marked: the census of every NIC, and loopbacks that test each mirror. Unmarked, 
 small probes to each rack's hosts, and zigzags through each level.
 """
 
-import math
 from itertools import pairwise, product
 from random import Random
 
@@ -13,6 +12,7 @@ import numpy as np
 from hopsight.plan import BASELINE, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import BASELINE_SLICES, CENSUS_RUN, LARGE_CENSUS_SHARE
+from hopsight.rates import shed
 from hopsight.site import Site
 from hopsight.topology.routes import most_visits
 
@@ -39,7 +39,7 @@ class BaselinePlanner:
         self.racks = range(0)
 
     def segments(self, position: int, probers: int, avoided: Avoided, pace: float) -> np.ndarray:
-        """`pace`, from 0 to 1, holds back the unmarked probes: the small ones first, since they only buy speed."""
+        """`pace`, from 0 to 1, is the share that is done of the work of the unmarked probes."""
         site, self._rows = self._site, list[tuple]()
         fabric, rates, is_usable = site.fabric, site.rates, site.routing.left(avoided)[1]
         self.racks = share_of(range(len(self._rack_rate)), position, probers)
@@ -58,11 +58,16 @@ class BaselinePlanner:
         for large in (False, True):
             for racks in alike:
                 room = self._rack_rate[racks.start] / site.classes
-                rate = min(room, rates.large) * math.sqrt(pace) if large else max(0.0, room - rates.large) * pace
+                rate = shed(max(0.0, room - rates.large), min(room, rates.large), rates.needed, pace)[large]
                 for traffic in range(site.classes):
                     self._add(RACKS, racks, rate * len(racks), False, traffic, large)
+        kept = shed(rates.small, rates.large, rates.needed, pace)
+        shares = (
+            min(1.0, sum(kept) / min(rates.needed, rates.small + rates.large + 1e-9)),
+            kept[1] / (rates.large + 1e-9),
+        )
         for (level, switches), large, traffic in product(levels, (False, True), range(site.classes)):
-            rate, visits = rates.zigzags[level][large] * math.sqrt(pace) / probers, most_visits(level) if level else 1
+            rate, visits = rates.zigzags[level][large] * shares[large] / probers, most_visits(level) if level else 1
             self._add(SWITCHES, switches, rate, False, traffic, large, visits)
         return np.array(self._rows, SEGMENT)
 

@@ -21,7 +21,7 @@ from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.control import EventReport, Recording
 from hopsight.lab.network.dataplane.tables import TRUTH
 from hopsight.lab.network.model import Network
-from hopsight.lab.network.worker import fork_worker
+from hopsight.lab.network.worker import TRAINS_AT_ONCE, fork_worker
 from hopsight.lab.scenario import Event, ProcessFailure, Scenario, parse_event
 from hopsight.lab_socket import LabError
 from hopsight.topology.load import build_fabric
@@ -29,7 +29,6 @@ from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 
 NICS_PER_WORKER = 12_500  # at the rates that the promise needs, these keep one core about half busy
 SPARE_WORKERS = 4  # for each prober, where there are cores for them: a marked burst is far more work than a scout
-TRAINS_AT_ONCE = 48
 ROWS_AT_ONCE = 1 << 20
 
 
@@ -50,7 +49,7 @@ class Director:
         self._gateways = [TrainReceiver(str(config.probers[name].gateway), slots=TRAINS_AT_ONCE) for name in probers]
         _load_socket_kernels(self._gateways[0])
         self.workers = [
-            fork_worker(self._network, config, number, probers[number // each], self._gateways[number // each])
+            fork_worker(self._network, config, number, probers[number // each], self._gateways[number // each], each)
             for number in range(each * len(probers))
         ]
         self._health = HealthCheck(self._network, config, time.monotonic())
