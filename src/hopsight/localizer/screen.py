@@ -59,6 +59,7 @@ class Screen:
         self.screened = np.array([SCREENED_SHARE * site.promise.loss, site.alerting.warning])
         self._thresholds = np.maximum(LEAST_QUIET_S, np.array(QUIET_S_PER_SWITCH) * site.nodes)
         self._background = BACKGROUND_SHARE * site.alerting.warning
+        self._probed = np.zeros(site.nodes)  # unmarked, a second
         self.hop_loss = self._background / 4  # the fleet's
 
     def add_losses(self, rows: np.ndarray, copy_loss: np.ndarray) -> None:
@@ -78,16 +79,20 @@ class Screen:
 
     def learn_background(self) -> None:
         """From a rack that loses a little less than most, since faults may be many."""
-        fabric = self._site.fabric
+        fabric, self._probed = self._site.fabric, self.cells["rate"].sum(axis=(1, 2, 3))
         racks = self.nodes[fabric.first_tor : len(fabric)]
         rates = (racks["lost"] + 0.5) / (2 * fabric.levels * racks["of"] + 2 / self._background)
         self.hop_loss = float(np.clip(np.quantile(rates, 0.4), self._background / 10, self._background / 2))
 
     def suspects(self, test: int) -> list[int]:
-        """The likeliest first, and among equals those nearest the probers, since they spoil the others' probes."""
+        """The likeliest first. One loud fault makes suspects of all that share its paths, so among equals the one goes
+        first whose lost probes are furthest beyond its share of the fleet's."""
         odds = self.nodes["odds"][:, test]
         found = np.flatnonzero(odds)
-        return found[np.lexsort((self._site.graph.level[found], -np.minimum(odds[found], 1)))].tolist()
+        usual = self._probed[found] * (self.nodes["flows"].sum() + 1) / (self._probed.sum() + 1) + 0.1
+        lost = np.maximum(self.nodes["flows"][found], usual)
+        surprise = lost * np.log(lost / usual) - lost + usual
+        return found[np.lexsort((self._site.graph.level[found], -surprise, -np.minimum(odds[found], 1)))].tolist()
 
     def forget(self, node: int) -> None:
         for cells in (self.cells, self.quiet_cells):

@@ -6,7 +6,7 @@
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from dataclasses import dataclass
 
 import numpy as np
@@ -23,6 +23,7 @@ from hopsight.topology.routes import MAX_HOPS, way_at
 
 FOLLOW_UP_S = FOLLOW_UP_SLICES * SLICE_S
 REPEAT_RUN = 2  # so that one lost copy leaves no hole in the path
+LOUD_LOSSES, KEY = 4, -1  # of one route, in a round; its field in a row of SEGMENT
 SAVED_BOOSTS = 8  # in a row
 LEAST_ROUTES, RACKS_PER_ROUTE = 5, 20
 POLICED_SHARE = 0.06  # of BOOST_RATE, for routes, in a fabric where some switches police IP-in-IP
@@ -45,6 +46,7 @@ class FollowUpPlanner:
         self._allowance = Allowance(site.rates.follow_up, 1.0)
         self._lost: list[np.ndarray] = []
         self._boosts: dict[tuple, Boost] = {}
+        self._loud_keys: deque[int] = deque(maxlen=256)  # of routes
         self._owed_until = np.zeros(len(nic_rate) + 1)  # the last is for all routes together
         self._found, self._repeated = np.zeros((2, len(nic_rate) + 1))
         self._route_share = 1.0
@@ -129,6 +131,7 @@ class FollowUpPlanner:
         if not self._lost:
             return np.zeros(0, SEGMENT)
         flows, self._lost = np.concatenate(self._lost).view(SEGMENT), []
+        flows = self._end_loud_boosts(flows)
         groups, most = self._group_of(flows), round(MOST_REPEATS * FOLLOW_UP_S)
         np.add.at(self._found, groups, 1)
         self._counters["probes_lost"] += len(flows)
@@ -143,10 +146,24 @@ class FollowUpPlanner:
         flows = flows[np.argsort(flows["large"], kind="stable")]
         return flows
 
+    def _end_loud_boosts(self, flows: np.ndarray) -> np.ndarray:
+        """A route that loses many needs no boost, and a few of its losses say as much as all: thousands would make a
+        suspect of every switch along it."""
+        boosted = np.flatnonzero((flows["purpose"] == BOOST) & (flows["kind"] == SWITCHES))
+        if len(boosted) <= LOUD_LOSSES:
+            return flows
+        keys, counts = np.unique(flows["key"][boosted], return_counts=True)
+        is_kept = np.ones(len(flows), bool)
+        for key in keys[counts > LOUD_LOSSES].tolist():
+            is_kept[boosted[flows["key"][boosted] == key][0 if key in self._loud_keys else LOUD_LOSSES :]] = False
+            self._loud_keys.append(key)
+        self._boosts = {name: boost for name, boost in self._boosts.items() if name[KEY] not in self._loud_keys}
+        return flows[is_kept]
+
     def _boost(self, lost: np.void, group: int, now: float) -> None:
         """Over time a rack's boosts add up to no more than the promise's own rate, and so do those of a few routes."""
         is_rack, cost_s = group < len(self._room), self._size / self._site.rates.needed
-        if self._owed_until[group] >= now + self._credit_s:
+        if self._owed_until[group] >= now + self._credit_s or (not is_rack and lost["key"] in self._loud_keys):
             return
         cost_s /= 1 if is_rack else LEAST_ROUTES + len(self._room) / self._probers / RACKS_PER_ROUTE
         self._owed_until[group] = max(self._owed_until[group], now) + cost_s

@@ -121,10 +121,11 @@ def _write_steps(
             for i in range(runs * run):
                 tokens[i] = (index + i) ^ job["stamp"]
             encipher(keys, tokens[: runs * run])
-            size = layers = 0
+            size = layers = nic = 0
             for i in range(runs):
                 key = key_of(row, job["written"] + i)
-                nic, layers = aim(graph, is_open[lane], is_usable[lane], row, key, route)
+                if i == 0 or row["stride"]:
+                    nic, layers = aim(graph, is_open[lane], is_usable[lane], row, key, route)
                 port, payload, dscp = port_of(row, key), payload_of(row, layers), signed(row["dscp"])
                 size, target = IP_BYTES * (layers + 1) + TCP_BYTES + payload, source if layers else signed(nics[nic])
                 for hop in range(layers if row["purpose"] == BASELINE and not row["marked"] else 0):
