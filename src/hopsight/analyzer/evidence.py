@@ -181,7 +181,10 @@ def _weigh_unanswered(look, row, index, start, stop):
             look.erspan[tor] == 3,
         )
         for other in range(start, stop if not pattern & SCATTERED and not is_at_tor else 0):
-            if states[other] == states[index]:  # lost with it, so at the same place, where its own copy may be missing
+            # Lost with it, so at the same place, where its own copy may be missing; unless the host answered only one.
+            if states[other] == states[index] and (
+                is_outward == (last_point(seen[other]) < 2 * outward) or trace["nic"] < 0
+            ):
                 last = max(last, last_point(seen[other]))
         return pattern, last, 2 * outward - 2 + (last == 2 * outward - 2) if is_at_tor else end
     if is_outward and is_new and row["purpose"] == BASELINE and last >= 2 * outward - 2:

@@ -18,6 +18,7 @@ from hopsight.localizer.tuning import (
     GROUP_COST,
     LEAST_EVENTS,
     PART_ODDS,
+    PLENTY_EVENTS,
     PURITY,
     QUIET_SHARE,
     RIVAL_ODDS,
@@ -28,7 +29,6 @@ from hopsight.site import Site
 from hopsight.topology.graph import NONE, WAYS, ports_of
 
 PROMISING_ODDS, ENDED_ODDS, MOMENT_S = 3.0, 4.0, 0.6
-PLENTY_EVENTS = 25
 BLOCKED_S = 1.0  # for a link or a switch that passes nothing to be found out
 FAR_CHIP_S = 3.0
 FAR_END_S = 0.4  # for an order to be sent, and two rounds of it to be looked at
@@ -45,6 +45,7 @@ class Wait(Enum):
     group = "its losses could as well be those of all its neighbours on one side"
     far_end = "the losses are on one of its links, and the switch at the far end has yet to be probed"
     links_tested = "whole runs of probes are lost beside it, and its links and neighbours are being tested"
+    routed = "it loses whole runs of IP-in-IP probes, as a policer would, and routed probes have yet to bear that out"
     some_links = "the losses are on only some of its links, and may be their far ends'"
     sure_probes = "too few of the lost probes are surely its own to be listed"
     ended = "the loss has stopped"
@@ -167,8 +168,11 @@ class _AtScale:
             return verdict
         own = fit["rate"] * hypotheses.column(problem, 0, fit, False)
         own *= problem.probes / (own + problem.anyway)
-        is_total = own @ (window["flags"][rows] & SCATTERED) < 0.1 * own.sum()
-        if verdict.others:
+        scattered = own @ (window["flags"][rows] & SCATTERED) / own.sum()
+        is_total = scattered < 0.1
+        if scattered < 0.5 and not is_settled and not self._routed_agree(problem, hypothesis, window["nic"][rows] >= 0):
+            verdict.wait = Wait.routed
+        elif verdict.others:
             verdict.wait = Wait.group
         elif is_total and not is_settled and question.now - question.promising_since < BLOCKED_S:
             verdict.wait = Wait.links_tested
@@ -179,6 +183,12 @@ class _AtScale:
         else:
             self._weigh_rivals(hypothesis, window, verdict)
         return verdict
+
+    def _routed_agree(self, problem: Problem, hypothesis: np.ndarray, is_routed: np.ndarray) -> bool:
+        """Shut links and policers of IP-in-IP take only loopbacks, and do a customer no harm."""
+        routed = hypothesis.copy()[0]
+        odds = hypotheses.weigh(problem, 0, routed, np.where(is_routed, problem.anyway, 1e3), 0.0)
+        return odds + routed["cost"] >= ALERT_ODDS and routed["events"] >= LEAST_EVENTS
 
     def _far_end_to_probe(self, fit: np.void, is_shared: bool) -> list[int]:
         """A switch that has just failed still looks clean on its other links, from the probes before that. And if the
@@ -193,11 +203,12 @@ class _AtScale:
         question = self.question
         places = 1 << INSIDE if question.congested else 1 << INSIDE | 1 << EATEN
         best = hypotheses.search(problem, 0, problem.anyway, places, NONE)
-        odds = best["odds"] - PART_ODDS * (best["part"] != WHOLE)
+        margin = max(1.0, best["events"].max() / PLENTY_EVENTS)
+        odds = best["odds"] - margin * PART_ODDS * (best["part"] != WHOLE)
         hypothesis = best[[WHOLE if question.congested else int(odds.argmax())]]
         if question.current is not None:
             current = question.current.copy()
-            if hypotheses.weigh(problem, 0, current[0], problem.anyway, 0.0) + CHANGE_ODDS > odds.max():
+            if hypotheses.weigh(problem, 0, current[0], problem.anyway, 0.0) + margin * CHANGE_ODDS > odds.max():
                 return current
         return hypothesis
 

@@ -21,6 +21,7 @@ from hopsight.topology.graph import DOWN, NONE, WAYS
 
 KEPT_SHARE = 0.4  # of the allowance, at most, for known faults
 OTHERS_SHARE, MOST_OTHERS = 0.6, 6  # of a suspect's probes again, for the switches that it must be told from
+ROUTED_SHARE = 0.8  # of a suspect's loopbacks, which are sent as routed probes while it waits for those
 THIN_SHARE = 0.2  # of a mirror's copies, missing beyond its usual
 LEAST_RACK_SHARE, RACK_RISE = 0.1, 1.01  # of the room under `nic_cap`, where hosts police; a second
 NARROWING_S, SEVERITY_S = 1.0, 10.0  # of full follow-up after a finding; at most, while it may yet be critical
@@ -99,7 +100,11 @@ class FollowUp:
             is_quiet = lead is not None and lead["rate"][0] < quiet_rate and not screen.nodes["odds"][node, LOUDER]
             rate = min(FULL_RATE / (4 if is_aside else 1), each * (0.5 if is_quiet else 1))
             port = int(lead["value"][0]) if lead is not None and lead["part"][0] == PORT else NONE
-            is_followed[node] = streams.follow(node, rate, cells, port, lead is not None and _comes_in_outages(lead))
+            finely, is_routed = (
+                lead is not None and _comes_in_outages(lead),
+                bool(suspect and suspect.verdict.wait == Wait.routed),
+            )
+            is_followed[node] = streams.follow(node, rate, cells, port, finely, ROUTED_SHARE * is_routed)
             turns = math.ceil(len(others) / MOST_OTHERS)
             for other in others[int(now) % turns :: turns] if others else ():
                 share = OTHERS_SHARE / min(len(others), MOST_OTHERS)

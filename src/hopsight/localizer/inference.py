@@ -40,7 +40,7 @@ class Inference:
         site, mirrors, sent_at = self._site, self.mirrors, now - evidence.age_s
         mirrors.count(evidence.tallies, sent_at)
         if len(evidence.losses):
-            priors = mirrors.usual_copy_loss, BACKGROUND_SHARE * site.alerting.warning
+            priors = mirrors.copy_loss_by_level(), BACKGROUND_SHARE * site.alerting.warning
             rows = observe(self.net, evidence.losses, len(site.fabric), *priors, now, sent_at + evidence.seconds)
             self._add_losses(rows, now)
         mirrors.settle(evidence.tallies, sent_at)

@@ -94,7 +94,8 @@ class Localizer:
     def _order(self, now: float) -> None:
         """At once when the suspects, or what they wait for, have changed."""
         inference = self.inference
-        waits = {node: suspect.verdict.wait or Wait.severity for node, suspect in self._suspects.items()}
+        waits = {node: wait for node, suspect in self._suspects.items() if (wait := suspect.verdict.wait)}
+        waits |= self._alerting.held
         self.counters.update(f"waited_for_{wait.name}" for node, wait in waits.items() if self._waits.get(node) != wait)
         is_changed, self._waits = waits != self._waits or bool(inference.links.suspected), waits
         if is_changed or now >= self._ordered_at + ORDERS_S:
@@ -117,11 +118,7 @@ class Localizer:
             self._alerting.alerted(),
             [fabric.number[name] for name in sorted(writer.maintenance) if name in fabric.number],
         )
-        waits = {
-            node: wait
-            for node, wait in (self._waits | self._alerting.held).items()
-            if node < len(fabric) and node not in alerted
-        }
+        waits = {node: wait for node, wait in self._waits.items() if node < len(fabric) and node not in alerted}
         view = self._surveyor.report(alerted, maintenance, waits, now)
         self._publisher.publish(replace(view, nodes=self._publisher.nodes(dict(self.counters))), now)
         if self._post.live(PROBER) == sorted(fabric.prober_names):  # so none still probes by another topology

@@ -23,7 +23,8 @@ class Mirrors:
         self.copied_at, self.reached_at, self.passed_on_at = np.full((3, site.nodes), -np.inf)
         self.copy_loss, self.held = np.ones(site.nodes, np.float32), np.zeros(site.nodes, np.float32)
         self._steady = self.copy_loss.copy(), self.held.copy()
-        self.usual_copy_loss, self.swamped_at = 1.0, -math.inf
+        self.swamped_at = -math.inf
+        self._level_starts = np.searchsorted(site.fabric.level, np.arange(site.fabric.levels + 1))
         self._latest = np.zeros((site.nodes, TALLIES), np.float32)
         self.is_lossy = np.zeros(site.nodes, bool)
         self.moved: dict[str, list[tuple[int, int]]] = {}  # by analyzer
@@ -47,7 +48,11 @@ class Mirrors:
         missing = np.minimum(1, COPY_LOSS_MARGIN * self.missing(LATELY) + LEAST_COPY_LOSS)
         self.copy_loss[:] = self._steady[0][:] = np.where(self.is_heard(now), missing, 1)
         self.held[:] = self._steady[1][:] = lately[:, HELD] / (lately[:, REACHED] + 1)
-        self.usual_copy_loss = float(self.copy_loss[self.has_session].mean()) if self.has_session.any() else 1.0
+
+    def copy_loss_by_level(self) -> np.ndarray:
+        """For a switch that no copy showed. Those near the probers make the most copies, so are policed first."""
+        starts = self._level_starts
+        return np.add.reduceat(self.copy_loss[: starts[-1]], starts[:-1]) / np.diff(starts)
 
     def missing(self, memory: int) -> np.ndarray:
         tallies = self.tallies[memory]

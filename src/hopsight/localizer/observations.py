@@ -131,7 +131,7 @@ def _weigh(net, loss, seen, last, prober, is_located, usual_copy_loss, backgroun
         if hop < 0 or hop == hops:
             weights[INSIDE] = weight
             continue
-        missing = 1.0 if not is_located else usual_copy_loss if node == NONE else net.copy_loss[node]
+        missing = 1.0 if not is_located else usual_copy_loss[entry["level"]] if node == NONE else net.copy_loss[node]
         if 2 * hop > last:
             weights[EATEN], weight = weight, weight * missing
             missing = max(missing, SECOND_COPY_LOSS)

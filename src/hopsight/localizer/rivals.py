@@ -21,7 +21,7 @@ from hopsight.localizer.hypotheses import (
     takes,
 )
 from hopsight.localizer.observations import EATEN, HOST, INSIDE, PLACES, anyway, visit, weight_at
-from hopsight.localizer.tuning import FAULT_COST, LOUD
+from hopsight.localizer.tuning import FAULT_COST, GROUP_RATIO, LINK_RATIO, LOUD
 from hopsight.messages import CONGESTED
 from hopsight.topology.graph import NONE, WAYS, side_of
 
@@ -79,17 +79,22 @@ def pose(net, window, nodes, congested, counts, fade, classes, chips, scale_s, n
     """The Problem of those nodes, for the first of them; and each of its rows' place in the window."""
     slot_of = np.full(len(net.graph.level), NONE)
     slot_of[nodes] = np.arange(len(nodes))
-    rows, count, starts = np.zeros(MOST_ROWS, np.int64), 0, np.zeros(len(nodes) + 1, np.int64)
+    rows, count, starts = np.zeros(2 * MOST_ROWS, np.int64), 0, np.zeros(len(nodes) + 1, np.int64)
+    # If there are too many, the newest stand for the rest: apart for the first node's rows and for the others'.
+    is_own, taken, kept, total = np.zeros(len(rows), np.int64), np.zeros(2), np.zeros(2), np.zeros(2)
     for at in range(len(window) - 1, -1, -1):
-        seen, nearness = window[at], 0.0
+        seen, nearness, own = window[at], 0.0, 0
         for hop in range(seen["first"], seen["stop"] if _is_weighed(seen, nodes[0], congested) else 0):
-            known = signed(seen["path"][hop]["node"])
+            known, own = signed(seen["path"][hop]["node"]), own | (_nearness(net, seen, hop, nodes[0]) >= FAINT)
             if known != NONE and slot_of[known] != NONE:
                 nearness = max(nearness, _nearness(net, seen, hop, known))
             for node in nodes[: len(nodes) * (known == NONE)]:
                 nearness = max(nearness, _nearness(net, seen, hop, node))
-        if nearness >= FAINT and count < MOST_ROWS:
-            rows[count], count = at, count + 1
+        if nearness >= FAINT:
+            total[own] += math.exp((seen["at"] - now) / scale_s) * seen["events"]
+            if taken[own] < MOST_ROWS:
+                rows[count], is_own[count], kept[own], count = at, own, total[own], count + 1
+                taken[own] += 1
     rows, touches, filled = rows[:count], np.zeros(count * (len(nodes) + 8), TOUCH), 0
     by_chip = np.zeros((len(nodes), 2, chips, WAYS, classes, 2))
     for slot, node in enumerate(nodes):
@@ -109,11 +114,9 @@ def pose(net, window, nodes, congested, counts, fade, classes, chips, scale_s, n
         if count:
             exposure_by_chip(net.graph, counts, classes, node, by_chip[slot])
     probes, events, nulls = np.zeros(count), np.zeros(count), np.zeros(count)
-    # If there were too many, those that are kept stand for the older ones too.
-    kept = 1 - math.exp((window[rows[count - 1]]["at"] - now - 0.05) / scale_s) if count == MOST_ROWS else 1.0
     for row in range(count):
         seen = window[rows[row]]
-        faded = math.exp((seen["at"] - now) / scale_s) / kept
+        faded = math.exp((seen["at"] - now) / scale_s) * total[is_own[row]] / kept[is_own[row]]
         probes[row], events[row], nulls[row] = faded * seen["probes"], faded * seen["events"], anyway(seen, nodes[0])
     scratch = np.zeros((4, count))
     return Problem(
@@ -222,8 +225,8 @@ def shared_boundary(problem, window, rows, hypothesis):
 @kernel
 def odds_against_group(problem, window, hypothesis, side, is_known, scale_s, now):
     """Against all its neighbours on that side losing alike, on all their links. Those to known faults do not count.
-    Infinite if they have no others. For a link, it is against all the links of the switch at its far end, which
-    must be clearly better, since rates that are changing are measured only roughly."""
+    Infinite if they have no others. For a link, it is against all the links of the switch at its far end. The others
+    must be several times better, since rates that are changing are measured only roughly."""
     graph, node, stage = problem.graph, hypothesis["node"], ENTERING if hypothesis["place"] == INSIDE else LEAVING
     is_member, alike = np.zeros(len(graph.level), np.bool_), np.zeros(1, HYPOTHESIS)
     alike[0], is_link = hypothesis, hypothesis["part"] == PORT
@@ -253,9 +256,8 @@ def odds_against_group(problem, window, hypothesis, side, is_known, scale_s, now
                 share = hypothesis["rate"] / (hypothesis["rate"] + (seen["excused"] if is_link else anyway(seen, NONE)))
                 lost += math.exp((seen["at"] - now) / scale_s) * seen["events"] * share
     others += max(0.0, own - hypothesis["exposure"])
-    return (
-        _contrast(hypothesis["events"], hypothesis["exposure"], lost * (1 + 0.5 * is_link), others) if links else np.inf
-    )
+    lost *= LINK_RATIO if is_link else GROUP_RATIO
+    return _contrast(hypothesis["events"], hypothesis["exposure"], lost, others) if links else np.inf
 
 
 @kernel
@@ -277,6 +279,6 @@ def odds_for_some_links(problem, hypothesis, side, events):
         inside, inside_exposure = inside + events[order[taken - 1]], inside_exposure + exposures[order[taken - 1]]
         rest = max(0.0, all_events - inside)
         choices = math.lgamma(links + 1) - math.lgamma(taken + 1) - math.lgamma(links - taken + 1)
-        odds = _contrast(inside, inside_exposure, rest, all_exposure - inside_exposure) - choices
-        best = max(best, odds - 3 * min(1.0, rest))  # the rest should lose nothing
+        odds = _contrast(inside, inside_exposure, GROUP_RATIO * rest, all_exposure - inside_exposure) - choices
+        best = max(best, odds - 3 * min(1.0, rest) - rest)  # the rest should lose nothing
     return best

@@ -42,9 +42,7 @@ class Streams:
         self._share[:] = np.clip(self._share * np.where(is_overrun, 0.1, 1.4) ** seconds, SLOWEST_SHARE, 1)
 
     def note_flows(self, rows: np.ndarray) -> None:
-        """Where no probe can be pinned to a switch, the flows that were lost through it are the way to reach it."""
-        if self.can_pin.all():
-            return
+        """The flows that were lost through a switch are the way to reach it with routed probes."""
         for seen in rows[(rows["nic"] >= 0) & (rows["flags"] & UNMARKED != 0)][:64]:
             for node in seen["path"]["node"][: seen["hops"]].tolist():
                 if NONE != node < self._site.fabric.first_tor:
@@ -65,9 +63,11 @@ class Streams:
     def everywhere(self) -> np.ndarray:
         return np.ones((WAYS, self._site.classes, 2))
 
-    def follow(self, node: int, rate: float, suspected: np.ndarray, port: int = NONE, finely: bool = False) -> bool:
+    def follow(
+        self, node: int, rate: float, suspected: np.ndarray, port: int = NONE, finely: bool = False, unpinned: float = 0
+    ) -> bool:
         """Whether there was room for it. `suspected` is by way, class and size. Half go by `port`, if there is one.
-        They are spread `finely` in time if the loss may come in short outages."""
+        They are spread `finely` in time if the loss may come in short outages. At least the share `unpinned` is routed."""
         fabric, graph = self._site.fabric, self._site.graph
         rate = min(rate * self._share[node], self.left)
         if rate < 1 or node in self._links.unreachable:
@@ -79,8 +79,8 @@ class Streams:
         if is_tor:
             routed, pinned = shares[DOWN] + others, shares[BOUNCE] + others
             routed[:, 0] += shares[UP].sum(axis=1)
-        if (share := self._pinned_share(node)) < 1:
-            routed, pinned = routed + pinned * (1 - share) * (not is_tor), pinned * share
+        if (share := min(self._pinned_share(node), 1 - unpinned)) < 1:
+            routed, pinned = routed + pinned * (1 - share) * (not is_tor or unpinned > 0), pinned * share
         scale, via_nic = rate / max(routed.sum() + pinned.sum(), 1e-9), port != NONE and graph.far_port[port] == NONE
         for traffic, large in np.ndindex(*routed.shape):
             shape = {"traffic": traffic, "large": bool(large), "run": RUN, "every": 1 if finely else EVERY_MS}
