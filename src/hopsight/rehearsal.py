@@ -52,7 +52,7 @@ def rehearse_prober() -> None:
     for packets, _ in Writer(site, 0).slice([sent], 0, flights.ring.rows, 0.0):
         flights.hear(packets, 1)
     losses.look_over(sent)
-    losses.settle(0.0)
+    losses.settle(0.0, Avoided())
     unanswered(sent.rows)
     follow_up.segments(0.0, 1.0)
     follow_up.crossings_of(PLAN)

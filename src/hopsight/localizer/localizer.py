@@ -7,6 +7,8 @@ import math
 from collections import Counter
 from dataclasses import replace
 
+import numpy as np
+
 from hopsight import messages
 from hopsight.localizer.alerting import Alerting
 from hopsight.localizer.alerts import AlertWriter
@@ -17,11 +19,11 @@ from hopsight.localizer.inference import Inference
 from hopsight.localizer.publisher import Publisher
 from hopsight.localizer.suspects import Suspects
 from hopsight.messages import LOCALIZER, PROBER, Clerk, Post
-from hopsight.records import Coverage
+from hopsight.records import Coverage, Reason
 from hopsight.site import Site
 
 PASS_S, ORDERS_S, PUBLISH_S = 0.04, 0.25, 0.5
-WARM_UP_S, ASLEEP_S = 1.2, 5.0
+WARM_UP_S, FRESH_S, ASLEEP_S = 1.2, 5.0, 5.0
 
 
 class Localizer:
@@ -71,7 +73,7 @@ class Localizer:
                 self._alerting.write(now)
                 self._order(now)
         if predecessor := self._publisher.refused_for(now):
-            self._take_over(predecessor)
+            self._take_over(predecessor, now)
             self._surveyor.inherit(predecessor.notices, now)
         if in_charge and (predecessor or now >= self._published_at + PUBLISH_S):
             self._publish(now)
@@ -104,8 +106,14 @@ class Localizer:
             for prober in self._post.live(PROBER):
                 self._post.send(PROBER, prober, orders)
 
-    def _take_over(self, view: Coverage) -> None:
-        """An alert's clean spell goes on from where it was, though only this localizer's own probes can end it."""
+    def _take_over(self, view: Coverage, now: float) -> None:
+        """An alert's clean spell goes on from where it was, though only this localizer's own probes can end it.
+        A localizer that has just started takes the word of a view from just before, for what it called healthy."""
+        fabric, inference = self._site.fabric, self.inference
+        routed_rate = inference.baselines.routed[fabric.first_tor : len(fabric)].sum()
+        is_fresh = self._publisher.probes_since < FRESH_S * routed_rate and view.topology == fabric.fingerprint
+        if is_fresh and now - self._active_since < FRESH_S:
+            inference.screen.vouch_for(np.flatnonzero(view.reasons == Reason.watched), FRESH_S)
         for name, seconds in view.clean_s.items():
             if fault := self.inference.faults.get(self._site.fabric.number.get(name, -1)):
                 fault.clean_s = max(fault.clean_s, seconds)

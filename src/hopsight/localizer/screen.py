@@ -94,6 +94,12 @@ class Screen:
         surprise = lost * np.log(lost / usual) - lost + usual
         return found[np.lexsort((self._site.graph.level[found], -surprise, -np.minimum(odds[found], 1)))].tolist()
 
+    def vouch_for(self, nodes: np.ndarray, seconds: float) -> None:
+        """As if these had been probed for so long at their present rates, and had lost nothing."""
+        cells = self.cells
+        cells["recent"][nodes] = np.maximum(cells["recent"][nodes], cells["rate"][nodes])
+        cells["of"][nodes] = np.maximum(cells["of"][nodes], seconds * cells["recent"][nodes])
+
     def forget(self, node: int) -> None:
         for cells in (self.cells, self.quiet_cells):
             cells["odds"][node] = cells["is_active"][node] = 0

@@ -7,18 +7,19 @@ count as one more NIC, so a prober that is cut off finds nothing lost.
 
 import numpy as np
 
-from hopsight.jit import hot, signed
+from hopsight.jit import hot, inner, signed
 from hopsight.messages import CHANGED, LOST, OUT, OVERDUE, PROMPT, UNSENT
-from hopsight.plan import BASELINE, NICS, RACKS, REPEAT, SEGMENT, SWITCHES, item_of, key_of, runs_before
+from hopsight.plan import BASELINE, NICS, RACKS, REPEAT, SEGMENT, SWITCHES, Avoided, aim, item_of, key_of, runs_before
 from hopsight.prober.flight import Flights
 from hopsight.prober.rows import SLICES_KEPT, Round
 from hopsight.prober.tuning import CENSUS_RUN, LONGEST_GAP_S, SILENT_S, SLICE_STEPS
 from hopsight.site import Site
+from hopsight.topology.routes import MAX_HOPS
 
 MOST_PENDING, LONGEST_WAIT_S = 1 << 16, 1.3  # a round's rows are kept for longer than that
 SENT, ANSWERED, ANSWERED_SLOWLY = range(3)
 # An overdue probe whose NIC had just been answering, at `before`. `flow` is a segment that sends it again.
-PENDING = np.dtype([("row", "i8"), ("sent_at", "f8"), ("before", "f8"), ("flow", SEGMENT)])
+PENDING = np.dtype([("row", "i8"), ("sent_at", "f8"), ("before", "f8"), ("route", "i8"), ("flow", SEGMENT)])
 
 
 class LossDetector:
@@ -27,7 +28,7 @@ class LossDetector:
         fabric, rates = site.fabric, site.rates
         self._rack_of = (fabric.nic_switch - fabric.first_tor).astype(np.int32)
         racks, self._pending, self._waiting = len(fabric) - fabric.first_tor, np.zeros(MOST_PENDING, PENDING), 0
-        self._lost = np.zeros(MOST_PENDING, SEGMENT)
+        self._lost, self._route = np.zeros(MOST_PENDING, SEGMENT), np.zeros(MAX_HOPS, np.int32)
         self._answered, self._hosts = np.zeros((racks, site.classes, 2), np.int32), np.zeros((racks, 3), np.int32)
         self._probed_since = np.full(racks, np.inf)
         slowest = rates.census + site.classes * (rates.large + rates.small) / np.diff(fabric.rack_start).max()
@@ -39,18 +40,21 @@ class LossDetector:
         """At the round's next slice, which has had its time."""
         flights, site, plan = self._flights, self._site, sent.plan
         self._waiting = _look_over(
-            site.graph, site.routing.left(plan.avoided)[1], plan.segments, plan.steps, sent.looked_over * SLICE_STEPS,
+            site.graph, *site.routing.left(plan.avoided), plan.segments, plan.steps, sent.looked_over * SLICE_STEPS,
             sent.offset, flights.ring.rows, flights.sent_at[(sent.first_slice + sent.looked_over) % SLICES_KEPT],
             self._longest_gap_s, flights.nics, self._rack_of, self._answered, self._hosts, self._pending, self._waiting,
+            self._route,
         )  # fmt: skip
         sent.looked_over += 1
 
-    def settle(self, now: float) -> np.ndarray:
-        """The flows of the unmarked probes that are now known to be lost."""
-        flights = self._flights
+    def settle(self, now: float, avoided: Avoided) -> np.ndarray:
+        """The flows of the unmarked probes that are now known to be lost. A loopback is left out if a repeat would go
+        another way, round what is `avoided`: that would put its loss on switches that it never crossed."""
+        flights, site = self._flights, self._site
         self._waiting, lost = _settle(
-            self._pending, self._waiting, flights.ring.rows, flights.nics, self._longest_gap_s, now, self._lost
-        )
+            site.graph, *site.routing.left(avoided), self._pending, self._waiting, flights.ring.rows, flights.nics,
+            self._longest_gap_s, now, self._lost, self._route,
+        )  # fmt: skip
         return self._lost[:lost]
 
     def take_counts(self, racks: range, now: float) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
@@ -73,10 +77,19 @@ class LossDetector:
         return answered, hosts, (starts[0] + np.flatnonzero(now - since > SILENT_S)).astype(np.int32)
 
 
+@inner
+def _route_of(graph, is_open, is_usable, flow, route):
+    """A hash of a loopback's route; 0 for a routed probe."""
+    digest = 0
+    for hop in range(aim(graph, is_open, is_usable, flow, signed(flow["key"]), route)[1]):
+        digest = (digest * 65599 + route[hop] + 1) & 0xFFFFFFFFFF
+    return digest
+
+
 @hot
 def _look_over(
-    graph, is_usable, segments, steps, first_step, offset, rows, sent_at, longest_gap_s, nics, rack_of,
-    answered, hosts, pending, waiting,
+    graph, is_open, is_usable, segments, steps, first_step, offset, rows, sent_at, longest_gap_s, nics, rack_of,
+    answered, hosts, pending, waiting, route,
 ):  # fmt: skip
     for row in segments:
         run, counts = signed(row["run"]), row["purpose"] == BASELINE and not row["marked"]
@@ -102,12 +115,13 @@ def _look_over(
             flow = entry["flow"]
             flow["first"], flow["span"], flow["key"], flow["stride"] = item_of(graph, is_usable, row, key), 1, key, 0
             flow["kind"] = NICS if row["kind"] == RACKS else row["kind"]
+            entry["route"] = _route_of(graph, is_open, is_usable, flow, route)
         offset += signed(row["runs"]) * run
     return waiting
 
 
 @hot
-def _settle(pending, waiting, rows, nics, longest_gap_s, now, lost):
+def _settle(graph, is_open, is_usable, pending, waiting, rows, nics, longest_gap_s, now, lost, route):
     kept = found = 0
     for entry in pending[:waiting]:
         flight, age_s = rows[entry["row"]], now - entry["sent_at"]
@@ -124,6 +138,6 @@ def _settle(pending, waiting, rows, nics, longest_gap_s, now, lost):
             pending[kept], kept = entry, kept + 1
             continue
         flight["state"] = LOST if flight["state"] == OVERDUE else flight["state"]
-        if not entry["flow"]["marked"]:
+        if not entry["flow"]["marked"] and entry["route"] == _route_of(graph, is_open, is_usable, entry["flow"], route):
             lost[found], found = entry["flow"], found + 1
     return kept, found

@@ -161,7 +161,7 @@ class Prober:
                     sent.look_at = self._look_at = now
                 if not sent.is_baseline and sent.plan.count > sent.plan.marked:
                     self._tell_localizers(messages.Boosted(self._follow_up.crossings_of(sent.plan)))
-        self._follow_up.note_lost(self._losses.settle(now))
+        self._follow_up.note_lost(self._losses.settle(now, self._orders.spared))
 
     def _ask_for_looks(self, now: float) -> None:
         for sent in list(self._rounds.values()):
