@@ -8,7 +8,6 @@ import pytest
 from hopsight.config import Probing, Promise
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.scenario import Scenario, Shape
-from hopsight.lab.sim import findings
 from hopsight.plan import Plan
 from hopsight.prober.flight import Flights
 from hopsight.prober.rows import SLICE_S, Round
@@ -60,22 +59,3 @@ def write(site: Site) -> Callable[..., Written]:
 
 def _probe_id_of(packet: bytes) -> int:
     return _probe_id_of(packet[20:]) if packet[9] == 4 else int.from_bytes(packet[40:48])
-
-
-# The method of probing and deciding does not pass these checks yet. Delete a name once it does, and all of this
-# once the list is empty.
-NOT_YET_KEPT = {
-    "nic_cap_kept",
-    "alerts_precise",
-    "no_needless_pages",
-    "no_false_all_clear",
-    "notices_true",
-    "outcomes_true",
-    "outcomes_decided",
-}
-
-
-@pytest.fixture(autouse=True)
-def not_yet_kept(monkeypatch: pytest.MonkeyPatch) -> set[str]:
-    monkeypatch.setattr(findings, "CHECKS", [check for check in findings.CHECKS if check.__name__ not in NOT_YET_KEPT])
-    return NOT_YET_KEPT

@@ -11,7 +11,6 @@ import yaml
 
 from hopsight.inputs import BadInput, validate
 from hopsight.lab.drill.reading import read_rows
-from hopsight.lab.drill.verdict import Verdict
 from hopsight.lab.fleet.growth import grown_scenario
 from hopsight.lab.fleet.plan import FleetPlan
 
@@ -37,7 +36,7 @@ def test_the_machines_must_fit_the_scenario() -> None:
 
 
 @pytest.mark.cluster
-def test_every_promise_holds_while_a_machine_joins_and_another_is_lost(tmp_path: Path, not_yet_kept: set[str]) -> None:
+def test_every_promise_holds_while_a_machine_joins_and_another_is_lost(tmp_path: Path) -> None:
     scenario = yaml.safe_load(FIRST.read_text()) | {"cluster": {"probers": 3, "analyzers": 3}, "record": {"sample": 7}}
     scenario["events"] += [{"at": 14, "for": 5, "kind": "kill", "process": node} for node in ("prober-0", "analyzer-0")]
     (tmp_path / "scenario.yaml").write_text(yaml.safe_dump(scenario))
@@ -56,8 +55,6 @@ def test_every_promise_holds_while_a_machine_joins_and_another_is_lost(tmp_path:
             running.callback(machine.terminate)
         subprocess.run([*HOPSIGHT, "watch", "plan.json", "--out", "parts/clients"], cwd=tmp_path, check=True)
 
-    gathered = subprocess.run([*HOPSIGHT, "gather", "plan.json", "parts", "--out", "record"], cwd=tmp_path)
-    failed = Verdict.model_validate_json((tmp_path / "record" / "verdict.json").read_text()).failed_checks
-    assert failed <= not_yet_kept and gathered.returncode == bool(failed)
+    subprocess.run([*HOPSIGHT, "gather", "plan.json", "parts", "--out", "record"], cwd=tmp_path, check=True)
     heard = read_rows(tmp_path / "record" / "counters.jsonl")[-1]["nodes"]
     assert heard["prober-2"]["probes_sent"] and heard["analyzer-2"]["seals_written"]

@@ -7,7 +7,6 @@ import pytest
 
 from hopsight.lab.drill import files
 from hopsight.lab.drill.runner import copies_received
-from hopsight.lab.drill.verdict import Verdict
 from hopsight.lab.scenario import load_scenario
 
 DRILLS = Path(__file__).parents[3] / "drills"
@@ -19,10 +18,9 @@ def drill(*arguments: object) -> subprocess.CompletedProcess[str]:
 
 
 @pytest.mark.cluster
-def test_the_first_drill_keeps_every_promise(tmp_path, not_yet_kept):
+def test_the_first_drill_keeps_every_promise(tmp_path):
     finished = drill(DRILLS / "first.yaml", "--out", tmp_path, "--seed", 5)
-    failed = Verdict.model_validate_json((tmp_path / files.VERDICT).read_text()).failed_checks
-    assert failed <= not_yet_kept and finished.returncode == bool(failed), finished.stdout + finished.stderr
+    assert finished.returncode == 0, finished.stdout + finished.stderr
     assert "2 of 2 faults alerted, 0 false" in finished.stdout.splitlines()[-1]
     assert "crashed" not in finished.stdout
     assert {path.name for path in tmp_path.iterdir()} == {*files.ALL, files.VERDICT, files.LOGS}
