@@ -95,15 +95,15 @@ def alerts_describe_their_fault(record: Record) -> Findings:
 
 
 def the_interval_holds_the_true_loss(record: Record) -> Findings:
-    inside = [
-        alert["loss"]["low"] <= fault["rate"] <= alert["loss"]["high"]
-        for fault, alert in _settled(record)
-        if _is_steady(fault)
-    ]
-    figures = f"{sum(inside)} of {len(inside)} intervals"
-    if np.mean(inside) < 1 - OUTSIDE:
-        yield f"only {figures}"
-    return figures
+    """An alert fires when drops happen to bunch, so its first interval is the likelier to miss."""
+    first = [(fault, alert) for alert in record.firings if (fault := _fault_of(record, alert))]
+    figures = []
+    for when, told in (("on firing", first), ("once settled", _settled(record))):
+        inside = [a["loss"]["low"] <= fault["rate"] <= a["loss"]["high"] for fault, a in told if _is_steady(fault)]
+        figures.append(f"{sum(inside)} of {len(inside)} intervals {when}")
+        if np.mean(inside) < 1 - OUTSIDE:
+            yield f"only {figures[-1]}"
+    return ", ".join(figures)
 
 
 def every_fault_is_alerted_in_time(record: Record) -> Findings:

@@ -9,7 +9,7 @@ from scapy.layers.inet import IP, TCP
 
 from hopsight.messages import CHANGED, LATE, PROMPT, QUEUED, SLOW
 from hopsight.plan import NICS, RACKS, STEP_S, SWITCHES, Plan, segment
-from hopsight.prober.rows import unanswered
+from hopsight.prober.rows import SLICE_S, unanswered
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
 from hopsight.records import batch_id
@@ -61,7 +61,7 @@ def test_only_a_true_reply_answers_and_one_after_a_second_is_late(write):
     flights, sent, probes, _ = write(SIX)
     forged = [reset(probes[2], ack=12345), reset(probes[3], dport=20001), reset(probes[4], src="192.0.2.1"), probes[5]]
     assert flights.hear(pack([reset(probes[0]), reset(probes[0]), *forged], 100.9), 1) == (1, 5)
-    flights.hear(pack([reset(probes[1]), reset(probes[0])], 101.2), 1)
+    flights.hear(pack([reset(probes[1]), reset(probes[0])], 101.101 + SLICE_S), 1)
     assert [found.tolist() for found in unanswered(sent.rows)] == [[2, 3, 4, 5], [1]]
 
 

@@ -21,9 +21,8 @@ def test_a_lossy_spine_is_named_in_time_and_troubled_hosts_raise_no_alert(tmp_pa
 
     result = Result.model_validate_json((out / "result.json").read_text())
     assert result.alerts_for_hosts == []
-    assert [(alert.switch, alert.kind) for alert in result.alerts_for_loss if alert.state == "firing"] == [
-        (result.broken, "loss")
-    ]
+    assert {(alert.switch, alert.kind) for alert in result.alerts_for_loss} == {(result.broken, "loss")}
+    assert [alert.state for alert in result.alerts_for_loss if alert.state != "updated"] == ["firing"]
     assert result.seconds_to_alert is not None and result.seconds_to_alert <= 10
     assert all(result.counters[analyzer]["copies_joined"] > 0 for analyzer in ("analyzer-0", "analyzer-1"))
     assert not any(counters.get("copies_not_ours") for counters in result.counters.values()), "a customer's were copied"

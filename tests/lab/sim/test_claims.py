@@ -2,6 +2,7 @@
 
 import pytest
 
+from hopsight.lab.drill.checks.precision import NEARLY_ALL
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim.findings import findings_of
 from hopsight.lab.sim.simulation import Simulation
@@ -44,4 +45,10 @@ EATS = {"at": 0, "kind": "loss", "eats_mirror": True}
 def test_it_is_told_once_and_truly(events: list[dict], duration: float, seeds: int) -> None:
     fields = {"duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
     for seed in range(seeds):
-        assert not findings_of(Simulation(Scenario.model_validate(fields | {"seed": seed})).run()).problems
+        record = Simulation(Scenario.model_validate(fields | {"seed": seed})).run()
+        findings = findings_of(record)
+        assert not findings.problems
+        # The checks leave out the precision of faults that are this short, or side by side.
+        assert not [str(timing) for timing in findings.timings if not timing.names_part]
+        kinds = {"loss", "blackhole"} if events[0]["rate"] >= NEARLY_ALL else {"loss"}
+        assert {alert.kind for alert in record.claims} <= kinds

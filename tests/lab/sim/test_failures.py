@@ -6,6 +6,7 @@ import pytest
 
 from hopsight.lab.drill.checks import detection, evidence, ordering, outcomes, staleness
 from hopsight.lab.drill.checks.catalogue import problems_in
+from hopsight.lab.drill.checks.limits import RESOLVE_S
 from hopsight.lab.drill.record import Record
 from hopsight.lab.scenario import ProcessFailure, Scenario
 from hopsight.lab.sim.campaigns import draw_scenario
@@ -52,12 +53,23 @@ def test_a_fault_that_came_and_went_while_the_ledger_was_down_is_not_alerted_aft
         [fail("cut", "analyzer-0", 22, 40, only="received", peers="[pl]*")],
         [fail("kill", f"prober-{n}", 22, 40) for n in (0, 1)],
         [fail("pause", f"store-{n}", 22, 40) for n in (0, 1)],
+        [fail("pause", "analyzer-0", 22, 40)],
     ],
-    ids=["the localizer hears nothing", "every prober is down", "no probe is sent, for want of a ledger"],
+    ids=[
+        "the localizer hears nothing",
+        "every prober is down",
+        "no probe is sent, for want of a ledger",
+        "the localizer is paused",
+    ],
 )
 def test_an_alert_does_not_resolve_while_its_fault_comes_back_unseen(blind):
     record = run(66, LOSS | {"at": 1, "for": 3}, *blind, LOSS | {"at": 24})
     assert states(record) == ["firing", "acknowledged"]
+
+
+def test_an_alert_resolves_in_time_though_no_localizer_lives_for_all_of_its_clean_spell():
+    record = run(64, LOSS | {"at": 1, "for": 3}, *(fail("kill", "analyzer-0", at, 1) for at in (20, 40)))
+    assert states(record) == ["firing", "acknowledged", "resolved"] and record.alerts[-1].seen_at <= 4 + RESOLVE_S
 
 
 @pytest.mark.parametrize(
