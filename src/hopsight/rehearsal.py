@@ -18,7 +18,7 @@ from hopsight.localizer import hypotheses, rivals
 from hopsight.localizer.faults import Fault
 from hopsight.localizer.inference import Inference
 from hopsight.messages import COPY, COUNT, LOSS, LOST
-from hopsight.plan import NICS, Plan, segment
+from hopsight.plan import NICS, Avoided, Plan, segment
 from hopsight.prober.flight import Flights
 from hopsight.prober.followup import FollowUpPlanner
 from hopsight.prober.losses import LossDetector
