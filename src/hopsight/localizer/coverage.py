@@ -158,6 +158,7 @@ class Surveyor:
         is_switch, is_quiet = np.arange(site.nodes) < len(fabric), np.ones(site.nodes, bool)
         is_quiet[alerted] = False
         is_unseen = faults.is_known & ~inference.mirrors.is_heard(now)
+        is_unseen[[node for node, fault in faults.items() if fault.finding is None]] = False
         return {
             "hosts_overloaded": np.flatnonzero(now - self._overloaded_since > NOTICE_AFTER_S),
             "last_hop_loss": np.flatnonzero((now - self._last_hop_at < LINGER_S) & is_quiet),

@@ -31,6 +31,7 @@ from hopsight.topology.graph import NONE, WAYS, ports_of
 PROMISING_ODDS, ENDED_ODDS, MOMENT_S = 3.0, 4.0, 0.6
 BLOCKED_S = 1.0  # for a link or a switch that passes nothing to be found out
 FAR_CHIP_S = 3.0
+DEAD_RATE = 0.5  # a dead link is not measured at 1, since probes from before its death still count
 FAR_END_S = 0.4  # for an order to be sent, and two rounds of it to be looked at
 LISTED, SCALES_KEPT = 6, 3.5  # probes in an alert; beyond so many of a time scale, a loss has faded away
 
@@ -109,6 +110,8 @@ class Question:
     is_known: np.ndarray
     has_mirror: np.ndarray
     promising_since: float = -math.inf
+    has_dead_link: bool = False  # one on which routed probes die too
+    is_down: bool = False
     congested: bool = False  # it is about the losses that full queues made
     current: np.ndarray | None = None  # the hypothesis of its open alert
 
@@ -156,7 +159,8 @@ class _AtScale:
         if self._has_ended(hypothesis, *latest):
             return Verdict(Wait.ended)
         verdict, graph = Verdict(Wait.more_losses, odds=float(fit["odds"]), lead=hypothesis), self.site.graph
-        is_settled = question.congested or (question.current is not None and is_same_part(question.current, hypothesis))
+        is_settled = question.congested or (question.is_down and fit["part"] == WHOLE)
+        is_settled |= question.current is not None and is_same_part(question.current, hypothesis)
         side, by_port = (NONE, None) if is_settled else rivals.shared_boundary(problem, window, rows, fit)
         if side != NONE and graph.level[question.node] + side > 0:  # probers are no group
             scale_s = SCALES_S[self.scale]
@@ -170,7 +174,8 @@ class _AtScale:
         own *= problem.probes / (own + problem.anyway)
         scattered = own @ (window["flags"][rows] & SCATTERED) / own.sum()
         is_total = scattered < 0.1
-        if scattered < 0.5 and not is_settled and not self._routed_agree(problem, hypothesis, window["nic"][rows] >= 0):
+        is_borne_out = scattered >= 0.5 or is_settled or (question.has_dead_link and fit["rate"] > DEAD_RATE)
+        if not is_borne_out and not self._routed_agree(problem, hypothesis, window["nic"][rows] >= 0):
             verdict.wait = Wait.routed
         elif verdict.others:
             verdict.wait = Wait.group
@@ -205,8 +210,8 @@ class _AtScale:
         best = hypotheses.search(problem, 0, problem.anyway, places, NONE)
         margin = max(1.0, best["events"].max() / PLENTY_EVENTS)
         odds = best["odds"] - margin * PART_ODDS * (best["part"] != WHOLE)
-        hypothesis = best[[WHOLE if question.congested else int(odds.argmax())]]
-        if question.current is not None:
+        hypothesis = best[[WHOLE if question.congested or question.is_down else int(odds.argmax())]]
+        if question.current is not None and not question.is_down:
             current = question.current.copy()
             if hypotheses.weigh(problem, 0, current[0], problem.anyway, 0.0) + margin * CHANGE_ODDS > odds.max():
                 return current

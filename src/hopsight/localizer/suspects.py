@@ -46,8 +46,9 @@ class Suspects(dict[int, Suspect]):
         inference, nodes = self._inference, self._inference.screen.nodes
         inference.links.excuse(inference.evidence.window.since(now - EXCUSED_S), now, in_doubt=True)
         is_suspect = (nodes["odds"][:, 0] + nodes["odds"][:, 1] > 0) | inference.faults.is_known
-        for port in inference.links.dead:  # no probe gets through to move the screen
-            is_suspect[[self._site.graph.owner[port], self._site.graph.peer[port]]] = True
+        graph, dead = self._site.graph, list(inference.links.dead)
+        dead_ends = {*graph.owner[dead].tolist(), *graph.peer[dead].tolist()}
+        is_suspect[list(dead_ends)] = True  # no probe gets through to move the screen
         is_congested = nodes["congested"] >= LEAST_EVENTS
         wanted = {*np.flatnonzero(is_suspect | is_congested).tolist(), *(n for n in self if self[n].is_promising)}
         for node in self.keys() - wanted:
@@ -62,7 +63,15 @@ class Suspects(dict[int, Suspect]):
                 current, has_news[node] = fault.hypothesis if fault and not fault.is_congestion else None, False
                 since = min(suspect.promising_since, now)
                 question = Question(
-                    node, now, is_suspect, inference.faults.is_known, has_mirror, since, current=current
+                    node,
+                    now,
+                    is_suspect,
+                    inference.faults.is_known,
+                    has_mirror,
+                    since,
+                    node in dead_ends,
+                    inference.links.is_dead_switch(node),
+                    current=current,
                 )
                 self._weigh(suspect, question, bool(is_congested[node]))
 
