@@ -37,6 +37,7 @@ from hopsight.messages import (
     REACHED,
     SCATTERED,
     SILENT_HOST,
+    TAIL,
     TALLIES,
     UNDELIVERED,
     UNMARKED,
@@ -181,10 +182,9 @@ def _weigh_unanswered(look, row, index, start, stop):
             look.erspan[tor] == 3,
         )
         for other in range(start, stop if not pattern & SCATTERED and not is_at_tor else 0):
-            # Lost with it, so at the same place, where its own copy may be missing; unless the host answered only one.
-            if states[other] == states[index] and (
-                is_outward == (last_point(seen[other]) < 2 * outward) or trace["nic"] < 0
-            ):
+            # Lost with it, so at the same place, where its own copy may be missing; unless a host's policer took it.
+            is_policed = pattern == TAIL and is_outward and last_point(seen[other]) >= 2 * outward
+            if states[other] == states[index] and not is_policed:
                 last = max(last, last_point(seen[other]))
         return pattern, last, 2 * outward - 2 + (last == 2 * outward - 2) if is_at_tor else end
     if is_outward and is_new and row["purpose"] == BASELINE and last >= 2 * outward - 2:

@@ -16,7 +16,7 @@ from hopsight.messages import CORRUPTED, SCATTERED, TAIL
 from hopsight.records import AlertEvent, Kind, Tally
 from hopsight.site import Site
 
-FINDING_LIFE_S, UPDATE_GAP_S = 0.6, 1.0
+FINDING_LIFE_S, UPDATE_GAP_S, KIND_S = 0.6, 1.0, 12.0
 RATE_CHANGE, RATE_EVENTS = 2.5, 8  # an alert is updated when its loss has changed by this factor, on so many events
 
 log = structlog.get_logger()
@@ -29,6 +29,7 @@ class Alerting:
         self._written_at: dict[int, float] = {}
         self._written_after: dict[int, Tally] = {}  # of its fault's rechecks
         self._critical_at: dict[int, float] = {}
+        self._kind_at: dict[tuple[int, Kind], float] = {}
         self.held: dict[int, Wait] = {}  # faults without an alert
 
     def alerted(self) -> list[int]:
@@ -83,13 +84,20 @@ class Alerting:
     def _tell(self, fault: Fault, finding: Finding, said: AlertEvent | None, now: float) -> None:
         node, kind = fault.node, self._kind(fault, finding)
         self._critical_at[node] = now if finding.is_critical else self._critical_at.get(node, now)
+        self._kind_at[node, kind] = now
         if wait := self._hold(fault, finding, kind, said, now):
             self.held[node] = wait
             return
         self.held.pop(node, None)
         if said and finding.at != now and now - self._written_at.get(node, -np.inf) > FINDING_LIFE_S:
             return  # it has been compared already
-        event = self._statements.event(finding, kind)
+        # The probes that are listed change from one moment to the next, and a flapping switch is not always down.
+        is_still = (
+            said and kind in ("loss", "blackhole") and now - self._kind_at.setdefault((node, said.kind), now) < KIND_S
+        )
+        event = self._statements.event(
+            finding, said.kind if is_still and said and said.kind in ("down", "corruption") else kind
+        )
         if said:
             event.state = "updated"
             if said.severity == "critical" and (finding.may_be_critical or now - self._critical_at[node] < CLEAN_S):

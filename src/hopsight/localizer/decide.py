@@ -8,15 +8,17 @@ import numpy as np
 
 from hopsight.localizer import hypotheses, rivals
 from hopsight.localizer.exposure import Exposure
-from hopsight.localizer.hypotheses import PORT, WHOLE, Problem
+from hopsight.localizer.hypotheses import ALL_WAYS, ANY, PORT, WHOLE, Problem
 from hopsight.localizer.observations import EATEN, HOST, INSIDE, Network, Window
 from hopsight.localizer.tuning import (
     ALERT_ODDS,
     BACKGROUND_SHARE,
     CHANGE_ODDS,
     CRITICAL_ODDS,
+    DEAD_RATE,
     GROUP_COST,
     LEAST_EVENTS,
+    LOUD,
     PART_ODDS,
     PLENTY_EVENTS,
     PURITY,
@@ -24,14 +26,13 @@ from hopsight.localizer.tuning import (
     RIVAL_ODDS,
     SCALES_S,
 )
-from hopsight.messages import SCATTERED
+from hopsight.messages import SCATTERED, TAIL
 from hopsight.site import Site
 from hopsight.topology.graph import NONE, WAYS, ports_of
 
 PROMISING_ODDS, ENDED_ODDS, MOMENT_S = 3.0, 4.0, 0.6
 BLOCKED_S = 1.0  # for a link or a switch that passes nothing to be found out
 FAR_CHIP_S = 3.0
-DEAD_RATE = 0.5  # a dead link is not measured at 1, since probes from before its death still count
 FAR_END_S = 0.4  # for an order to be sent, and two rounds of it to be looked at
 LISTED, SCALES_KEPT = 6, 3.5  # probes in an alert; beyond so many of a time scale, a loss has faded away
 
@@ -112,6 +113,7 @@ class Question:
     promising_since: float = -math.inf
     has_dead_link: bool = False  # one on which routed probes die too
     is_down: bool = False
+    is_beside_blocked: bool = False  # it or a neighbour has a link that passes nothing, for a reason not yet known
     congested: bool = False  # it is about the losses that full queues made
     current: np.ndarray | None = None  # the hypothesis of its open alert
 
@@ -159,7 +161,7 @@ class _AtScale:
         if self._has_ended(hypothesis, *latest):
             return Verdict(Wait.ended)
         verdict, graph = Verdict(Wait.more_losses, odds=float(fit["odds"]), lead=hypothesis), self.site.graph
-        is_settled = question.congested or (question.is_down and fit["part"] == WHOLE)
+        is_settled = question.congested or question.is_down
         is_settled |= question.current is not None and is_same_part(question.current, hypothesis)
         side, by_port = (NONE, None) if is_settled else rivals.shared_boundary(problem, window, rows, fit)
         if side != NONE and graph.level[question.node] + side > 0:  # probers are no group
@@ -172,14 +174,18 @@ class _AtScale:
             return verdict
         own = fit["rate"] * hypotheses.column(problem, 0, fit, False)
         own *= problem.probes / (own + problem.anyway)
-        scattered = own @ (window["flags"][rows] & SCATTERED) / own.sum()
-        is_total = scattered < 0.1
-        is_borne_out = scattered >= 0.5 or is_settled or (question.has_dead_link and fit["rate"] > DEAD_RATE)
-        if not is_borne_out and not self._routed_agree(problem, hypothesis, window["nic"][rows] >= 0):
+        is_total = own @ (window["flags"][rows] & SCATTERED) < 0.1 * own.sum()
+        if not is_settled and not self._is_borne_out(
+            problem, hypothesis, own, window["flags"][rows], window["nic"][rows]
+        ):
             verdict.wait = Wait.routed
         elif verdict.others:
             verdict.wait = Wait.group
-        elif is_total and not is_settled and question.now - question.promising_since < BLOCKED_S:
+        elif (
+            is_total
+            and not is_settled
+            and question.now - question.promising_since < BLOCKED_S * (1 + 2 * question.is_beside_blocked)
+        ):
             verdict.wait = Wait.links_tested
         elif not is_settled and (far := self._far_end_to_probe(fit, side != NONE)):
             verdict.wait, verdict.others = Wait.far_end, far
@@ -189,10 +195,18 @@ class _AtScale:
             self._weigh_rivals(hypothesis, window, verdict)
         return verdict
 
-    def _routed_agree(self, problem: Problem, hypothesis: np.ndarray, is_routed: np.ndarray) -> bool:
-        """Shut links and policers of IP-in-IP take only loopbacks, and do a customer no harm."""
-        routed = hypothesis.copy()[0]
-        odds = hypotheses.weigh(problem, 0, routed, np.where(is_routed, problem.anyway, 1e3), 0.0)
+    def _is_borne_out(
+        self, problem: Problem, hypothesis: np.ndarray, own: np.ndarray, flags: np.ndarray, nics: np.ndarray
+    ) -> bool:
+        """Shut links and policers of IP-in-IP take only loopbacks, and do a customer no harm. So routed probes must be
+        lost too, unless the loss is at random, or is quiet and takes only whole runs, as outages and black holes do."""
+        question, routed, events = self.question, hypothesis.copy()[0], own * problem.events / problem.probes
+        if own @ (flags & SCATTERED) >= own.sum() / 2 or (question.has_dead_link and routed["rate"] > DEAD_RATE):
+            return True
+        is_whole = events @ (flags & (SCATTERED | TAIL) != 0) < 0.1 * events.sum()
+        if is_whole and routed["rate"] < LOUD and not question.is_beside_blocked:
+            return True
+        odds = hypotheses.weigh(problem, 0, routed, np.where(nics >= 0, problem.anyway, 1e3), 0.0)
         return odds + routed["cost"] >= ALERT_ODDS and routed["events"] >= LEAST_EVENTS
 
     def _far_end_to_probe(self, fit: np.void, is_shared: bool) -> list[int]:
@@ -208,10 +222,21 @@ class _AtScale:
         question = self.question
         places = 1 << INSIDE if question.congested else 1 << INSIDE | 1 << EATEN
         best = hypotheses.search(problem, 0, problem.anyway, places, NONE)
+        if question.is_down and not question.congested:
+            fit = best[WHOLE]
+            fit["node"], fit["place"], fit["ways"], fit["traffic"], fit["large"] = (
+                question.node,
+                EATEN,
+                ALL_WAYS,
+                ANY,
+                0,
+            )
+            hypotheses.weigh(problem, 0, fit, problem.anyway, 0.0)
+            return best[[WHOLE]]
         margin = max(1.0, best["events"].max() / PLENTY_EVENTS)
         odds = best["odds"] - margin * PART_ODDS * (best["part"] != WHOLE)
-        hypothesis = best[[WHOLE if question.congested or question.is_down else int(odds.argmax())]]
-        if question.current is not None and not question.is_down:
+        hypothesis = best[[WHOLE if question.congested else int(odds.argmax())]]
+        if question.current is not None:
             current = question.current.copy()
             if hypotheses.weigh(problem, 0, current[0], problem.anyway, 0.0) + margin * CHANGE_ODDS > odds.max():
                 return current
@@ -240,10 +265,12 @@ class _AtScale:
         places = 1 << INSIDE if question.congested else 1 << INSIDE | 1 << EATEN | 1 << HOST
         with_it, _, masked = rivals.explain(problem, hypothesis, places, far_port, question.is_known)
         without, others, _ = rivals.explain(problem, hypothesis[:0], places, far_port, question.is_known)
-        if with_it - without < -PROMISING_ODDS:
+        lead = math.inf if question.is_down else with_it - without  # its dead links have settled that
+        masked = problem.anyway if question.is_down else masked
+        if lead < -PROMISING_ODDS:
             verdict.wait, verdict.odds = Wait.explained, 0.0
             return
-        if with_it - without < RIVAL_ODDS or hypotheses.weigh(problem, 0, fit, masked, 0.0) < ALERT_ODDS:
+        if lead < RIVAL_ODDS or hypotheses.weigh(problem, 0, fit, masked, 0.0) < ALERT_ODDS:
             verdict.wait, verdict.others = Wait.rival, [n for n in others["node"].tolist() if n != question.node]
             return
         limit = self.site.alerting.congestion if question.congested else self.site.alerting.critical
@@ -257,6 +284,8 @@ class _AtScale:
             at_host = fit["part"] == PORT and graph.far_port[fit["value"]] == NONE
             may_be_critical = fit["rate"] > 2 * QUIET_SHARE * limit and not at_host and not question.congested
             verdict.wait, ruled_out = None, nodes[1:5].tolist()
+            if question.is_down:  # whatever got through did so before it died
+                fit["rate"], fit["exposure"] = 1.0, fit["probes"]
             verdict.finding = Finding(
                 hypothesis,
                 question.now,

@@ -9,14 +9,14 @@ from hopsight.jit import hot, inner, signed
 from hopsight.localizer.decide import Evidence, Finding
 from hopsight.localizer.hypotheses import HYPOTHESIS, PORT, share_met
 from hopsight.localizer.observations import Network, anyway, visit, weight_at
-from hopsight.localizer.tuning import CLEAN_ODDS, CLEAN_S, QUIET_SHARE, SCALES_S
+from hopsight.localizer.tuning import ALIVE_S, CLEAN_ODDS, CLEAN_S, DEAD_RATE, QUIET_SHARE, SCALES_S
 from hopsight.messages import CONGESTED, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.graph import NONE
 
 MOST_CLEAN_ODDS = CLEAN_ODDS + 4
 PAUSED_DROPS = 7  # it has stopped, for now, once so many would have been dropped
-TRACK = np.dtype([("sought", "f8"), ("gain", "f8"), ("lost", "f8"), ("is_congestion", "?")])
+TRACK = np.dtype([("sought", "f8"), ("gain", "f8"), ("lost", "f8"), ("is_congestion", "?"), ("until", "f8")])
 
 
 @dataclass
@@ -32,6 +32,8 @@ class Fault:
     clean_s: float = 0.0  # since it was last found, for which it was probed and lost nothing
     since_loss: float = 0.0  # probes
     probed_at: float = -math.inf
+    losing_at: float = -math.inf
+    down_at: float = -math.inf  # when it was last found to be down
     lost: float = 0.0  # of `probed`, since this localizer learnt of it
     probed: float = 0.0
 
@@ -68,6 +70,7 @@ class Faults(dict[int, Fault]):
     def __init__(self, site: Site, net: Network, now: float) -> None:
         self._site, self._net, self._followed_at = site, net, now
         self.is_known, self._place_of = np.zeros(site.nodes, bool), np.full(site.nodes, NONE)
+        self.is_dead = np.zeros(site.nodes, bool)  # or has a part that is
         self._least_census = site.rates.census * np.diff(site.fabric.rack_start).min()
         self._order: list[Fault] = []
         self._hypotheses, self._tracks = np.zeros(0, HYPOTHESIS), np.zeros(0, TRACK)
@@ -89,7 +92,7 @@ class Faults(dict[int, Fault]):
         """Time counts as clean only while probes cross the faulty part, or it is one of the `unprobed` nodes' and so
         out of service."""
         seconds, self._followed_at = now - self._followed_at, now
-        for fault, (sought, gain, lost, _) in zip(self._order, self._tracks.tolist(), strict=True):
+        for fault, (sought, gain, lost, *_) in zip(self._order, self._tracks.tolist(), strict=True):
             exposure = evidence.exposure_of(fault.hypothesis, len(SCALES_S) - 1, now)
             probes = exposure - fault.exposure * math.exp(-seconds / SCALES_S[-1])
             fault.exposure, probes = exposure, probes if probes > 1e-4 * exposure + 0.5 else 0.0
@@ -104,6 +107,7 @@ class Faults(dict[int, Fault]):
                 rows = evidence.window.since(-math.inf)
                 rows["masker"][rows["masker"] == fault.node] = NONE
             fault.probed_at = now if probes else fault.probed_at
+            fault.losing_at = now if fault.is_losing else fault.losing_at
             fault.clean_s += min(seconds, 1) * (now - fault.probed_at < 1 and fault.clean_odds > 1)
         self._tracks["gain"] = self._tracks["lost"] = 0
         self.refresh()
@@ -113,11 +117,20 @@ class Faults(dict[int, Fault]):
         pending = {id(fault): track for fault, track in zip(self._order, self._tracks.tolist(), strict=True)}
         self._order, self.is_known[:], self._place_of[:] = list(self.values()), False, NONE
         self._hypotheses = np.array([fault.hypothesis[0].item() for fault in self._order], HYPOTHESIS)
-        tracks = [(self.sought(f), *pending.get(id(f), (0, 0, 0))[1:3], f.is_congestion) for f in self._order]
+        tracks = [
+            (
+                self.sought(f),
+                *pending.get(id(f), (0, 0, 0))[1:3],
+                f.is_congestion,
+                math.inf if f.is_losing else f.losing_at,
+            )
+            for f in self._order
+        ]
         self._tracks = np.array(tracks, TRACK)
-        self._hypotheses["rate"] *= [fault.is_losing and not fault.is_congestion for fault in self._order]
+        self._hypotheses["rate"] *= ~self._tracks["is_congestion"]
         self._place_of[self._hypotheses["node"]] = np.arange(len(self._order))
-        self.is_known[self._hypotheses["node"]] = self._hypotheses["rate"] > 0
+        self.is_known[self._hypotheses["node"]] = (self._hypotheses["rate"] > 0) & (self._tracks["until"] == math.inf)
+        self.is_dead[:], self.is_dead[self._hypotheses["node"]] = False, self._hypotheses["rate"] > DEAD_RATE
 
 
 @inner
@@ -155,7 +168,10 @@ def _attribute(net, rows, hypotheses, place_of, tracks, are_new, congestion_floo
                         track["gain"] += seen["probes"] * math.log1p(track["sought"] * own / others)
                         track["lost"] += seen["probes"] * (track["sought"] * own > others)
                         continue
-                    added = hypothesis["rate"] * chance * math.sqrt(weight)
+                    # A stalled host's reply is found to be lost seconds later, when the fault may have ended.
+                    added = (
+                        hypothesis["rate"] * chance * math.sqrt(weight) * (seen["sent_by"] < track["until"] - ALIVE_S)
+                    )
                     seen["masked"] += added
                     if hypothesis["node"] == seen["masker"]:
                         seen["loudest"] += added

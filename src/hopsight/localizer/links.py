@@ -92,10 +92,18 @@ class Links:
 
     def _is_policer(self, by: int) -> np.ndarray:
         switches = self._state.switches
-        return switches["tails"][:, by] > POLICED_TAILS + 2 * switches["scattered"][:, by]
+        return (switches["tails"][:, by] > POLICED_TAILS + 2 * switches["scattered"][:, by]) & (self._graph.level >= 0)
 
     def is_dead_switch(self, node: int) -> bool:
         return node in self.unreachable and any(self._graph.peer[port] == node for port in self.dead)
+
+    def beside_undecided(self, is_explained: np.ndarray) -> set[int]:
+        """The neighbours of switches into which a link is blocked, and neither shut nor put down to a fault."""
+        graph, found = self._graph, set[int]()
+        for node in {int(graph.peer[port]) for port in self.blocked if not self._net.is_shut[port]}:
+            if not is_explained[node]:
+                found.update(graph.peer[graph.sides[2 * node] : graph.sides[2 * node + 2]].tolist())
+        return found
 
     def shut(self) -> list[int]:
         return [port for port in self.blocked if self._net.is_shut[port]]
@@ -105,7 +113,8 @@ class Links:
         (links, switches, passed_at, passed_on_at), graph = self._state, self._graph
         for field in ("tails", "scattered"):
             switches[field] *= math.exp((self._reviewed_at - now) / TAILS_MEMORY_S)
-        switches["refusals"] *= passed_on_at < switches["refused_at"]
+        switches["refusals"] *= (passed_on_at < switches["refused_at"]) & (now - reached_at < 2 * ALIVE_S)
+        switches["refusals"] *= graph.level >= 0
         self._reviewed_at, self.refusing = now, set(np.flatnonzero(switches["refusals"] > DEATHS).tolist())
         self._note_policers(now)
         for port in self.suspected | self.blocked.keys():
@@ -137,7 +146,12 @@ class Links:
             if POLICED_S < now - self.policed.get(node, now):
                 self.swamped.add(node)
             switches["policed_at"][node] = self.policed[node] = now
-        self.policed = {node: at for node, at in self.policed.items() if now - at < POLICER_MEMORY_S}
+        is_random = switches["scattered"][:, BY_SWITCH] > POLICED_TAILS + switches["tails"][:, BY_SWITCH]
+        self.policed = {
+            node: at
+            for node, at in self.policed.items()
+            if now - at < (POLICED_S if is_random[node] else POLICER_MEMORY_S)
+        }
         self.swamped &= self.policed.keys()
 
     def _clear(self, port: int, now: float) -> None:

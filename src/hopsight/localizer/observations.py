@@ -18,6 +18,7 @@ from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop
 # Places at a hop: before its ingress copy, so that the copy is lost too; after it; or at the host beyond a ToR.
 EATEN, INSIDE, HOST = range(PLACES := 3)
 LIKE_HOST = 0.35  # hosts drop so much that a loss which is so likely to be theirs is no evidence against a switch
+STALLED_S = 0.35  # a loss that is told so late was of a probe that waited in its host
 SECOND_COPY_LOSS = 0.5  # a switch that lost one copy of a packet may well have lost the other
 
 # Where `node` is NONE, it is one of those at that `level` between `upper` and `lower`, each with that `chance`.
@@ -115,6 +116,9 @@ def observe(net, losses, switches, usual_copy_loss, background, now, sent_by):
                 entry["chance"] = 1 / count
             entry["node"] = loss["path"][hop] if 0 <= hop < hops else prober
         _weigh(net, loss, seen, last, prober, is_located, usual_copy_loss, background)
+        # A stalled host answers many probes at once, so one moment's loss anywhere would look like its port's.
+        if loss["nic"] >= 0 and now - sent_by > STALLED_S:
+            seen["path"][outward + 1]["ports"][0] = NONE
     return found
 
 

@@ -126,8 +126,9 @@ def pose(net, window, nodes, congested, counts, fade, classes, chips, scale_s, n
 
 @inner
 def _price(hypothesis, is_known):
-    """Hosts drop probes all the time, and a known fault has been paid for."""
-    return 0.0 if hypothesis["place"] == HOST or is_known[hypothesis["node"]] else FAULT_COST
+    """Hosts drop probes all the time, and a switch that is known to be bad may well get worse."""
+    is_worse = is_known[hypothesis["node"]] and hypothesis["part"] != PORT
+    return 0.0 if hypothesis["place"] == HOST or is_worse else FAULT_COST
 
 
 @kernel

@@ -151,6 +151,8 @@ def _add_losses(rows, copy_loss, screened, hop_loss, cells, quiet_cells, nodes):
             louder, quieter = louder + seen["background"] / 2, quieter + seen["background"] / 2
         for hop in range(seen["first"], seen["stop"] * (not seen["flags"] & CONGESTED)):
             entry, weight = path[hop], max(path[hop]["weights"][EATEN], path[hop]["weights"][INSIDE])
+            if seen["flags"] & DEAD_FLOW and entry["weights"][HOST] == 1:  # marked probes will show if it is many flows
+                weight = 1.0
             if entry["node"] == NONE or (nodes[entry["node"]]["is_followed"] and not is_marked):
                 continue
             cell = cells[entry["node"], entry["way"], signed(seen["traffic"]) % cells.shape[2], entry["large"]]

@@ -15,6 +15,9 @@ from hopsight.topology.graph import NONE
 
 EXCUSED_S = 3.0  # for so long, a loss may still turn out to have met a shut link or a policer
 IDLE_S, KNOWN_S = 0.5, 0.2  # between weighings: with no news or no hurry; of a fault that may be changing
+LATE_LOSSES_S = (
+    7.0  # after a switch has come back, for which probes of stalled hosts are still found to have died in it
+)
 STUCK = (Wait.rival, Wait.group, Wait.some_links, Wait.sure_probes)
 SAME_PROBES = ["ways", "part", "stage", "value", "traffic", "large"]
 
@@ -49,6 +52,7 @@ class Suspects(dict[int, Suspect]):
         graph, dead = self._site.graph, list(inference.links.dead)
         dead_ends = {*graph.owner[dead].tolist(), *graph.peer[dead].tolist()}
         is_suspect[list(dead_ends)] = True  # no probe gets through to move the screen
+        beside_blocked = inference.links.beside_undecided(inference.faults.is_dead)
         is_congested = nodes["congested"] >= LEAST_EVENTS
         wanted = {*np.flatnonzero(is_suspect | is_congested).tolist(), *(n for n in self if self[n].is_promising)}
         for node in self.keys() - wanted:
@@ -71,6 +75,7 @@ class Suspects(dict[int, Suspect]):
                     since,
                     node in dead_ends,
                     inference.links.is_dead_switch(node),
+                    node in beside_blocked,
                     current=current,
                 )
                 self._weigh(suspect, question, bool(is_congested[node]))
@@ -89,15 +94,19 @@ class Suspects(dict[int, Suspect]):
         if in_full or verdict.wait in STUCK or verdict.finding:
             suspect.stuck_since = min(suspect.stuck_since, now) if verdict.wait in STUCK else math.inf
         if verdict.finding:
-            self._accept(verdict.finding, question.congested, now)
+            self._accept(verdict.finding, question)
 
-    def _accept(self, finding: Finding, is_congestion: bool, now: float) -> None:
+    def _accept(self, finding: Finding, question: Question) -> None:
+        is_congestion, now = question.congested, question.now
         graph, faults, fault = self._site.graph, self._inference.faults, Fault(finding.hypothesis, is_congestion, now)
         far_port = int(graph.far_port[fault.port]) if fault.port != NONE else NONE
         far = faults.get(int(graph.owner[far_port])) if far_port != NONE else None
         if far and far.port == far_port and far.is_losing:
             return  # its other end already stands for the link
         old = faults.get(fault.node)
+        if old and not question.is_down and now - old.down_at < LATE_LOSSES_S:
+            old.clean_s = 0.0
+            return
         is_news = not (old and old.is_losing and fault.rate < 2 * old.rate)
         if old and old.is_congestion == is_congestion:
             fault.lost, fault.probed = old.lost, old.probed
@@ -105,6 +114,7 @@ class Suspects(dict[int, Suspect]):
             if old.hypothesis[SAME_PROBES] == fault.hypothesis[SAME_PROBES]:
                 old.hypothesis, old.found_at, fault = fault.hypothesis, fault.found_at, old
         faults[fault.node], fault.finding, fault.clean_s = fault, finding, 0.0
+        fault.down_at = now if question.is_down else -math.inf
         faults.refresh()
         if is_news or fault.found_at == now:
             faults.attribute(self._inference.evidence.window.since(now - 2 * SCALES_S[1]), are_new=False)

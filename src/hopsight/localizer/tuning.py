@@ -26,6 +26,7 @@ PLENTY_EVENTS = 25  # chosen: more only make errors in the count of probes look 
 TRAIT_COST, EATEN_COST, CHIP_COST = 1.5, 1.0, 2.5  # chosen: against one class or size; lost copies too; one chip
 PART_ODDS, CHANGE_ODDS = 4.0, 5.0  # chosen: for naming a link or a chip; for changing what an open alert names
 CRITICAL_ODDS, QUIET_SHARE = 9.0, 0.2  # derived: loss at that share of `alerting.critical` pages once in 2,000
+DEAD_RATE = 0.5  # chosen: a dead link is not measured at 1, since probes from before its death still count
 LEAST_EVENTS = 3  # chosen: the promise asks for two
 PURITY = 0.9  # derived: the promise lets one listed probe in ten be another's
 SEVERITY_WAIT_S = 3.0  # chosen: a warning waits this long, in case it is to be critical
