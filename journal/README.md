@@ -4,32 +4,23 @@ One file for each key decision: the problem, the options with their numbers, wha
 
 | the main job | |
 | --- | --- |
-| [probe-rate.md](probe-rate.md) | how many probes, and sending a lost probe's flow again |
-| [pursuit-time.md](pursuit-time.md) | halving the time to alert: twice the scouts, and a shorter pursuit |
-| [scouts.md](scouts.md) | unmarked scouts against marking everything; sweeps; what is worth marking |
+| [probing-in-runs.md](probing-in-runs.md) | evenly spread probes in short runs, in every class and size |
+| [deciding.md](deciding.md) | from lost probes to the switch, link or chip that is named |
+| [sound-gear.md](sound-gear.md) | telling shut links, policers, full queues and hosts that are off from faults |
+| [probing-cost.md](probing-cost.md) | what probing costs |
 | [join.md](join.md) | tokens that index, and copies before replies |
-| [blame.md](blame.md) | naming the switch, and every false alert that a real cluster raised |
-| [huddles.md](huddles.md) | several bad neighbours that pass for one bad switch |
-| [claims.md](claims.md) | what an alert may claim: its probes, kind and link; firing again; false alerts found by simulation |
-| [loud-faults.md](loud-faults.md) | keeping watch beside a dead or very lossy switch |
 | [false-alarms.md](false-alarms.md) | the thresholds, derived and checked |
-| [localizer-speed.md](localizer-speed.md) | keeping up with ten times the background loss |
-| [simulator.md](simulator.md) | thousands of faults in virtual time, beside the published rule |
+| [simulator.md](simulator.md) | why there is a simulator; its figures are the replaced method's |
 | [campaigns.md](campaigns.md) | random scenarios at the rates that are due, on a fabric with routine work |
-| [stalled-racks.md](stalled-racks.md) | loss behind stalled hosts: looking again, and what no probe can show |
-| [hidden-faults.md](hidden-faults.md) | faults beside a known one or a missing mirror: found, or at least not called healthy |
-| [quiet-beside-loud.md](quiet-beside-loud.md) | the slow tail: what takes a quiet fault's turn |
-| [healthy.md](healthy.md) | what `healthy` means: after a gap, with a swamped capture, behind a dead switch |
-| [overload.md](overload.md) | Larkfield on one machine; what gives way first; a starved machine |
+| [overload.md](overload.md) | Larkfield on one machine; what gives way first; its figures are the replaced method's |
 | [send-window.md](send-window.md) | sending only as fast as the wire answers; analyzers that fall behind |
-| [small-fleets.md](small-fleets.md) | the cores of `make bench`: a third of the first version's, and what did not bring it to a quarter |
 | [results.md](results.md) | the last runs of every drill, failures included |
 | [first-version.md](first-version.md) | the yardstick commit and its figures |
 
 | keeping it | |
 | --- | --- |
 | [ledger.md](ledger.md) | exactly once on etcd, and what a call costs |
-| [focus-batches.md](focus-batches.md) | committing IDs before they are needed |
+| [focus-batches.md](focus-batches.md) | committing a follow-up's IDs before they are needed |
 | [deadlines.md](deadlines.md) | when a batch is given up, and why its outcomes are then still in time |
 | [alert-writer.md](alert-writer.md) | an alert is decided and written in one step; blind time is not clean time |
 | [simulated-failures.md](simulated-failures.md) | ten thousand node failures in virtual time, and what they found |
@@ -53,3 +44,25 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [following-updates.md](following-updates.md) | severity and blindness in Alertmanager; acknowledgements; a webhook that rejects an event |
 | [audit.md](audit.md) | the promises checked from outside, and what that found |
 | [setup.md](setup.md) | two commands without root |
+
+## The replaced method
+
+Until [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md), a missing reply was followed up with bursts of one flow, and rules
+around a likelihood told faults from their surroundings. None of that code is left, and these figures do not hold for today's. Older entries
+above use its words too: a *scout* is an unmarked probe, a *tour* a loopback, a *pursuit* a follow-up and a *clue* a traced loss.
+
+| | |
+| --- | --- |
+| [probe-rate.md](probe-rate.md) | how many probes, and sending a lost probe's flow again |
+| [pursuit-time.md](pursuit-time.md) | halving the time to alert: twice the scouts, and a shorter pursuit |
+| [scouts.md](scouts.md) | unmarked scouts against marking everything; sweeps; what is worth marking |
+| [blame.md](blame.md) | naming the switch, and every false alert that a real cluster raised |
+| [huddles.md](huddles.md) | several bad neighbours that pass for one bad switch |
+| [claims.md](claims.md) | what an alert may claim: its probes, kind and link; firing again; false alerts found by simulation |
+| [loud-faults.md](loud-faults.md) | keeping watch beside a dead or very lossy switch |
+| [localizer-speed.md](localizer-speed.md) | keeping up with ten times the background loss |
+| [stalled-racks.md](stalled-racks.md) | loss behind stalled hosts: looking again, and what no probe can show |
+| [hidden-faults.md](hidden-faults.md) | faults beside a known one or a missing mirror: found, or at least not called healthy |
+| [quiet-beside-loud.md](quiet-beside-loud.md) | the slow tail: what takes a quiet fault's turn |
+| [healthy.md](healthy.md) | what `healthy` means: after a gap, with a swamped capture, behind a dead switch |
+| [small-fleets.md](small-fleets.md) | the cores of `make bench`: a third of the first version's, and what did not bring it to a quarter |

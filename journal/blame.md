@@ -1,5 +1,7 @@
 # Naming the switch
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 **The problem.** A probe last seen entering a leaf was dropped by that leaf, or by the next switch together with its
 copy; or it got further and only its copies were lost; or its host was busy. The published rule names the last switch
 to mirror it. Given the same packets in the simulator, that rule found 18% of 0.1% faults in time, and named 1,597

@@ -1,5 +1,7 @@
 # What an alert may claim
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 All figures are from the simulator's campaigns, whose small fabrics have faults on neighbours far more often than a fleet.
 
 ## False alerts

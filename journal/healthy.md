@@ -1,5 +1,7 @@
 # What `healthy` means
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 **A switch is healthy if 0.1% loss that began 10 s ago would have been alerted by now, or be under suspicion.**
 It used to mean only that enough probes were crossing it at this moment. All runs here were on 8-core virtual machines.
 

@@ -1,5 +1,7 @@
 # Faults that another fault, or a missing mirror, hides
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 **The problem.** `campaign mixed --seed 101000 --runs 500` had 14 of 4,838 faults late or missed, and 7 of those switches read
 `healthy` meanwhile. A seed replays only on one commit, so misses were cut out of their scenarios and run under 8 to 32 other lab
 seeds. Some then failed every time, and others one time in ten, which was enough to see a cure work.

@@ -1,5 +1,7 @@
 # Several bad neighbours, or one bad switch
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 **The problem.** One simulated false alert was known (`whisper`, seed 10006, at `4935cc9`): two ToRs that lost 0.01% and
 ate their copies made their sound leaf be named. We took it for a freak of faint loss, and thought that it needed a longer
 memory. Both guesses were wrong.

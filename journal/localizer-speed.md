@@ -1,5 +1,7 @@
 # Keeping the localizer ahead of the background
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 **The problem.** At Larkfield with ten times the usual loss, some 150 background drops a second reach the localizer.
 It needed 2 to 4 cores for them, and it has one thread. A real fault would have queued behind them.
 

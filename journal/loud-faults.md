@@ -1,5 +1,7 @@
 # Keeping watch beside a loud fault
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 **The problem.** Each scout has a port of its own, so a dead spine of 32 loses one scout in sixteen, and each is a lead. A prober
 got 28,000 leads a second and could follow a tenth. The lead of a quiet fault was as likely to be shed as any, and coverage said so.
 

@@ -1,5 +1,7 @@
 # Larkfield on one machine, and what gives way when it does not fit
 
+> Its figures are from a method of probing and deciding that has been replaced: see [deciding.md](deciding.md).
+
 **The problem.** The first full run on a quiet 32-core machine took 29 cores, lab included, and did not get slower: it
 went blind. It found 226 of 300 faults in time. Half of Larkfield had passed on 16 cores, and we had assumed that twice
 the cores would do twice the work. It cost 15% more for each half, and there was nothing left to absorb a hiccup.

@@ -1,5 +1,7 @@
 # The probe rate, and what happens after the first missing reply
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 **The problem.** A ToR that drops 0.1% going down to its servers can only be caught by a probe that goes to one of
 those servers, and such a probe tests one rack. No inference helps until the first probe is dropped, and at R probes
 a second for each rack that takes 1000/R seconds on average and 4.6 times as long at p99. So the time to alert is an

@@ -1,5 +1,7 @@
 # Halving the time to alert
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 **The problem.** At `b8887aa` `larkfield` gave p50 0.61 s and p99 2.13 s on 9.2 cores. The lab's record has every drop, so
 each alert's time splits in two: the wait for a first drop (p50 0.18 s, p99 1.55 s), and the pursuit from there (p50
 0.41 s). The p99 is close to 4.4 / R plus the pursuit, at R scouts a second for each rack. Both parts had to shrink.

@@ -1,5 +1,7 @@
 # A quiet fault that has to wait its turn
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 **The problem.** Marked probes are dear, so the prober rations them. Each time a quiet fault was found late with healthy
 hosts, something louder had taken its ration, or its evidence. Tracing the slowest faults of the simulator showed each.
 

@@ -1,5 +1,7 @@
 # Unmarked scouts, and what is worth marking
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 **The problem.** The first version (`4f43c7c`) marked every steady probe. On `bench.yaml`'s 100 racks that was 4.1
 million copies a second and 2.5 cores; Larkfield has a hundred times the racks. Yet those copies were never evidence:
 only bursts are ([probe-rate.md](probe-rate.md)). They bought outcomes for lost probes, and nothing else.

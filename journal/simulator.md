@@ -1,5 +1,7 @@
 # The simulator, and what it found
 
+> Its figures are from a method of probing and deciding that has been replaced: see [deciding.md](deciding.md).
+
 ## The problem
 
 A drill tries about eight faults in a minute and a half, and never the same way twice. "99.9% in time" needs
@@ -35,7 +37,7 @@ seals. Its healthy switches are counted once in each scenario.
 **The goal of 99.9% is not met by every set of seeds.** The command's own, from 0, gave 2,995 of 3,000 (99.83%) and 299 of
 300 on the same system, with no healthy switch named; four of the five misses were behind stalled hosts. There, 3 of
 some 3,500 alerts listed probes that were mostly another's, and 12 faults were told twice. One commit earlier, seeds from 10000 gave 3,016 of 3,020
-(99.87%), and 295 of 300 with [one healthy switch named](claims.md#one-that-is-not-mended).
+(99.87%), and 295 of 300 with [one healthy switch named](claims.md).
 `hopsight campaign innocent`, 1,000 scenarios from each of those two seeds, raised no alert.
 
 ## The first figures

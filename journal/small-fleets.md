@@ -1,5 +1,7 @@
 # The cores of a small fleet
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 `make bench` should take a quarter of the cores of [the first version](first-version.md). **It does not: it takes
 about 0.32 of them.** On four 8-core virtual machines the first version took 2.25, 2.38, 2.51 and 2.35 cores, so a
 quarter is 0.59. This work went from 0.79 to 0.76.

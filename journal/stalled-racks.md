@@ -1,5 +1,7 @@
 # Loss behind stalled hosts
 
+> This describes a method that has been replaced: see [probing-in-runs.md](probing-in-runs.md) and [deciding.md](deciding.md).
+
 **The problem.** Tours cannot reach a ToR's host ports, so loss there shows only in probes to hosts. While those hosts
 are stalled, scouts say nothing. All 14 misses in 2,945 faults of `campaign quiet --runs 190` were of this kind. One
 fault in sixty is too few to work with, so `campaign stalled` draws only these. It missed 118 of 360.

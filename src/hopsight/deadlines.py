@@ -5,7 +5,7 @@ The commit lies between the two, so an analyzer never takes a batch for older th
 """
 
 # The prober's.
-OPEN_S = 1.5  # a focus batch takes no new round after this
+OPEN_S = 1.5  # a follow-up batch takes no new round after this
 SEND_WITHIN_S = 2.2  # nothing is sent after this
 REPORT_AFTER_S = 2.0  # from a batch's last probe, for late replies and copies
 

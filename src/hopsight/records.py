@@ -97,7 +97,6 @@ class AlertEvent(BaseModel):
     severity: Severity = "critical"
     at: float  # the writer's wall clock: for people, never for ordering
     peer: str | None = None
-    maybe_wider: bool = False  # all the loss was seen on the link with `peer`, but other links were not shown clean
     chip: int | None = None
     interface: str | None = None  # the switch's port that faces `peer`
     servers_affected: int | None = None  # those whose traffic can cross the named part
@@ -109,7 +108,6 @@ class AlertEvent(BaseModel):
     evidence: list[Evidence] = []
     ruled_out: list[str] = []
     signature: list[int] = []  # where in the switch the loss is, for whichever localizer has to follow it
-    eats_copies: bool | None = None  # whether the dropped probes' copies went missing with them; null if both ways
     by: str | None = None  # who acknowledged
     note: str | None = None
 

@@ -1,6 +1,8 @@
 import pytest
+import zstandard
 
 from hopsight.ledger.alert_state import AlertState
+from hopsight.ledger.codec import decode_alert
 from hopsight.records import AlertEvent
 
 
@@ -39,3 +41,8 @@ def test_alerts_rank_by_what_they_claim_now():
     events = events_of("firing critical", "updated warning", switch="a")
     events += events_of("firing warning", "updated critical", switch="b")
     assert [alert.claim.switch for alert in AlertState().followed_by(events).worst_first()] == ["b", "a"]
+
+
+def test_a_stored_alert_still_loads_with_fields_that_have_since_been_dropped():
+    stored = b'{"switch":"a","seq":1,"state":"firing","kind":"loss","at":0,"maybe_wider":true,"eats_copies":null}'
+    assert [decode_alert(zstandard.compress(stored))] == events_of("firing critical", switch="a")

@@ -63,14 +63,16 @@ def test_a_fault_on_one_servers_port_is_not_its_neighbours(site):
     assert [views.host(f"host-0-0-{n}").verdict for n in (0, 1)] == ["network", "unknown"]
 
 
-def test_a_ladder_turns_at_the_server_and_a_tour_never_does():
+def test_a_ladder_turns_at_the_server_and_a_loopback_never_does():
     def lost(probe_id, path):
         return Evidence(probe_id=probe_id, leg="probe", last_seen="a", next="b", path=path, last_point=0)
 
     there_and_back = ["a", "b", "b", None]
-    visit, tour = ladders_of([lost("1", ["a", "b", None, None]), lost("2", there_and_back), lost("3", there_and_back)])
+    visit, loopback = ladders_of(
+        [lost("1", ["a", "b", None, None]), lost("2", there_and_back), lost("3", there_and_back)]
+    )
     assert (visit.forward, visit.back, visit.probe_ids) == (["a", "b"], ["b", None], ["2", "3"])
-    assert (tour.forward, tour.back) == (["a", "b", None, None], [])
+    assert (loopback.forward, loopback.back) == (["a", "b", None, None], [])
 
 
 def test_a_curve_stays_short_loses_no_probe_and_survives_a_localizers_restart():

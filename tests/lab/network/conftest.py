@@ -35,7 +35,7 @@ class Rig:
         self.now, self._next_id, self._next_event = 0.0, 0, 0
 
     def probe(self, target="host-0-0-0", via=(), marked=True, payload_bytes=64, port=None, **header):
-        """`target` may be the prober itself, which makes it a tour."""
+        """`target` may be the prober itself, which makes it a loopback."""
         self._next_id += 1
         common = {"src": self.addresses["prober-0"], "tos": MARK * marked}
         payload = self._next_id.to_bytes(8) + bytes(n % 256 for n in range(payload_bytes - 8))

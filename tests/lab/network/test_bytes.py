@@ -134,10 +134,10 @@ def test_sequence_numbers_follow_the_order_in_which_a_switch_copied(rig_of):
 
 def test_each_switch_removes_one_layer_and_its_copies_show_it(rig):
     via = ["border-1", "spine-1-0", "leaf-2-1", "tor-2-0", "leaf-2-0", "spine-0-1", "border-0"]
-    tour = rig.probe("prober-0", via)
-    (back,), copies = rig.send([tour])
-    assert back[20:] == tour[160:] and checksums_hold(IP(back))
+    loopback = rig.probe("prober-0", via)
+    (back,), copies = rig.send([loopback])
+    assert back[20:] == loopback[160:] and checksums_hold(IP(back))
     assert all(checksums_hold(frame_of(copy)[IP]) for copy in copies)
     entering = {rig.source(copy): frame_of(copy)[IP].len for copy in copies if not IP(copy)[ERSPAN_III].d}
-    assert entering == {switch: len(tour) - 20 * hop for hop, switch in enumerate(via)}
+    assert entering == {switch: len(loopback) - 20 * hop for hop, switch in enumerate(via)}
     assert rig.fates() == [("answered", None, None, -1)]

@@ -11,7 +11,7 @@ from scapy.layers.inet import IP, TCP
 from hopsight.wire.trains import pack
 
 SWITCHES = ["border-0", "border-1", "spine-0-1", "spine-1-0", "leaf-0-0", "leaf-2-1", "tor-0-0", "tor-1-1"]
-TOUR = ["border-0", "spine-0-1", "leaf-0-0", "tor-0-0", "leaf-0-1", "spine-1-0", "border-1"]
+ROUTE = ["border-0", "spine-0-1", "leaf-0-0", "tor-0-0", "leaf-0-1", "spine-1-0", "border-1"]
 ODD_SEGMENTS = [{"flags": flags} for flags in ("A", "R", "SF", "")] + [{"dataofs": 4}, {"dataofs": 6}, {"chksum": 1}]
 
 switch_faults = st.fixed_dictionaries(
@@ -44,7 +44,7 @@ congestions = st.fixed_dictionaries(
         "queue": st.sampled_from(["any", "default", "storage"]),
     }
 )
-shut_links = st.sampled_from([*itertools.pairwise(TOUR), ("spine-0-0", "leaf-1-0"), ("leaf-2-1", "tor-2-1")]).map(
+shut_links = st.sampled_from([*itertools.pairwise(ROUTE), ("spine-0-0", "leaf-1-0"), ("leaf-2-1", "tor-2-1")]).map(
     lambda ends: {"kind": "link_down", "switch": ends[0], "peer": ends[1]}
 )
 switch_conditions = st.builds(
@@ -99,14 +99,15 @@ def runs_of_probes(rig_of):
         run += [probe(dst=address) for address in ("9.0.0.1", "10.0.0.200", "11.0.0.1")]
         run += [probe(marked=True), probe(tos=0x23), probe(tos=27 << 2), probe(proto=17), probe(len=47)]
         runs.append(run + [with_segment(probe(), fields) for fields in ODD_SEGMENTS])
-    tour = functools.partial(rig.probe, marked=False, payload_bytes=8)
-    run = [tour("prober-0", via=TOUR) for _ in range(30)]
-    run += [tour("prober-0", via=[*TOUR[:at], other, *TOUR[at + 1 :]]) for at in range(7) for other in SWITCHES]
+    loopback = functools.partial(rig.probe, marked=False, payload_bytes=8)
+    run = [loopback("prober-0", via=ROUTE) for _ in range(30)]
+    run += [loopback("prober-0", via=[*ROUTE[:at], other, *ROUTE[at + 1 :]]) for at in range(7) for other in SWITCHES]
     run += [
-        tour("prober-0", via=TOUR, **header) for header in ({"ttl": 1}, {"ttl": 2}, {"tos": 1 << 2}, {"tos": 26 << 2})
+        loopback("prober-0", via=ROUTE, **header)
+        for header in ({"ttl": 1}, {"ttl": 2}, {"tos": 1 << 2}, {"tos": 26 << 2})
     ]
-    run += [tour(target, via=TOUR) for target in ("prober-1", hosts[0], "border-1")]
-    run += [tour("prober-0", via=TOUR, marked=True), tour("prober-0", via=TOUR[:1], payload_bytes=128)]
+    run += [loopback(target, via=ROUTE) for target in ("prober-1", hosts[0], "border-1")]
+    run += [loopback("prober-0", via=ROUTE, marked=True), loopback("prober-0", via=ROUTE[:1], payload_bytes=128)]
     return [*runs, run]
 
 

@@ -31,9 +31,9 @@ def test_switches_hash_independently(rig):
 
 def test_every_switch_can_reach_every_other(rig):
     names = rig.fabric.names
-    tours = [rig.probe("prober-0", [a, b], marked=False) for a in names for b in names if a != b]
-    replies, copies = rig.send(tours)
-    assert (len(replies), copies) == (len(tours), [])
+    loopbacks = [rig.probe("prober-0", [a, b], marked=False) for a in names for b in names if a != b]
+    replies, copies = rig.send(loopbacks)
+    assert (len(replies), copies) == (len(loopbacks), [])
 
 
 def test_the_same_seed_gives_the_same_packets(rig_of):
@@ -108,12 +108,14 @@ def test_a_chip_or_a_link_narrows_a_fault(rig, stage):
     spine = rig.topology.switches[rig.fabric.number["spine-0-0"]]
     chip_of = dict(zip(spine.ports, spine.chips, strict=True))
     turns = [(a, b) for a in spine.ports for b in spine.ports if a.startswith("border")]
-    tours = [rig.probe("host-0-0-0", [a, "spine-0-0", b, "spine-1-0"][: 4 - b.startswith("leaf")]) for a, b in turns]
+    loopbacks = [
+        rig.probe("host-0-0-0", [a, "spine-0-0", b, "spine-1-0"][: 4 - b.startswith("leaf")]) for a, b in turns
+    ]
     side = [turn[stage == "egress"] for turn in turns]
     for narrowing, hit in [({"chip": 1}, lambda peer: chip_of[peer] == 1), ({"peer": "border-1"}, "border-1".__eq__)]:
         index = rig.begin(kind="loss", switch="spine-0-0", rate=1, stage=stage, **narrowing)
-        for tour, peer in zip(tours, side, strict=True):
-            _, copies = rig.send([tour])
+        for loopback, peer in zip(loopbacks, side, strict=True):
+            _, copies = rig.send([loopback])
             first_two = sorted((copy[24:28], copy[39] & 8) for copy in copies if rig.source(copy) == "spine-0-0")[:2]
             assert ([bool(leaving) for _, leaving in first_two] != [False, True]) == hit(peer)
         rig.network.events.end(index)

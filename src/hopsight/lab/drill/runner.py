@@ -142,7 +142,7 @@ class _Drill:
 
 def copies_received(counters_file: Path, started_at: float, ended_at: float) -> int:
     """Each life of each analyzer counts from 0, and is last heard of shortly before it is killed. Readings are a
-    second apart, in which a burst of evidence may be a fifth of a small drill's copies, so they are interpolated."""
+    second apart, in which a follow-up may be a fifth of a small drill's copies, so they are interpolated."""
     lives: defaultdict[tuple[str, float], list[tuple[float, float]]] = defaultdict(list)
     for row in read_rows(counters_file):
         for name, counters in row["nodes"].items():

@@ -28,7 +28,9 @@ from hopsight.topology.load import build_fabric
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 
 NICS_PER_WORKER = 12_500  # at the rates that the promise needs, these keep one core about half busy
-SPARE_WORKERS = 4  # for each prober, where there are cores for them: a marked burst is far more work than a scout
+SPARE_WORKERS = (
+    4  # for each prober, where there are cores for them: a marked probe is far more work than an unmarked one
+)
 ROWS_AT_ONCE = 1 << 20
 
 
