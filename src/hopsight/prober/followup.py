@@ -13,7 +13,7 @@ import numpy as np
 
 from hopsight.jit import kernel, signed
 from hopsight.messages import COUNT, Orders
-from hopsight.plan import BOOST, EVERY_MS, NICS, RACKS, REPEAT, SEGMENT, SWITCHES, Plan, aim
+from hopsight.plan import BOOST, EVERY_MS, NICS, RACKS, REPEAT, SEGMENT, SWITCHES, Avoided, Plan, aim
 from hopsight.prober.allowance import Allowance
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import BOOST_DROPS, BOOST_RATE, FOLLOW_UP_SLICES, MOST_REPEATS
@@ -23,9 +23,11 @@ from hopsight.topology.routes import MAX_HOPS, way_at
 
 FOLLOW_UP_S = FOLLOW_UP_SLICES * SLICE_S
 REPEAT_RUN = 2  # so that one lost copy leaves no hole in the path
-LOUD_LOSSES, KEY = 4, -1  # of one route, in a round; its field in a row of SEGMENT
+LOUD_LOSSES = 4  # of one route, in a round
+KIND, KEY = 0, -1  # in a row of SEGMENT
 SAVED_BOOSTS = 8  # in a row
-LEAST_ROUTES, RACKS_PER_ROUTE = 5, 20
+LEAST_ROUTES, RACKS_PER_ROUTE, ROUTES_AT_ONCE = 5, 20, 8
+ROUTES_KEPT_S, MOST_ROUTINGS = 2.0, 5  # a round is planned, sent and looked over within that time
 POLICED_SHARE = 0.06  # of BOOST_RATE, for routes, in a fabric where some switches police IP-in-IP
 SINGLE_SHARE = 0.3  # of a NIC's room, for probes aimed at it alone
 
@@ -45,6 +47,8 @@ class FollowUpPlanner:
         self._credit_s = (SAVED_BOOSTS - 0.5) * self._size / site.rates.needed
         self._allowance = Allowance(site.rates.follow_up, 1.0)
         self._lost: list[np.ndarray] = []
+        self._avoided: dict[Avoided, float] = {}  # what rounds have lately gone round, and when that was last ordered
+        self._spared = Avoided()
         self._boosts: dict[tuple, Boost] = {}
         self._loud_keys: deque[int] = deque(maxlen=256)  # of routes
         self._owed_until = np.zeros(len(nic_rate) + 1)  # the last is for all routes together
@@ -57,11 +61,13 @@ class FollowUpPlanner:
         self._probers = probers
         self._allowance.resize(self._site.rates.follow_up / probers)
 
-    def take_orders(self, orders: Orders, racks: range, position: int) -> None:
+    def take_orders(self, orders: Orders, racks: range, position: int, now: float) -> None:
         """A rack's probes all come from one prober, which can so keep `nic_cap`. All share the loopbacks through a
         switch that probers are linked to, or near; only then can its loss be told from one prober's."""
         streams, self.rack_shares[:] = orders.streams, 1
         self._route_share = 1.0 if orders.spared == orders.avoided else POLICED_SHARE
+        self._avoided |= dict.fromkeys((orders.avoided, self._spared), now)
+        self._spared = orders.spared
         for rack_number, share in orders.limited_racks:
             self.rack_shares[rack_number] = share
         kind, first = streams["kind"], streams["first"]
@@ -131,7 +137,7 @@ class FollowUpPlanner:
         if not self._lost:
             return np.zeros(0, SEGMENT)
         flows, self._lost = np.concatenate(self._lost).view(SEGMENT), []
-        flows = self._end_loud_boosts(flows)
+        flows = self._end_loud_boosts(self._on_same_route(flows, now))
         groups, most = self._group_of(flows), round(MOST_REPEATS * FOLLOW_UP_S)
         np.add.at(self._found, groups, 1)
         self._counters["probes_lost"] += len(flows)
@@ -145,6 +151,14 @@ class FollowUpPlanner:
         flows["purpose"], flows["marked"], flows["run"], flows["every"] = REPEAT, True, REPEAT_RUN, EVERY_MS
         flows = flows[np.argsort(flows["large"], kind="stable")]
         return flows
+
+    def _on_same_route(self, flows: np.ndarray, now: float) -> np.ndarray:
+        """A loopback that crossed what is now avoided would be repeated by another route, which would get the blame."""
+        left, is_same = self._site.routing.left, np.ones(len(flows), bool)
+        self._avoided = {avoided: at for avoided, at in self._avoided.items() if now - at < ROUTES_KEPT_S}
+        for avoided in [avoided for avoided in self._avoided if avoided != self._spared][-MOST_ROUTINGS:]:
+            _compare_routes(self._site.graph, left(avoided), left(self._spared), flows, is_same)
+        return flows if is_same.all() else flows[is_same]
 
     def _end_loud_boosts(self, flows: np.ndarray) -> np.ndarray:
         """A route that loses many needs no boost, and a few of its losses say as much as all: thousands would make a
@@ -163,7 +177,9 @@ class FollowUpPlanner:
     def _boost(self, lost: np.void, group: int, now: float) -> None:
         """Over time a rack's boosts add up to no more than the promise's own rate, and so do those of a few routes."""
         is_rack, cost_s = group < len(self._room), self._size / self._site.rates.needed
-        if self._owed_until[group] >= now + self._credit_s or (not is_rack and lost["key"] in self._loud_keys):
+        if self._owed_until[group] >= now + self._credit_s:
+            return
+        if not is_rack and (lost["key"] in self._loud_keys or self._routes_boosted() >= ROUTES_AT_ONCE):
             return
         cost_s /= 1 if is_rack else LEAST_ROUTES + len(self._room) / self._probers / RACKS_PER_ROUTE
         self._owed_until[group] = max(self._owed_until[group], now) + cost_s
@@ -174,6 +190,9 @@ class FollowUpPlanner:
         boost = self._boosts.setdefault(flow.item(), Boost(flow.item(), 0.0))
         boost.probes += self._size
         self._counters["boosts"] += 1
+
+    def _routes_boosted(self) -> int:
+        return sum(name[KIND] == SWITCHES for name in self._boosts)
 
     def _spend_boosts(self, segments: np.ndarray, seconds: float) -> None:
         """What a cap holds back is not kept for long, since it would come too late to help."""
@@ -208,6 +227,17 @@ def _keep_nic_cap(segments, runs, rack_of, rack_start, room):
         if row["kind"] == RACKS:
             runs[at] *= min(1.0, (room[row["first"]] - most_single[row["first"]]) / max(whole[row["first"]], 1e-9))
     return runs
+
+
+@kernel
+def _compare_routes(graph, before, after, flows, is_same):
+    one, other = np.zeros(MAX_HOPS, np.int32), np.zeros(MAX_HOPS, np.int32)
+    for at, row in enumerate(flows):
+        if row["kind"] == SWITCHES:
+            hops = aim(graph, before[0], before[1], row, row["key"], one)[1]
+            aim(graph, after[0], after[1], row, row["key"], other)
+            for hop in range(hops):
+                is_same[at] &= one[hop] == other[hop]
 
 
 @kernel

@@ -77,7 +77,7 @@ class Prober:
                     for each in (avoided, spared)
                 ):
                     self._orders, self._ordered_at = message, now
-                    self._follow_up.take_orders(message, self._baseline.racks, self._position)
+                    self._follow_up.take_orders(message, self._baseline.racks, self._position, now)
 
     # Before a round is sent
 

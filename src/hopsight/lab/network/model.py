@@ -58,10 +58,10 @@ class Network:
             data, trains = np.ascontiguousarray(packets.data, np.uint8), np.ascontiguousarray(packets.trains, TRAIN)
             self._carry(self._tables, self._number[prober], data, trains, now)
 
-    def due(self, now: float) -> Iterator[tuple[str, Packets]]:
+    def due(self, now: float, with_copies: bool = True) -> Iterator[tuple[str, Packets]]:
         """All that reaches a prober or an analyzer by now, replies first. Each lot is valid until the next is taken."""
         garbage_per_second = float(self.events.garbage_per_second[0]) / len(self._workers)
-        for receiver, packets in self._released(now):
+        for receiver, packets in self._released(now, with_copies):
             if garbage_per_second:
                 self._garbage.overhear(receiver, packets)
             if not self.is_cut(receiver):
@@ -70,11 +70,11 @@ class Network:
         if garbage_per_second:
             self.next_due_at = min(self.next_due_at, now + PERIOD_S)
 
-    def _released(self, now: float) -> Iterator[tuple[str, Packets]]:
+    def _released(self, now: float, with_copies: bool) -> Iterator[tuple[str, Packets]]:
         queued_until = self._release_replies(self._tables, now)
         yield from _empty(self._tables.to_probers, self.probers)
         self.next_due_at = self._copies_at
-        while self.next_due_at <= now:
+        while with_copies and self.next_due_at <= now:
             self.next_due_at, self._copies_at = self._release_copies(self._tables, now), now + self.copy_gap_s
             yield from _empty(self._tables.to_analyzers, self.analyzers)
         self.next_due_at = min(self.next_due_at, queued_until)
