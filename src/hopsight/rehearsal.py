@@ -19,6 +19,7 @@ from hopsight.localizer.faults import Fault
 from hopsight.localizer.inference import Inference
 from hopsight.messages import COPY, COUNT, LOSS, LOST
 from hopsight.plan import NICS, Plan, segment
+from hopsight.prober import followup
 from hopsight.prober.flight import Flights
 from hopsight.prober.followup import FollowUpPlanner
 from hopsight.prober.losses import LossDetector
@@ -46,6 +47,7 @@ def _site() -> Site:
 
 def rehearse_prober() -> None:
     site = _site()
+    followup.rehearse(site)
     flights, follow_up = Flights(site, 0), FollowUpPlanner(site, np.ones(1), 0, Counter())
     sent, losses = flights.claim(0, PLAN), LossDetector(site, flights)
     assert sent is not None and PLAN.fits(site.fabric, site.graph)

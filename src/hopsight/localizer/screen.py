@@ -27,6 +27,7 @@ from hopsight.topology.graph import BOUNCE, NONE, WAYS
 LOUDER, QUIETER = 0, 1  # the two tests
 STUCK_S = (5.0, 60.0)  # odds that no probe moves fade at this rate
 PRIOR_PROBES = (5000.0, 50_000.0)  # so that a few marked probes make nothing usual
+SURE_WEIGHT = 0.3
 RECENT_S, MARKS_MEMORY_S, USUAL_MEMORY_S = 1.5, 4.0, (10.0, 120.0)
 
 # `odds` is 1 at the threshold. `gain` and `probes` have come since the last pass, on top of the steady `rate`.
@@ -147,6 +148,8 @@ def _add_losses(rows, copy_loss, screened, hop_loss, cells, quiet_cells, nodes):
             entry, weight = path[hop], max(path[hop]["weights"][EATEN], path[hop]["weights"][INSIDE])
             if entry["node"] == NONE or (nodes[entry["node"]]["is_followed"] and not is_marked):
                 continue
+            if seen["flags"] & DEAD_FLOW and weight < SURE_WEIGHT:
+                continue  # one shut link ends thousands of flows, and would make suspects of all that lie beyond it
             cell = cells[entry["node"], entry["way"], signed(seen["traffic"]) % cells.shape[2], entry["large"]]
             nodes[entry["node"]]["has_news"] |= is_marked and weight > 0.1
             cell["gain"] += probes * math.log1p(screened[LOUDER] * weight / (louder + 1e-9))

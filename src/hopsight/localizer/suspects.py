@@ -15,6 +15,7 @@ from hopsight.topology.graph import NONE
 
 EXCUSED_S = 3.0  # for so long, a loss may still turn out to have met a shut link or a policer
 IDLE_S, KNOWN_S = 0.5, 0.2  # between weighings: with no news or no hurry; of a fault that may be changing
+MOST_WEIGHED = 16  # in one pass, longest waiting first, so that new evidence is still read when suspects are many
 STUCK = (Wait.rival, Wait.group, Wait.some_links, Wait.sure_probes)
 SAME_PROBES = ["ways", "part", "stage", "value", "traffic", "large"]
 
@@ -53,18 +54,20 @@ class Suspects(dict[int, Suspect]):
         for node in self.keys() - wanted:
             del self[node]
         has_mirror, has_news = inference.mirrors.is_heard(now), nodes["has_news"]
+        due = []
         for node in sorted(wanted):
             suspect, fault = self.setdefault(node, Suspect(now)), inference.faults.get(node)
             is_settled = fault is not None and now - fault.found_at > 1 and not nodes["odds"][node, LOUDER]
             is_idle = is_settled or suspect.is_stuck(now) or not has_news[node]
             is_worth_it = has_news[node] or suspect.is_promising or is_congested[node]
             if is_worth_it and now - suspect.decided_at >= (IDLE_S if is_idle else KNOWN_S if fault else 0):
-                current, has_news[node] = fault.hypothesis if fault and not fault.is_congestion else None, False
-                since = min(suspect.promising_since, now)
-                question = Question(
-                    node, now, is_suspect, inference.faults.is_known, has_mirror, since, current=current
-                )
-                self._weigh(suspect, question, bool(is_congested[node]))
+                due.append((suspect.decided_at + 2 * IDLE_S * (is_idle or bool(fault)), node))
+        for _, node in sorted(due)[:MOST_WEIGHED]:
+            suspect, fault = self[node], inference.faults.get(node)
+            current, has_news[node] = fault.hypothesis if fault and not fault.is_congestion else None, False
+            since = min(suspect.promising_since, now)
+            question = Question(node, now, is_suspect, inference.faults.is_known, has_mirror, since, current=current)
+            self._weigh(suspect, question, bool(is_congested[node]))
 
     def _weigh(self, suspect: Suspect, question: Question, is_congested: bool) -> None:
         now, evidence = question.now, self._inference.evidence

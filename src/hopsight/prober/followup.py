@@ -54,7 +54,7 @@ class FollowUpPlanner:
         self._owed_until = np.zeros(len(nic_rate) + 1)  # the last is for all routes together
         self._found, self._repeated = np.zeros((2, len(nic_rate) + 1))
         self._route_share = 1.0
-        self._planned_at, self._probers = -math.inf, 1
+        self._planned_at, self._loud_at, self._probers = -math.inf, -math.inf, 1
         self.streams, self.rack_shares = np.zeros(0, SEGMENT), np.ones(len(nic_rate), np.float32)
 
     def share_out(self, probers: int) -> None:
@@ -137,7 +137,7 @@ class FollowUpPlanner:
         if not self._lost:
             return np.zeros(0, SEGMENT)
         flows, self._lost = np.concatenate(self._lost).view(SEGMENT), []
-        flows = self._end_loud_boosts(self._on_same_route(flows, now))
+        flows = self._end_loud_boosts(self._on_same_route(flows, now), now)
         groups, most = self._group_of(flows), round(MOST_REPEATS * FOLLOW_UP_S)
         np.add.at(self._found, groups, 1)
         self._counters["probes_lost"] += len(flows)
@@ -156,11 +156,12 @@ class FollowUpPlanner:
         """A loopback that crossed what is now avoided would be repeated by another route, which would get the blame."""
         left, is_same = self._site.routing.left, np.ones(len(flows), bool)
         self._avoided = {avoided: at for avoided, at in self._avoided.items() if now - at < ROUTES_KEPT_S}
-        for avoided in [avoided for avoided in self._avoided if avoided != self._spared][-MOST_ROUTINGS:]:
+        others = [avoided for avoided in self._avoided if avoided != self._spared][-MOST_ROUTINGS:]
+        for avoided in others:
             _compare_routes(self._site.graph, left(avoided), left(self._spared), flows, is_same)
         return flows if is_same.all() else flows[is_same]
 
-    def _end_loud_boosts(self, flows: np.ndarray) -> np.ndarray:
+    def _end_loud_boosts(self, flows: np.ndarray, now: float) -> np.ndarray:
         """A route that loses many needs no boost, and a few of its losses say as much as all: thousands would make a
         suspect of every switch along it."""
         boosted = np.flatnonzero((flows["purpose"] == BOOST) & (flows["kind"] == SWITCHES))
@@ -171,6 +172,7 @@ class FollowUpPlanner:
         for key in keys[counts > LOUD_LOSSES].tolist():
             is_kept[boosted[flows["key"][boosted] == key][0 if key in self._loud_keys else LOUD_LOSSES :]] = False
             self._loud_keys.append(key)
+            self._loud_at = now
         self._boosts = {name: boost for name, boost in self._boosts.items() if name[KEY] not in self._loud_keys}
         return flows[is_kept]
 
@@ -179,7 +181,8 @@ class FollowUpPlanner:
         is_rack, cost_s = group < len(self._room), self._size / self._site.rates.needed
         if self._owed_until[group] >= now + self._credit_s:
             return
-        if not is_rack and (lost["key"] in self._loud_keys or self._routes_boosted() >= ROUTES_AT_ONCE):
+        most_routes = 1 if now - self._loud_at < ROUTES_KEPT_S / 2 else ROUTES_AT_ONCE  # a shut link ends many
+        if not is_rack and (lost["key"] in self._loud_keys or self._routes_boosted() >= most_routes):
             return
         cost_s /= 1 if is_rack else LEAST_ROUTES + len(self._room) / self._probers / RACKS_PER_ROUTE
         self._owed_until[group] = max(self._owed_until[group], now) + cost_s
@@ -253,3 +256,9 @@ def _boost_crossings(graph, is_open, is_usable, segments, classes):
                 found[filled]["key"] = ((node * WAYS + way) * classes + row["traffic"]) * 2 + large
                 found[filled]["probes"], filled = row["runs"], filled + 1
     return found[:filled]
+
+
+def rehearse(site: Site) -> None:
+    """Compiles the loop that runs only once something is avoided."""
+    left = site.routing.left(Avoided())
+    _compare_routes(site.graph, left, left, np.zeros(0, SEGMENT), np.ones(0, bool))
