@@ -18,8 +18,7 @@ from hopsight.localizer import hypotheses, rivals
 from hopsight.localizer.faults import Fault
 from hopsight.localizer.inference import Inference
 from hopsight.messages import COPY, COUNT, LOSS, LOST
-from hopsight.plan import NICS, Plan, segment
-from hopsight.prober import followup
+from hopsight.plan import NICS, Avoided, Plan, segment
 from hopsight.prober.flight import Flights
 from hopsight.prober.followup import FollowUpPlanner
 from hopsight.prober.losses import LossDetector
@@ -47,14 +46,13 @@ def _site() -> Site:
 
 def rehearse_prober() -> None:
     site = _site()
-    followup.rehearse(site)
     flights, follow_up = Flights(site, 0), FollowUpPlanner(site, np.ones(1), 0, Counter())
     sent, losses = flights.claim(0, PLAN), LossDetector(site, flights)
     assert sent is not None and PLAN.fits(site.fabric, site.graph)
     for packets, _ in Writer(site, 0).slice([sent], 0, flights.ring.rows, 0.0):
         flights.hear(packets, 1)
     losses.look_over(sent)
-    losses.settle(0.0)
+    losses.settle(0.0, Avoided())
     unanswered(sent.rows)
     follow_up.segments(0.0, 1.0)
     follow_up.crossings_of(PLAN)

@@ -77,7 +77,7 @@ class Prober:
                     for each in (avoided, spared)
                 ):
                     self._orders, self._ordered_at = message, now
-                    self._follow_up.take_orders(message, self._baseline.racks, self._position, now)
+                    self._follow_up.take_orders(message, self._baseline.racks, self._position)
 
     # Before a round is sent
 
@@ -161,7 +161,7 @@ class Prober:
                     sent.look_at = self._look_at = now
                 if not sent.is_baseline and sent.plan.count > sent.plan.marked:
                     self._tell_localizers(messages.Boosted(self._follow_up.crossings_of(sent.plan)))
-        self._follow_up.note_lost(self._losses.settle(now))
+        self._follow_up.note_lost(self._losses.settle(now, self._orders.spared))
 
     def _ask_for_looks(self, now: float) -> None:
         for sent in list(self._rounds.values()):
