@@ -21,7 +21,7 @@ from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.control import EventReport, Recording
 from hopsight.lab.network.dataplane.tables import TRUTH
 from hopsight.lab.network.model import Network
-from hopsight.lab.network.worker import TRAINS_AT_ONCE, fork_worker, make_turns
+from hopsight.lab.network.worker import TRAINS_AT_ONCE, Turns, fork_worker
 from hopsight.lab.scenario import Event, ProcessFailure, Scenario, parse_event
 from hopsight.lab_socket import LabError
 from hopsight.topology.load import build_fabric
@@ -48,10 +48,11 @@ class Director:
         self._network.steer(config.analyzers)
         self._gateways = [TrainReceiver(str(config.probers[name].gateway), slots=TRAINS_AT_ONCE) for name in probers]
         _load_socket_kernels(self._gateways[0])
-        turns = [own for _ in probers for own in make_turns(each)]
+        turns = [Turns(each) for _ in probers]
         self.workers = [
-            fork_worker(self._network, config, number, probers[number // each], self._gateways[number // each], own)
-            for number, own in enumerate(turns)
+            fork_worker(self._network, config, at * each + place, prober, self._gateways[at], turns[at])
+            for at, prober in enumerate(probers)
+            for place in range(each)
         ]
         self._health = HealthCheck(self._network, config, time.monotonic())
         self._lock, self._unix_offset = threading.RLock(), time.time() - time.monotonic()

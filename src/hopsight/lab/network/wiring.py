@@ -23,7 +23,7 @@ FRESH_ROWS = 8192  # more than DISPATCH_EVERY and the copies of the longest jour
 # Limits, not sizes: only the part that is used takes memory.
 HEAP_BYTES, WAITING_COPIES, WAITING_REPLIES, QUEUED_PACKETS = 1 << 30, 1 << 23, 1 << 24, 1 << 18
 REPLY_BYTES, REPLY_TRAINS, TRUTH_ROWS = 1 << 28, 1 << 21, 1 << 19
-COPY_BYTES = 1 << 19  # a size: what leaves in one go should still be in the cache when the kernel reads it
+COPY_BYTES = 1 << 22  # what leaves in one go; copies come in dozens of sizes, and each needs a train for each analyzer
 
 
 def zeros(count: int, dtype: npt.DTypeLike, shared: bool = False) -> np.ndarray:

@@ -7,9 +7,6 @@ import select
 import signal
 import time
 import traceback
-from typing import NamedTuple
-
-import numpy as np
 
 from hopsight.config import Config
 from hopsight.lab.network.model import Network
@@ -24,20 +21,15 @@ POLL_S, TRAINS_AT_ONCE = 0.001, 48
 LONGEST_SLEEP_S = 0.25  # garbage has to start even while no probe comes
 
 
-class Turns(NamedTuple):
-    """The workers of one gateway read it in turn, and send their replies in the same order. Otherwise one worker's
-    would overtake another's, which a prober takes for a sign of full queues. Each turn is an eventfd."""
+class Turns:
+    """Whichever of a gateway's workers is free reads it, and they send their replies in the order of their reads.
+    Otherwise one's would overtake another's, which a prober takes for a sign of full queues. Made before the fork."""
 
-    read: int
-    reply: int
-    next_read: int
-    next_reply: int
-    read_at: np.ndarray  # shared: the gateway is not read again before this
-
-
-def make_turns(workers: int) -> list[Turns]:
-    own, read_at = [(os.eventfd(at == 0), os.eventfd(at == 0)) for at in range(workers)], zeros(1, float, shared=True)
-    return [Turns(*own[at], *own[(at + 1) % workers], read_at) for at in range(workers)]
+    def __init__(self, workers: int) -> None:
+        self.reading = os.eventfd(1, os.EFD_NONBLOCK)  # a lock
+        # Each worker's reads use its two signals in turn, so that no two workers ever wait for the same one.
+        self.replied = [os.eventfd(at == 0) for at in range(2 * workers)]
+        self.last_signal, self.read_at = zeros(1, int, shared=True), zeros(1, float, shared=True)
 
 
 def fork_worker(
@@ -52,39 +44,50 @@ def fork_worker(
         if os.getppid() == parent:
             gc.freeze()  # a full collection would walk the whole topology, and hold up packets meanwhile
             network.become(number)
-            _forward(network, config, prober, gateway, turns)
+            _forward(network, config, number, prober, gateway, turns)
     except BaseException:
         traceback.print_exc()
     finally:
         os._exit(1)
 
 
-def _forward(network: Network, config: Config, prober: str, gateway: TrainReceiver, turns: Turns) -> None:
+def _forward(network: Network, config: Config, number: int, prober: str, gateway: TrainReceiver, turns: Turns) -> None:
     senders = {name: TrainSender(str(each.replies)) for name, each in config.probers.items()}
     senders |= {name: TrainSender(str(each.capture)) for name, each in config.analyzers.items()}
-    network.copy_gap_s = COPY_GAP_S
+    network.copy_gap_s = max(COPY_GAP_S, COPY_GAP_S * len(config.analyzers) / 3)  # each one's trains are shorter
+    own, free = 2 * number % len(turns.replied), select.epoll()
+    free.register(turns.reading, select.EPOLLIN | select.EPOLLEXCLUSIVE)
     while True:
         packets = None
-        if _is_ready(turns.read, network) and _is_ready(gateway.fileno(), network):
-            time.sleep(max(0.0, turns.read_at[0] - time.monotonic()))
-            packets = gateway.receive()
+        if _take(turns.reading):
+            if select.select([gateway], [], [], _until_due(network))[0]:
+                time.sleep(max(0.0, turns.read_at[0] - time.monotonic()))
+                packets = gateway.receive()
+            if packets is not None:
+                own ^= 1
+                before, turns.last_signal[0] = turns.last_signal[0], own
+                turns.read_at[0] = time.monotonic() + POLL_S * (len(packets.trains) < TRAINS_AT_ONCE)
+            os.eventfd_write(turns.reading, 1)
+        elif free.poll(_until_due(network)) and time.monotonic() < network.next_due_at:
+            continue
         now = time.monotonic()
         if packets is not None:
-            turns.read_at[0] = now + POLL_S * (len(packets.trains) < TRAINS_AT_ONCE)
-            os.eventfd_read(turns.read)
-            os.eventfd_write(turns.next_read, 1)
             network.carry(prober, packets, now)
-            os.eventfd_read(turns.reply)
+            os.eventfd_read(turns.replied[before])
             for receiver, arrivals in network.due(now, with_copies=False):
                 senders[receiver].send(arrivals)
-            os.eventfd_write(turns.next_reply, 1)
+            os.eventfd_write(turns.replied[own], 1)
         if packets is None or network.next_due_at <= now:
             for receiver, arrivals in network.due(now):
                 senders[receiver].send(arrivals)
 
 
-def _is_ready(descriptor: int, network: Network) -> bool:
-    """Waits no longer than until something is due."""
-    waiting = select.poll()
-    waiting.register(descriptor, select.POLLIN)
-    return bool(waiting.poll(1000 * min(max(network.next_due_at - time.monotonic(), 0), LONGEST_SLEEP_S)))
+def _take(lock: int) -> bool:
+    try:
+        return bool(os.eventfd_read(lock))
+    except BlockingIOError:
+        return False
+
+
+def _until_due(network: Network) -> float:
+    return min(max(network.next_due_at - time.monotonic(), 0), LONGEST_SLEEP_S)
