@@ -15,7 +15,8 @@ from hopsight.topology.graph import NONE
 
 EXCUSED_S = 3.0  # for so long, a loss may still turn out to have met a shut link or a policer
 IDLE_S, KNOWN_S = 0.5, 0.2  # between weighings: with no news or no hurry; of a fault that may be changing
-MOST_WEIGHED = 16  # in one pass, longest waiting first, so that new evidence is still read when suspects are many
+# In one pass, longest waiting first, so that evidence is still read: suspects with news; known faults and idle ones.
+MOST_NEW, MOST_OLD = 12, 4
 STUCK = (Wait.rival, Wait.group, Wait.some_links, Wait.sure_probes)
 SAME_PROBES = ["ways", "part", "stage", "value", "traffic", "large"]
 
@@ -47,8 +48,9 @@ class Suspects(dict[int, Suspect]):
         inference, nodes = self._inference, self._inference.screen.nodes
         inference.links.excuse(inference.evidence.window.since(now - EXCUSED_S), now, in_doubt=True)
         is_suspect = (nodes["odds"][:, 0] + nodes["odds"][:, 1] > 0) | inference.faults.is_known
-        for port in inference.links.dead:  # no probe gets through to move the screen
-            is_suspect[[self._site.graph.owner[port], self._site.graph.peer[port]]] = True
+        graph, dead = self._site.graph, list(inference.links.dead)
+        dead_ends = {*graph.owner[dead].tolist(), *graph.peer[dead].tolist()}
+        is_suspect[list(dead_ends)] = True  # no probe gets through to move the screen
         is_congested = nodes["congested"] >= LEAST_EVENTS
         wanted = {*np.flatnonzero(is_suspect | is_congested).tolist(), *(n for n in self if self[n].is_promising)}
         for node in self.keys() - wanted:
@@ -61,12 +63,16 @@ class Suspects(dict[int, Suspect]):
             is_idle = is_settled or suspect.is_stuck(now) or not has_news[node]
             is_worth_it = has_news[node] or suspect.is_promising or is_congested[node]
             if is_worth_it and now - suspect.decided_at >= (IDLE_S if is_idle else KNOWN_S if fault else 0):
-                due.append((suspect.decided_at + 2 * IDLE_S * (is_idle or bool(fault)), node))
-        for _, node in sorted(due)[:MOST_WEIGHED]:
+                due.append((is_idle or bool(fault), suspect.decided_at, node))
+        due.sort()
+        for *_, node in [each for each in due if not each[0]][:MOST_NEW] + [each for each in due if each[0]][:MOST_OLD]:
             suspect, fault = self[node], inference.faults.get(node)
             current, has_news[node] = fault.hypothesis if fault and not fault.is_congestion else None, False
-            since = min(suspect.promising_since, now)
-            question = Question(node, now, is_suspect, inference.faults.is_known, has_mirror, since, current=current)
+            since, is_dead = min(suspect.promising_since, now), inference.links.is_dead_switch(node)
+            known = inference.faults.is_known
+            question = Question(
+                node, now, is_suspect, known, has_mirror, since, node in dead_ends, is_dead, current=current
+            )
             self._weigh(suspect, question, bool(is_congested[node]))
 
     def _weigh(self, suspect: Suspect, question: Question, is_congested: bool) -> None:
