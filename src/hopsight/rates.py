@@ -14,10 +14,11 @@ CENSUS_SLACK = 1.01  # measured: for the slices that a busy prober skips
 MIRROR_TESTS_PER_SWITCH = 5.0  # chosen: marked loopbacks a second; only a pinned probe shows which switch lost a copy
 FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to a durable alert
 FOLLOW_UP_SUCCESS = 0.95  # chosen: the share of a fault's missing replies that lead there
-MARKED_PER_SWITCH, LEAST_MARKED = 50, 250_000  # chosen: the fleet's follow-up, a second; about as much as the census
+MARKED_PER_SWITCH, LEAST_MARKED = 45, 250_000  # chosen: the fleet's follow-up, a second; about as much as the census
 LOOPBACK_HEADROOM, EAST_WEST_HEADROOM = 1.4, 1.4  # chosen: at most; probes to hosts have the rest
-HEADROOM_SHARE = 0.6  # measured: of `max_rate`; headroom is bought only up to here, so a prober has time in hand
+HEADROOM_SHARE = 0.5  # measured: of `max_rate`; headroom is bought only up to here, so a prober has time in hand
 LARGE_COST = 4.0  # measured: a prober's work for a large probe, against a small one
+TOKEN_LARGE_SHARE = 0.4  # chosen: of `max_gbit`, where all of it buys under half of what the promise needs
 KEPT_LARGE_SHARE = 0.65  # derived: a switch is still healthy with this share of its large probes
 FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
 
@@ -64,6 +65,7 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric) -> Rates:
     spare = cap - census * nics - mirror_tests * len(fabric)
 
     room, each = probing.max_gbit * 1e9 / 8 / MTU * probers / classes, _zigzags(fabric, 1, 1)
+    room *= 1 if classes * room / (racks + each.sum()) > needed / 2 else TOKEN_LARGE_SHARE
     large = min(needed, room / (racks + each.sum()))
     looped = min(needed * min(probing.headroom, LOOPBACK_HEADROOM), (room - large * racks) / each.sum())
     small_zigzags = np.maximum(

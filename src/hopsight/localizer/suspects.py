@@ -15,9 +15,10 @@ from hopsight.topology.graph import NONE
 
 EXCUSED_S = 3.0  # for so long, a loss may still turn out to have met a shut link or a policer
 IDLE_S, KNOWN_S = 0.5, 0.2  # between weighings: with no news or no hurry; of a fault that may be changing
-LATE_LOSSES_S = (
-    7.0  # after a switch has come back, for which probes of stalled hosts are still found to have died in it
-)
+# After a switch has come back, stalled hosts' probes are still found to have died in it for this long.
+LATE_LOSSES_S = 7.0
+# In one pass, longest waiting first, so that evidence is still read: suspects with news; known faults and idle ones.
+MOST_NEW, MOST_OLD = 12, 4
 STUCK = (Wait.rival, Wait.group, Wait.some_links, Wait.sure_probes)
 SAME_PROBES = ["ways", "part", "stage", "value", "traffic", "large"]
 
@@ -58,27 +59,33 @@ class Suspects(dict[int, Suspect]):
         for node in self.keys() - wanted:
             del self[node]
         has_mirror, has_news = inference.mirrors.is_heard(now), nodes["has_news"]
+        due = []
         for node in sorted(wanted):
             suspect, fault = self.setdefault(node, Suspect(now)), inference.faults.get(node)
             is_settled = fault is not None and now - fault.found_at > 1 and not nodes["odds"][node, LOUDER]
             is_idle = is_settled or suspect.is_stuck(now) or not has_news[node]
             is_worth_it = has_news[node] or suspect.is_promising or is_congested[node]
             if is_worth_it and now - suspect.decided_at >= (IDLE_S if is_idle else KNOWN_S if fault else 0):
-                current, has_news[node] = fault.hypothesis if fault and not fault.is_congestion else None, False
-                since = min(suspect.promising_since, now)
-                question = Question(
-                    node,
-                    now,
-                    is_suspect,
-                    inference.faults.is_known,
-                    has_mirror,
-                    since,
-                    node in dead_ends,
-                    inference.links.is_dead_switch(node),
-                    node in beside_blocked,
-                    current=current,
-                )
-                self._weigh(suspect, question, bool(is_congested[node]))
+                due.append((is_idle or bool(fault), suspect.decided_at, node))
+        due.sort()
+        for *_, node in [each for each in due if not each[0]][:MOST_NEW] + [each for each in due if each[0]][:MOST_OLD]:
+            suspect, fault = self[node], inference.faults.get(node)
+            current, has_news[node] = fault.hypothesis if fault and not fault.is_congestion else None, False
+            since, is_dead = min(suspect.promising_since, now), inference.links.is_dead_switch(node)
+            known = inference.faults.is_known
+            question = Question(
+                node,
+                now,
+                is_suspect,
+                known,
+                has_mirror,
+                since,
+                node in dead_ends,
+                is_dead,
+                node in beside_blocked,
+                current=current,
+            )
+            self._weigh(suspect, question, bool(is_congested[node]))
 
     def _weigh(self, suspect: Suspect, question: Question, is_congested: bool) -> None:
         now, evidence = question.now, self._inference.evidence

@@ -23,9 +23,10 @@ from hopsight.topology.routes import MAX_HOPS, way_at
 
 FOLLOW_UP_S = FOLLOW_UP_SLICES * SLICE_S
 REPEAT_RUN = 2  # so that one lost copy leaves no hole in the path
-LOUD_LOSSES, KEY = 4, -1  # of one route, in a round; its field in a row of SEGMENT
+LOUD_LOSSES, LOUD_S = 4, 1.0  # of one route, in a round; for so long after that, one route is boosted at a time
+KIND, KEY = 0, -1  # in a row of SEGMENT
 SAVED_BOOSTS = 8  # in a row
-LEAST_ROUTES, RACKS_PER_ROUTE = 5, 20
+LEAST_ROUTES, RACKS_PER_ROUTE, ROUTES_AT_ONCE = 5, 20, 8
 POLICED_SHARE = 0.06  # of BOOST_RATE, for routes, in a fabric where some switches police IP-in-IP
 SINGLE_SHARE = 0.3  # of a NIC's room, for probes aimed at it alone
 
@@ -50,7 +51,7 @@ class FollowUpPlanner:
         self._owed_until = np.zeros(len(nic_rate) + 1)  # the last is for all routes together
         self._found, self._repeated = np.zeros((2, len(nic_rate) + 1))
         self._route_share = 1.0
-        self._planned_at, self._probers = -math.inf, 1
+        self._planned_at, self._loud_at, self._probers = -math.inf, -math.inf, 1
         self.streams, self.rack_shares = np.zeros(0, SEGMENT), np.ones(len(nic_rate), np.float32)
 
     def share_out(self, probers: int) -> None:
@@ -131,7 +132,7 @@ class FollowUpPlanner:
         if not self._lost:
             return np.zeros(0, SEGMENT)
         flows, self._lost = np.concatenate(self._lost).view(SEGMENT), []
-        flows = self._end_loud_boosts(flows)
+        flows = self._end_loud_boosts(flows, now)
         groups, most = self._group_of(flows), round(MOST_REPEATS * FOLLOW_UP_S)
         np.add.at(self._found, groups, 1)
         self._counters["probes_lost"] += len(flows)
@@ -146,7 +147,7 @@ class FollowUpPlanner:
         flows = flows[np.argsort(flows["large"], kind="stable")]
         return flows
 
-    def _end_loud_boosts(self, flows: np.ndarray) -> np.ndarray:
+    def _end_loud_boosts(self, flows: np.ndarray, now: float) -> np.ndarray:
         """A route that loses many needs no boost, and a few of its losses say as much as all: thousands would make a
         suspect of every switch along it."""
         boosted = np.flatnonzero((flows["purpose"] == BOOST) & (flows["kind"] == SWITCHES))
@@ -157,13 +158,17 @@ class FollowUpPlanner:
         for key in keys[counts > LOUD_LOSSES].tolist():
             is_kept[boosted[flows["key"][boosted] == key][0 if key in self._loud_keys else LOUD_LOSSES :]] = False
             self._loud_keys.append(key)
+            self._loud_at = now
         self._boosts = {name: boost for name, boost in self._boosts.items() if name[KEY] not in self._loud_keys}
         return flows[is_kept]
 
     def _boost(self, lost: np.void, group: int, now: float) -> None:
         """Over time a rack's boosts add up to no more than the promise's own rate, and so do those of a few routes."""
         is_rack, cost_s = group < len(self._room), self._size / self._site.rates.needed
-        if self._owed_until[group] >= now + self._credit_s or (not is_rack and lost["key"] in self._loud_keys):
+        if self._owed_until[group] >= now + self._credit_s:
+            return
+        most_routes = 1 if now - self._loud_at < LOUD_S else ROUTES_AT_ONCE
+        if not is_rack and (lost["key"] in self._loud_keys or self._routes_boosted() >= most_routes):
             return
         cost_s /= 1 if is_rack else LEAST_ROUTES + len(self._room) / self._probers / RACKS_PER_ROUTE
         self._owed_until[group] = max(self._owed_until[group], now) + cost_s
@@ -174,6 +179,9 @@ class FollowUpPlanner:
         boost = self._boosts.setdefault(flow.item(), Boost(flow.item(), 0.0))
         boost.probes += self._size
         self._counters["boosts"] += 1
+
+    def _routes_boosted(self) -> int:
+        return sum(name[KIND] == SWITCHES for name in self._boosts)
 
     def _spend_boosts(self, segments: np.ndarray, seconds: float) -> None:
         """What a cap holds back is not kept for long, since it would come too late to help."""

@@ -2,7 +2,6 @@
 
 import ctypes
 import gc
-import math
 import os
 import select
 import signal
@@ -11,18 +10,30 @@ import traceback
 
 from hopsight.config import Config
 from hopsight.lab.network.model import Network
+from hopsight.lab.network.wiring import zeros
 from hopsight.wire.trains import TrainReceiver, TrainSender
 
 PR_SET_PDEATHSIG = 1
 COPY_GAP_S = 0.008  # adds to every copy's delay, and makes trains several times as long
 # While probes flow, a gateway is read this often. Waking a worker for each train would cost it, and the prober, more
 # than carrying the train does. Each keeps the kernel's time of arrival.
-POLL_S, IDLE_S, TRAINS_AT_ONCE = 0.001, 0.05, 48
+POLL_S, TRAINS_AT_ONCE = 0.001, 48
 LONGEST_SLEEP_S = 0.25  # garbage has to start even while no probe comes
 
 
+class Turns:
+    """Whichever of a gateway's workers is free reads it, and they send their replies in the order of their reads.
+    Otherwise one's would overtake another's, which a prober takes for a sign of full queues. Made before the fork."""
+
+    def __init__(self, workers: int) -> None:
+        self.reading = os.eventfd(1, os.EFD_NONBLOCK)  # a lock
+        # Each worker's reads use its two signals in turn, so that no two workers ever wait for the same one.
+        self.replied = [os.eventfd(at == 0) for at in range(2 * workers)]
+        self.last_signal, self.read_at = zeros(1, int, shared=True), zeros(1, float, shared=True)
+
+
 def fork_worker(
-    network: Network, config: Config, number: int, prober: str, gateway: TrainReceiver, sharers: int
+    network: Network, config: Config, number: int, prober: str, gateway: TrainReceiver, turns: Turns
 ) -> int:
     """Starts a worker that lives no longer than this process, and returns its process ID."""
     parent = os.getpid()
@@ -33,27 +44,50 @@ def fork_worker(
         if os.getppid() == parent:
             gc.freeze()  # a full collection would walk the whole topology, and hold up packets meanwhile
             network.become(number)
-            _forward(network, config, prober, gateway, POLL_S * sharers)
+            _forward(network, config, number, prober, gateway, turns)
     except BaseException:
         traceback.print_exc()
     finally:
         os._exit(1)
 
 
-def _forward(network: Network, config: Config, prober: str, gateway: TrainReceiver, poll_s: float) -> None:
+def _forward(network: Network, config: Config, number: int, prober: str, gateway: TrainReceiver, turns: Turns) -> None:
     senders = {name: TrainSender(str(each.replies)) for name, each in config.probers.items()}
     senders |= {name: TrainSender(str(each.capture)) for name, each in config.analyzers.items()}
-    network.copy_gap_s = COPY_GAP_S
-    heard_at = -math.inf
+    network.copy_gap_s = max(COPY_GAP_S, COPY_GAP_S * len(config.analyzers) / 3)  # each one's trains are shorter
+    own, free = 2 * number % len(turns.replied), select.epoll()
+    free.register(turns.reading, select.EPOLLIN | select.EPOLLEXCLUSIVE)
     while True:
-        packets = gateway.receive()
+        packets = None
+        if _take(turns.reading):
+            if select.select([gateway], [], [], _until_due(network))[0]:
+                time.sleep(max(0.0, turns.read_at[0] - time.monotonic()))
+                packets = gateway.receive()
+            if packets is not None:
+                own ^= 1
+                before, turns.last_signal[0] = turns.last_signal[0], own
+                turns.read_at[0] = time.monotonic() + POLL_S * (len(packets.trains) < TRAINS_AT_ONCE)
+            os.eventfd_write(turns.reading, 1)
+        elif free.poll(_until_due(network)) and time.monotonic() < network.next_due_at:
+            continue
         now = time.monotonic()
         if packets is not None:
-            heard_at = now
             network.carry(prober, packets, now)
-        for receiver, arrivals in network.due(now):
-            senders[receiver].send(arrivals)
-        if now - heard_at > IDLE_S:
-            select.select([gateway], [], [], min(max(network.next_due_at - time.monotonic(), 0), LONGEST_SLEEP_S))
-        elif packets is None or len(packets.trains) < TRAINS_AT_ONCE:
-            time.sleep(max(0.0, min(now + poll_s, network.next_due_at) - time.monotonic()))
+            os.eventfd_read(turns.replied[before])
+            for receiver, arrivals in network.due(now, with_copies=False):
+                senders[receiver].send(arrivals)
+            os.eventfd_write(turns.replied[own], 1)
+        if packets is None or network.next_due_at <= now:
+            for receiver, arrivals in network.due(now):
+                senders[receiver].send(arrivals)
+
+
+def _take(lock: int) -> bool:
+    try:
+        return bool(os.eventfd_read(lock))
+    except BlockingIOError:
+        return False
+
+
+def _until_due(network: Network) -> float:
+    return min(max(network.next_due_at - time.monotonic(), 0), LONGEST_SLEEP_S)
