@@ -1,5 +1,7 @@
 """What each role counts. docs/runbook.md says what to do about each."""
 
+from hopsight.localizer.decide import Wait
+
 _EVERY_NODE = {
     "wakeups": "Turns of its main loop.",
     "callers_refused": "Connections to the mailbox without the cluster's key.",
@@ -48,6 +50,7 @@ COUNTERS = {
         "alerts_held_already_writing": "Tries at an alert event while the switch's last was being written.",
         "alerts_held_in_maintenance": "Tries at an alert for a switch in maintenance.",
         "alerts_held_not_open": "Tries to update or resolve an alert that was no longer open.",
+        **{f"waited_for_{wait.name}": f"Times that a suspect began to wait because {wait.value}." for wait in Wait},
         **_EVERY_NODE,
     },
 }
