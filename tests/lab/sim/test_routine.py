@@ -56,11 +56,11 @@ def test_hosts_that_have_changed_racks_get_a_notice_and_no_alert():
 )
 def test_six_faulty_tors_page_neither_of_their_leaves_and_none_reads_healthy(fault: dict):
     tors = {f"tor-0-{number}" for number in range(6)}
-    events = [{"at": 1, "kind": "loss", "switch": tor, "rate": 0.002} | fault for tor in sorted(tors)]
-    record = simulation(13, *events, fabric=FABRIC | {"pods": 1, "tors_per_pod": 6}).run()
+    events = [{"at": 0, "kind": "loss", "switch": tor, "rate": 0.002} | fault for tor in sorted(tors)]
+    record = simulation(11, *events, fabric=FABRIC | {"pods": 1, "tors_per_pod": 6}).run()
     assert {alert.switch for alert in record.alerts} <= tors
     for reading in record.coverage:
-        assert not 11 <= reading.seen_at <= 13 or tors <= reading.faulty | reading.partial | reading.unobserved
+        assert not 10 <= reading.seen_at <= 11 or tors <= reading.faulty | reading.partial | reading.unobserved
 
 
 def test_congestion_is_only_a_warning():
