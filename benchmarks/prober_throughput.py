@@ -56,7 +56,7 @@ def fly(sent: Round, flights: Flights, writer: Writer, losses: LossDetector, net
                     flights.hear(packets, number + 1)
         with timing("look over"):
             losses.look_over(sent)
-            losses.settle(now)
+            losses.settle(now, Avoided())
     with timing("report"):
         unanswered(sent.rows)
 

@@ -14,7 +14,7 @@ from hopsight.localizer.suspects import Suspects
 from hopsight.localizer.tuning import HEALTHY_SHARE, QUIET_SHARE, SEVERITY_WAIT_S, SILENT_S
 from hopsight.records import Coverage, Notice, Reason, Suspect, Tally
 from hopsight.site import Site
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, UP
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP
 
 LINGER_S, NOTICE_AFTER_S = 5.0, 2.0
 LEAST_LOSSES, MOST_SUSPECTS = 5, 200
@@ -29,7 +29,7 @@ class Surveyor:
     def __init__(self, site: Site, inference: Inference, suspects: Suspects, now: float) -> None:
         self._suspects = suspects
         self._site, self._inference, self._notices, self._started_at = site, inference, Notices(site, inference), now
-        self._last_hop_at, self._unlocated_at = np.full((2, site.nodes), -np.inf)
+        self._last_hop_at, self._unlocated_at, self._silent_at = np.full((3, site.nodes), -np.inf)
         self._overloaded_since = np.full(site.nodes, np.inf)
         classes = ", ".join(site.probing.classes)
         self._untested = [
@@ -82,6 +82,8 @@ class Surveyor:
         is_thin = (self._tested("recent") / shares).min(axis=(1, 2, 3)) < HEALTHY_SHARE * site.rates.needed
         is_unproven = upper_bound(np.zeros(1), (of / shares).min(axis=(1, 2, 3))) > site.promise.loss
         flagged = self._flag(alerted, now)
+        if now - self._started_at > SILENT_S:
+            self._silent_at[~mirrors.is_heard(now)] = now
         out_of_service = [node for node in links.unreachable if not links.is_dead_switch(node)]
         reasons = np.full(site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
@@ -97,7 +99,7 @@ class Surveyor:
             (Reason.loss_not_located, np.flatnonzero((now - self._unlocated_at < LINGER_S) | faults.is_known)),
             (Reason.last_hop_loss, flagged["last_hop_loss"]),
             (Reason.mirror_lossy, mirrors.is_lossy | (now - mirrors.swamped_at < SILENT_S)),
-            (Reason.mirror_silent, ~mirrors.is_heard(now)),
+            (Reason.mirror_silent, ~mirrors.is_heard(now) | (now - self._silent_at < SILENT_S)),
             (Reason.not_probed, ~inference.baselines.is_probed),
             (Reason.no_mirror_session, ~mirrors.has_session),
             (Reason.out_of_service, out_of_service),
@@ -158,6 +160,9 @@ class Surveyor:
         is_switch, is_quiet = np.arange(site.nodes) < len(fabric), np.ones(site.nodes, bool)
         is_quiet[alerted] = False
         is_unseen = faults.is_known & ~inference.mirrors.is_heard(now)
+        for node in np.flatnonzero(is_unseen).tolist():  # either end of a link may be the cause
+            if (port := faults[node].port) != NONE and site.graph.far_port[port] != NONE:
+                self._unlocated_at[site.graph.peer[port]] = now
         is_unseen[[node for node, fault in faults.items() if fault.finding is None]] = False
         return {
             "hosts_overloaded": np.flatnonzero(now - self._overloaded_since > NOTICE_AFTER_S),

@@ -91,7 +91,7 @@ class FollowUp:
         screen, quiet_rate = self._inference.screen, QUIET_SHARE * self._site.alerting.critical
         wanted = dict.fromkeys([*promising, *screen.suspects(LOUDER)])
         likely = len(promising) + np.count_nonzero(screen.nodes["odds"][:, LOUDER] >= 1)
-        each = max(1.5 * streams.left / max(likely, 1), FULL_RATE / 3)  # many at once share what there is
+        each = max(1.5 * streams.left / max(int(likely), 1), FULL_RATE / 3)  # many at once share what there is
         for node in wanted:
             if streams.left < 1:
                 break

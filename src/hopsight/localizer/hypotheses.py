@@ -224,7 +224,7 @@ def _try_parts(problem, slot, anyway, banned_port, trial, best):
             if first <= touch["ports"][stage] != banned_port:
                 hits[2 * (touch["ports"][stage] - first) + stage] += news
     for _ in range(4):
-        choice = np.argmax(hits)
+        choice = int(np.argmax(hits))
         if hits[choice] > 0:
             hypothesis["ways"], hypothesis["part"], hits[choice] = ALL_WAYS, PORT, 0
             hypothesis["stage"], hypothesis["value"] = choice & 1, first + (choice >> 1)

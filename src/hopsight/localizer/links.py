@@ -143,7 +143,7 @@ class Links:
         tails, self._tails = switches["tails"] > self._tails, switches["tails"].copy()
         self.hosts_policing |= tails[:, BY_HOSTS] & self._is_policer(BY_HOSTS)
         for node in np.flatnonzero(tails[:, BY_SWITCH] & self._is_policer(BY_SWITCH)).tolist():
-            if POLICED_S < now - self.policed.get(node, now):
+            if now - self.policed.get(node, now) > POLICED_S:
                 self.swamped.add(node)
             switches["policed_at"][node] = self.policed[node] = now
         is_random = switches["scattered"][:, BY_SWITCH] > POLICED_TAILS + switches["tails"][:, BY_SWITCH]

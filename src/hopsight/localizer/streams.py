@@ -67,7 +67,7 @@ class Streams:
         self, node: int, rate: float, suspected: np.ndarray, port: int = NONE, finely: bool = False, unpinned: float = 0
     ) -> bool:
         """Whether there was room for it. `suspected` is by way, class and size. Half go by `port`, if there is one.
-        They are spread `finely` in time if the loss may come in short outages. At least the share `unpinned` is routed."""
+        They are spread `finely` in time if the loss may come in short outages. The share `unpinned` is routed."""
         fabric, graph = self._site.fabric, self._site.graph
         rate = min(rate * self._share[node], self.left)
         if rate < 1 or node in self._links.unreachable:
@@ -84,7 +84,7 @@ class Streams:
         scale, via_nic = rate / max(routed.sum() + pinned.sum(), 1e-9), port != NONE and graph.far_port[port] == NONE
         for traffic, large in np.ndindex(*routed.shape):
             shape = {"traffic": traffic, "large": bool(large), "run": RUN, "every": 1 if finely else EVERY_MS}
-            if share := scale * routed[traffic, large]:
+            if share := float(scale * routed[traffic, large]):
                 self._route(node, share / (1 + via_nic), shape)
                 if via_nic:
                     self._add(NICS, graph.peer[port] - self._site.nodes, share / 2, **shape)

@@ -1,7 +1,7 @@
 """A prober's batches: each is committed to the ledger before any of it is sent, and reported when all is over.
 
-A baseline batch is one round, committed with its plan. A follow-up batch is a range of IDs committed ahead of need, which
-rounds then fill. So no follow-up waits for the ledger, and the ledger sees few writes.
+A baseline batch is one round, committed with its plan. A follow-up batch is a range of IDs committed ahead of need,
+which rounds then fill. So no follow-up waits for the ledger, and the ledger sees few writes.
 """
 
 import math

@@ -63,7 +63,7 @@ class Flights:
 
 @hot
 def _read_replies(data, trains, train, packet, address, closed_port, tokens, replies):
-    """Reads resets, and loopbacks that came home whole, until `tokens` is full. Returns how many, and where to go on."""
+    """Reads resets, and loopbacks that came home whole, until `tokens` is full. Returns how many, and where next."""
     filled = np.uint64(0)
     while train < len(trains) and signed(filled) < len(tokens):
         size, arrived_at = signed(trains[train]["size"]), trains[train]["arrived_at"]

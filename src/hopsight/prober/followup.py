@@ -1,7 +1,7 @@
 """Plans the probes beyond the baseline, a few slices at a time, within `nic_cap` and the operator's budget.
 
 - Each lost unmarked probe is repeated, marked, so that the localizer learns its path.
-- Its rack, or its route, gets a boost of unmarked probes. A fault soon loses more of them, and background loss does not.
+- Its rack, or its route, gets a boost of unmarked probes. A fault soon loses more of them; background does not.
 - The rest is what the localizer has ordered.
 """
 
@@ -86,13 +86,13 @@ class FollowUpPlanner:
         return not (self._lost or self._boosts or len(self.streams))
 
     def take_followed(self) -> np.ndarray:
-        """For each rack, and last for the loopbacks, the share of lost probes that were repeated since the last call."""
+        """For each rack, and last for the loopbacks, the share of lost probes repeated since the last call."""
         share = (self._repeated + 1) / (self._found + 1)
         self._found[:] = self._repeated[:] = 0
         return share
 
     def segments(self, now: float, pace: float) -> np.ndarray:
-        """The next round. One that follows the last sooner than it should, as when catching up, is the smaller for it."""
+        """The next round. One that follows the last sooner than it should, as when catching up, is smaller."""
         seconds, self._planned_at = min(now - self._planned_at, FOLLOW_UP_S), now
         self._allowance.refill(now)
         repeats, streams = self._repeats(now), self.streams[self._random.permutation(len(self.streams))]
@@ -176,7 +176,7 @@ class FollowUpPlanner:
         flow["purpose"], flow["every"] = BOOST, EVERY_MS
         if is_rack:
             flow["kind"], flow["first"], flow["stride"], flow["key"] = RACKS, group, 1, 0
-        boost = self._boosts.setdefault(flow.item(), Boost(flow.item(), 0.0))
+        boost = self._boosts.setdefault(row := tuple(flow.item()), Boost(row, 0.0))
         boost.probes += self._size
         self._counters["boosts"] += 1
 

@@ -1,8 +1,8 @@
 """Tells lost probes from silent hosts.
 
 A busy host, or one that is off, leaves a stretch of probes unanswered. So a probe is called lost only if its NIC
-answered promptly just before and just after it, or another of its run, and has had as long as its slow replies lately took. Loopbacks
-count as one more NIC, so a prober that is cut off finds nothing lost.
+answered promptly just before and just after it, or another of its run, and has had as long as its slow replies lately
+took. Loopbacks count as one more NIC, so a prober that is cut off finds nothing lost.
 """
 
 import numpy as np

@@ -32,7 +32,7 @@ class Writer:
         self._scratch = np.zeros(BLOCK, np.uint32), np.zeros(MAX_HOPS, np.int32)
         self._left = lru_cache(maxsize=2)(self._stack)
         self._rounds: list[int] = []
-        # Unmarked loopbacks of the baseline that were sent, by node, way, class and size, since someone last cleared it.
+        # Unmarked loopbacks of the baseline that were sent, by node, way, class and size, since it was last cleared.
         self.loopbacks = np.zeros((site.nodes, WAYS, site.classes, 2), np.int32)
 
     def _stack(self, *lanes: Avoided) -> tuple[np.ndarray, ...]:
@@ -73,7 +73,8 @@ class Writer:
         site = self._site
         return _write_steps(
             site.graph, *left, segments, jobs, number * SLICE_STEPS, done, at, *self._sender, site.tokens.keys,
-            site.fabric.nic_address, site.fabric.address, rows, self.loopbacks, *self._scratch, self._data, self._trains,
+            site.fabric.nic_address, site.fabric.address, rows, self.loopbacks, *self._scratch, self._data,
+            self._trains,
         )  # fmt: skip
 
     def packet_as_sent(self, plan: Plan, probe_id: int) -> bytes:
@@ -100,8 +101,9 @@ def _write_steps(
     graph, is_open, is_usable, segments, jobs, first_step, done, due_at, source, closed_port, keys,
     nics, switches, rows, loopbacks, tokens, route, data, trains,
 ):  # fmt: skip
-    """Visits each job in each step, from visit `done` until the buffer is full. Odd milliseconds take the jobs backwards, so
-    that a policer's tokens do not always go to the same ones. Returns where to go on, and the probes and trains."""
+    """Visits each job in each step, from visit `done` until the buffer is full. Odd milliseconds take the jobs
+    backwards, so that a policer's tokens do not always go to the same ones. Returns where to go on, and the probes and
+    trains."""
     at = probes = filled = shape = 0
     for visit in range(done, SLICE_STEPS * len(jobs)):
         turn, number = divmod(visit, len(jobs))

@@ -65,6 +65,7 @@ def _delays(delay_ms: tuple[float, float]) -> dict[str, float]:
 def _fault(fault: SwitchFault, targets: Targets) -> dict[str, float]:
     return {
         "rate": 1 if fault.kind == "switch_down" else fault.rate,
+        "is_dead": fault.kind == "switch_down",
         "eats_mirror": fault.eats_mirror or fault.kind == "switch_down",
         "keeps_checksum": fault.keeps_checksum,
         "direction": DIRECTIONS[fault.direction],

@@ -69,6 +69,18 @@ def strike(net, here, behind, ahead, leaving_at, now):
 
 
 @inner
+def eats_copy(net, here, fault, now):
+    """A dead switch mirrors nothing, whichever of its faults the drop is put down to."""
+    eats, slot = net.events[fault].eats_mirror != 0, 0
+    while net.nodes[here].events >> slot:
+        index, slot = event_in(net, here, slot), slot + 1
+        if index != NONE and net.events[index].is_dead:
+            other = net.events[index]
+            eats = eats or other.every == 0 or (now - other.started_at) % other.every < other.active
+    return eats
+
+
+@inner
 def corrupt(net, keeps_checksum):
     """Flips one payload bit. To keep the checksum, another word of the payload changes by the opposite amount."""
     frame, current = net.frame, net.current[0]

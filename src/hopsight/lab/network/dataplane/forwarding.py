@@ -6,7 +6,7 @@ from hopsight.jit import inner
 from hopsight.lab.network.dataplane.arrival import hand_over
 from hopsight.lab.network.dataplane.conditions import is_mark, lost_at_prober, pass_queue, queue_of, refuses_to_unwrap
 from hopsight.lab.network.dataplane.dice import happens, tries_until
-from hopsight.lab.network.dataplane.faults import corrupt, strike
+from hopsight.lab.network.dataplane.faults import corrupt, eats_copy, strike
 from hopsight.lab.network.dataplane.headers import (
     IP_BYTES,
     IP_IN_IP,
@@ -97,7 +97,7 @@ def _cross(net, here, behind, ahead, leaving_at, now):
         return False
     fault = strike(net, here, behind, ahead, leaving_at, now) if traits & FAULTY else NONE
     dropped = fault != NONE and net.events[fault].kind != CORRUPTION
-    if _is_mirrored(net, here) and not (dropped and net.events[fault].eats_mirror):
+    if _is_mirrored(net, here) and not (dropped and eats_copy(net, here, fault, now)):
         mirror(net, here, behind, False, now)
     if dropped:
         blame(net, SWITCH_DROPPED, here, fault)

@@ -91,6 +91,7 @@ EVENT = _record(
     direction="i1",
     at_egress="?",
     eats_mirror="?",
+    is_dead="?",
     keeps_checksum="?",
 )
 HOST = _record(busy_from="f8", busy_until="f8", mean_gap="f8", dice="i8")  # its next or present stall
