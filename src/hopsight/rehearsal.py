@@ -110,7 +110,7 @@ def rehearse_deciding() -> None:
     hypotheses.column(problem, 0, fit, False)
     _, by_port = rivals.shared_boundary(problem, window, rows, fit)
     rivals.odds_against_group(problem, window, fit, UPPER, is_known, 1.0, 0.0)
-    rivals.odds_for_some_links(problem, fit, UPPER, by_port)
+    rivals.odds_for_some_links(problem, fit, UPPER, by_port, is_known)
     rivals.explain(problem, hypothesis[:0], rivals.ALL_PLACES, NONE, is_known)
     hypotheses.weigh(problem, 0, fit, problem.anyway, 0.0)
 

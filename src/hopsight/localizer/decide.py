@@ -189,7 +189,11 @@ class _AtScale:
             verdict.wait = Wait.links_tested
         elif not is_settled and (far := self._far_end_to_probe(fit, side != NONE)):
             verdict.wait, verdict.others = Wait.far_end, far
-        elif side != NONE and fit["part"] != PORT and rivals.odds_for_some_links(problem, fit, side, by_port) > 0:
+        elif (
+            side != NONE
+            and fit["part"] != PORT
+            and rivals.odds_for_some_links(problem, fit, side, by_port, question.is_known) > 0
+        ):
             verdict.wait = Wait.some_links
         else:
             self._weigh_rivals(hypothesis, window, verdict)

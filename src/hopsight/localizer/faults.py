@@ -16,6 +16,7 @@ from hopsight.topology.graph import NONE
 
 MOST_CLEAN_ODDS = CLEAN_ODDS + 4
 PAUSED_DROPS = 7  # it has stopped, for now, once so many would have been dropped
+RESUMED_SHARE, RESUMED_S = 0.1, 1.0  # of its rate, for it to be losing again; it then explains the losses of so long
 TRACK = np.dtype([("sought", "f8"), ("gain", "f8"), ("lost", "f8"), ("is_congestion", "?"), ("until", "f8")])
 
 
@@ -96,7 +97,9 @@ class Faults(dict[int, Fault]):
             exposure = evidence.exposure_of(fault.hypothesis, len(SCALES_S) - 1, now)
             probes = exposure - fault.exposure * math.exp(-seconds / SCALES_S[-1])
             fault.exposure, probes = exposure, probes if probes > 1e-4 * exposure + 0.5 else 0.0
-            fault.since_loss = 0.0 if lost > 0.5 else fault.since_loss + probes
+            # A few losses beside a switch that was dead are a neighbour's: its own would be many.
+            is_own = lost > max(0.5, RESUMED_SHARE * fault.rate * probes)
+            fault.since_loss = 0.0 if is_own else fault.since_loss + probes
             fault.lost, fault.probed = fault.lost + lost, fault.probed + probes
             fault.clean_odds = min(max(fault.clean_odds + sought * probes - gain, 0.0), MOST_CLEAN_ODDS)
             if fault.node in unprobed or (fault.port != NONE and self._net.is_shut[fault.port]):
@@ -110,7 +113,10 @@ class Faults(dict[int, Fault]):
             fault.losing_at = now if fault.is_losing else fault.losing_at
             fault.clean_s += min(seconds, 1) * (now - fault.probed_at < 1 and fault.clean_odds > 1)
         self._tracks["gain"] = self._tracks["lost"] = 0
+        was_known = self.is_known.copy()
         self.refresh()
+        if (self.is_known > was_known).any():
+            self.attribute(evidence.window.since(now - RESUMED_S), are_new=False)
 
     def refresh(self) -> None:
         """After any change."""
@@ -131,6 +137,7 @@ class Faults(dict[int, Fault]):
         self._place_of[self._hypotheses["node"]] = np.arange(len(self._order))
         self.is_known[self._hypotheses["node"]] = (self._hypotheses["rate"] > 0) & (self._tracks["until"] == math.inf)
         self.is_dead[:], self.is_dead[self._hypotheses["node"]] = False, self._hypotheses["rate"] > DEAD_RATE
+        self.is_dead &= self.is_known
 
 
 @inner

@@ -98,9 +98,12 @@ class Links:
         return node in self.unreachable and any(self._graph.peer[port] == node for port in self.dead)
 
     def beside_undecided(self, is_explained: np.ndarray) -> set[int]:
-        """The neighbours of switches into which a link is blocked, and neither shut nor put down to a fault."""
+        """The neighbours of switches into which a link seems to pass nothing, for a reason that is not yet known."""
         graph, found = self._graph, set[int]()
-        for node in {int(graph.peer[port]) for port in self.blocked if not self._net.is_shut[port]}:
+        ports = [port for port in self.suspected | self.blocked.keys() if not self._net.is_shut[port]]
+        for node in {
+            int(graph.peer[port]) for port in ports if port not in self.dead or graph.peer[port] in self.unreachable
+        }:
             if not is_explained[node]:
                 found.update(graph.peer[graph.sides[2 * node] : graph.sides[2 * node + 2]].tolist())
         return found

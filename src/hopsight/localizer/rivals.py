@@ -224,14 +224,27 @@ def shared_boundary(problem, window, rows, hypothesis):
 
 
 @kernel
+def _contrast_with_cleanest(events, exposure, other_events, other_exposures, ratio):
+    """As `_contrast`, against those of the others that lose least, at `ratio` times their rate."""
+    others = np.flatnonzero(other_exposures)
+    others = others[np.argsort((other_events[others] + 0.5) / other_exposures[others])]
+    best = lost = of = 0.0
+    for taken in range(1, len(others) + 1):
+        lost, of = lost + other_events[others[taken - 1]], of + other_exposures[others[taken - 1]]
+        choices = math.lgamma(len(others) + 1) - math.lgamma(taken + 1) - math.lgamma(len(others) - taken + 1)
+        best = max(best, _contrast(events, exposure, ratio * lost, of) - choices - 3 * (taken < len(others)))
+    return best
+
+
+@kernel
 def odds_against_group(problem, window, hypothesis, side, is_known, scale_s, now):
-    """Against all its neighbours on that side losing alike, on all their links. Those to known faults do not count.
-    Infinite if they have no others. For a link, it is against all the links of the switch at its far end. The others
-    must be several times better, since rates that are changing are measured only roughly."""
+    """Against all its neighbours on that side losing alike, on all their links: so some other switch beside them must
+    be losing much less. Known faults do not count, and the odds are infinite if there is no other. For a link, it is
+    against all the links of the switch at its far end."""
     graph, node, stage = problem.graph, hypothesis["node"], ENTERING if hypothesis["place"] == INSIDE else LEAVING
     is_member, alike = np.zeros(len(graph.level), np.bool_), np.zeros(1, HYPOTHESIS)
     alike[0], is_link = hypothesis, hypothesis["part"] == PORT
-    alike[0]["ways"], own, others, links = ALL_WAYS, 0.0, 0.0, 0
+    alike[0]["ways"], exposures, lost, links = ALL_WAYS, np.zeros(len(is_member)), np.zeros(len(is_member)), 0
     for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side + 1]):
         if is_link and port != hypothesis["value"]:
             continue
@@ -239,12 +252,10 @@ def odds_against_group(problem, window, hypothesis, side, is_known, scale_s, now
         is_member[member], facing = True, side_of(graph, graph.far_port[port])
         for other in range(graph.sides[2 * member + facing], graph.sides[2 * member + facing + 1]):
             far = signed(graph.peer[other])
-            if far == node:
-                own += problem.fade * port_exposure(graph, problem.counts, problem.classes, alike[0], other, stage)
-            elif far < len(is_known) and (is_link or not is_known[far]):
-                others += problem.fade * port_exposure(graph, problem.counts, problem.classes, alike[0], other, stage)
-                links += 1
-    lost = 0.0
+            if far == node or (far < len(is_known) and (is_link or not is_known[far])):
+                probes = port_exposure(graph, problem.counts, problem.classes, alike[0], other, stage)
+                exposures[far], links = exposures[far] + problem.fade * probes, links + (far != node)
+    unplaced = 0.0
     for seen in window:
         for hop in range(max(seen["first"], 1), min(seen["stop"], seen["hops"] - 1)):
             entry, beside = seen["path"][hop], signed(seen["path"][hop + 2 * stage - 1]["node"])
@@ -255,14 +266,21 @@ def odds_against_group(problem, window, hypothesis, side, is_known, scale_s, now
             is_near = entry["weights"][INSIDE if stage else EATEN] > 0.5 and beside != node and faces
             if is_near and 0 <= member < len(is_member) and is_member[member] and not seen["flags"] & CONGESTED:
                 share = hypothesis["rate"] / (hypothesis["rate"] + (seen["excused"] if is_link else anyway(seen, NONE)))
-                lost += math.exp((seen["at"] - now) / scale_s) * seen["events"] * share
-    others += max(0.0, own - hypothesis["exposure"])
-    lost *= LINK_RATIO if is_link else GROUP_RATIO
-    return _contrast(hypothesis["events"], hypothesis["exposure"], lost, others) if links else np.inf
+                events = math.exp((seen["at"] - now) / scale_s) * seen["events"] * share
+                lost[beside], unplaced = lost[beside] + events * (beside != NONE), unplaced + events * (beside == NONE)
+    exposures[node] = max(0.0, exposures[node] - hypothesis["exposure"])
+    if not links:
+        return np.inf
+    if is_link:
+        return _contrast(
+            hypothesis["events"], hypothesis["exposure"], LINK_RATIO * (lost.sum() + unplaced), exposures.sum()
+        )
+    lost += unplaced * exposures / (exposures.sum() + 1e-9)
+    return _contrast_with_cleanest(hypothesis["events"], hypothesis["exposure"], lost, exposures, GROUP_RATIO)
 
 
 @kernel
-def odds_for_some_links(problem, hypothesis, side, events):
+def odds_for_some_links(problem, hypothesis, side, events, is_known):
     """For only some of its links on that side losing, each perhaps by its far end's fault, against all of them."""
     graph, stage = problem.graph, LEAVING if hypothesis["place"] == INSIDE else ENTERING
     first, exposures = signed(graph.sides[2 * hypothesis["node"] + side]), np.zeros(len(events))
@@ -271,6 +289,8 @@ def odds_for_some_links(problem, hypothesis, side, events):
             graph, problem.counts, problem.classes, hypothesis, first + at, stage
         )
         if hypothesis["part"] and hypothesis["stage"] == stage and graph.chip[first + at] != hypothesis["value"]:
+            exposures[at] = 0
+        if graph.peer[first + at] < len(is_known) and is_known[graph.peer[first + at]]:  # it hides losses there
             exposures[at] = 0
     order = np.argsort(-events / (exposures + events + 1e-9))
     order = order[exposures[order] > 0.02 * exposures.mean()]
