@@ -2,12 +2,15 @@
 
 from random import Random
 
+from audit.record import QUIET_LOSS
+
 PODS, TORS, LEAVES, SPINES, BORDERS, HOSTS = 20, 50, 8, 4, 8, 20
 FAULT_PODS = 15  # the pods above these are kept for routine work, the surge and the mirrors' trouble
 FAULT_S = 22  # 10 s for the alert, and 10 more for it to narrow
 DURATION_S, KILL_ALL_AT_S, KILL_ALL_FOR_S = 150, 124, 3
 LAST_ONSET_S = 104  # so that a fault's 10 s are over before everything is killed
 SAMPLE = 211
+LINK_LOSS = 0.0004  # times the uplinks of a link's lower switch, or the hosts of a rack
 MAINTAINED, MAINTENANCE_ENDS_S = "tor-17-7", 30
 UNMIRRORED = ["leaf-19-5", "tor-19-11"]
 SWAPPED = ("host-15-30-2", "host-15-31-7")
@@ -26,7 +29,7 @@ STORE_FAILURES = [
 def draw(seed: int) -> dict:
     chance = Random(seed)
     faults = [fault | {"expect": "either"} if looks_like_hosts(fault) else fault for fault in _faults(chance)]
-    events = faults + _distractions(chance) + _routine(chance) + _failures(chance)
+    events = faults + _at_the_limits() + _distractions(chance) + _routine(chance) + _failures(chance)
     return {
         "name": "audit",
         "seed": seed,
@@ -114,6 +117,16 @@ def _faults(chance: Random) -> list[dict]:
         _decidable(quiet(MAINTAINED)) | {"at": 12, "for": 35, "rate": 0.005, "expect": "either"},
         *(quiet(switch) | {"at": 40, "for": 20, "rate": 0.01, "expect": "either"} for switch in UNMIRRORED),
         quiet("leaf-18-2") | {"at": 70, "for": 15, "rate": 0.01, "expect": "either"},
+    ]
+
+
+def _at_the_limits() -> list[dict]:
+    """The least loss that is due on a link and on a host's port, and the most that may never page."""
+    loss = {"kind": "loss", "direction": "down", "for": FAULT_S}
+    return [
+        loss | {"at": 30, "switch": "tor-18-30", "peer": "leaf-18-6", "rate": LINK_LOSS * LEAVES},
+        loss | {"at": 55, "switch": "tor-18-35", "peer": "host-18-35-3", "rate": LINK_LOSS * HOSTS},
+        loss | {"at": 10, "for": 90, "switch": "tor-18-40", "rate": QUIET_LOSS, "expect": "either"},
     ]
 
 

@@ -111,13 +111,23 @@ def every_fault_is_alerted_in_time(record: Record) -> Findings:
     waits_s = []
     for fault in record.faults + record.events_of("congestion"):
         if fault.get("expect", "either" if fault["kind"] == "congestion" else "alert") == "alert":
-            must_page = fault["kind"] != "congestion" and fault.get("rate", 1) >= PROMISED_LOSS
-            told = [alert for alert in _claims_of(record, fault) if alert["severity"] == "critical" or not must_page]
+            told = [a for a in _claims_of(record, fault) if a["severity"] == "critical" or not _must_page(fault)]
             seen_at = min((alert["seen_at"] for alert in told), default=np.inf)
             waits_s.append(seen_at - float(record.clock_starts(fault["started_at"])))
             if waits_s[-1] > LIMIT_S:
                 yield f"{waits_s[-1]:.1f} s for {fault['switch']}, from {record.when(fault['started_at'])}"
     return f"{len(waits_s)} faults, p50 {np.median(waits_s):.2f} s, worst {max(waits_s):.2f} s"
+
+
+def a_page_stands_while_its_fault_lasts(record: Record) -> Findings:
+    faults = [fault for fault in record.faults if _must_page(fault) and fault.get("expect", "alert") == "alert"]
+    for fault in faults:
+        due_at, paged = record.clock_starts(fault["started_at"]) + LIMIT_S, False
+        for alert in _claims_of(record, fault):
+            if paged and alert["severity"] != "critical" and due_at < alert["seen_at"] < fault["ended_at"]:
+                yield f"{alert['switch']} fell to a warning at {record.when(alert['seen_at'])}"
+            paged |= alert["severity"] == "critical"
+    return f"{len(faults)} faults"
 
 
 def a_fault_is_one_alert_that_resolves_after_it(record: Record) -> Findings:
@@ -165,6 +175,11 @@ def _claims_of(record: Record, fault: dict) -> list[dict]:
     return [alert for alert in record.claims if alert["switch"] in ends and _fault_of(record, alert) is fault]
 
 
+def _must_page(fault: dict) -> bool:
+    on_a_port = fault.get("peer", "").startswith("host")
+    return fault["kind"] != "congestion" and fault.get("rate", 1) >= PROMISED_LOSS and not on_a_port
+
+
 def _is_news(record: Record, alert: dict) -> bool:
     """Whether it fires, begins to page, or names another part."""
     if alert["state"] == "firing":
@@ -197,6 +212,7 @@ CHECKS = [
     alerts_describe_their_fault,
     the_interval_holds_the_true_loss,
     every_fault_is_alerted_in_time,
+    a_page_stands_while_its_fault_lasts,
     a_fault_is_one_alert_that_resolves_after_it,
     maintenance_holds_an_alert_back,
 ]

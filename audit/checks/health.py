@@ -6,7 +6,7 @@ import numpy as np
 from prometheus_client.parser import text_string_to_metric_families
 
 from audit.checks import Findings
-from audit.record import LIMIT_S, Record, not_healthy, switches_of
+from audit.record import LIMIT_S, PROMISED_LOSS, Record, not_healthy, switches_of
 from audit.scenario import MAINTAINED, UNMIRRORED, looks_like_hosts
 
 FRESH_S = 3  # "nothing is healthy on an analysis more than 3 s old"
@@ -18,7 +18,8 @@ def the_unwatched_is_never_healthy(record: Record) -> Findings:
     spans = [(switch, "has no mirror", 0, np.inf) for switch in UNMIRRORED]
     spans.append((MAINTAINED, "is in maintenance", at["began"] + FRESH_S, at["ending"]))
     racks_off = [event for event in record.events_of("host_off") if "share" not in event]
-    for event in record.events_of("mirror_off", "switch_off", "maintenance") + racks_off + record.faults:
+    faults = [fault for fault in record.faults if fault.get("rate", 1) >= PROMISED_LOSS]
+    for event in record.events_of("mirror_off", "switch_off", "maintenance") + racks_off + faults:
         onset = at["ended"] if switches_of(event) == MAINTAINED else event["started_at"]
         spans.append((_kept_under(record, event), f"has {event['kind']}", onset + LIMIT_S, event["ended_at"]))
     readings = record.answers["coverage"]
