@@ -203,12 +203,13 @@ class _AtScale:
         self, problem: Problem, hypothesis: np.ndarray, own: np.ndarray, flags: np.ndarray, nics: np.ndarray
     ) -> bool:
         """Shut links and policers of IP-in-IP take only loopbacks, and do a customer no harm. So routed probes must be
-        lost too, unless the loss is at random, or is quiet and takes only whole runs, as outages and black holes do."""
+        lost too, unless the loss is at random, or is quiet and unlike a policer's: it takes only whole runs, as outages
+        and black holes do, or takes their copies too."""
         question, routed, events = self.question, hypothesis.copy()[0], own * problem.events / problem.probes
         if own @ (flags & SCATTERED) >= own.sum() / 2 or (question.has_dead_link and routed["rate"] > DEAD_RATE):
             return True
         is_whole = events @ (flags & (SCATTERED | TAIL) != 0) < 0.1 * events.sum()
-        if is_whole and routed["rate"] < LOUD and not question.is_beside_blocked:
+        if routed["rate"] < LOUD and (routed["place"] == EATEN or (is_whole and not question.is_beside_blocked)):
             return True
         odds = hypotheses.weigh(problem, 0, routed, np.where(nics >= 0, problem.anyway, 1e3), 0.0)
         return odds + routed["cost"] >= ALERT_ODDS and routed["events"] >= LEAST_EVENTS

@@ -18,14 +18,14 @@ QUIET_S_PER_SWITCH, LEAST_QUIET_S = (0.08, 2.0), (300.0, 1000.0)
 CLEARED_ODDS, MOST_ODDS = -4.0, 1.5  # chosen: from that threshold; a real fault is cleared by chance once in 300
 
 # Deciding
-ALERT_ODDS = 18.0  # derived: against background; about one false alert in three months at Larkfield
+ALERT_ODDS = 18.0  # derived: against background, which then pages at most once in 70 days at Larkfield
 RIVAL_ODDS = 8.0  # chosen: against the best explanation without the switch
 FAULT_COST, GROUP_COST = 5.0, 4.0  # chosen: log prior against one more fault; against all neighbours failing alike
 GROUP_RATIO, LINK_RATIO = 2.0, 4.0  # chosen: how much less the neighbours' other links must lose
 PLENTY_EVENTS = 25  # chosen: more only make errors in the count of probes look like differences in loss
 TRAIT_COST, EATEN_COST, CHIP_COST = 1.5, 1.0, 2.5  # chosen: against one class or size; lost copies too; one chip
 PART_ODDS, CHANGE_ODDS = 4.0, 5.0  # chosen: for naming a link or a chip; for changing what an open alert names
-CRITICAL_ODDS, QUIET_SHARE = 9.0, 0.2  # derived: loss at that share of `alerting.critical` pages once in 2,000
+CRITICAL_ODDS, QUIET_SHARE = 9.0, 0.2  # measured, roughly: that share of `alerting.critical` pages once in 400 h
 DEAD_RATE = 0.5  # chosen: a dead link is not measured at 1, since probes from before its death still count
 LEAST_EVENTS = 3  # chosen: the promise asks for two
 PURITY = 0.9  # derived: the promise lets one listed probe in ten be another's
