@@ -90,7 +90,7 @@ class Watch:
         return verdict
 
 
-def simulate(seed: int, seconds: float, quiet_faults: int) -> dict[str, Any]:
+def simulate(seed: int, seconds: int, quiet_faults: int) -> dict[str, Any]:
     scenario, random = load_scenario(SCENARIO).model_copy(update={"seed": seed}), np.random.default_rng(seed)
     site = Site.of(build_fabric(topology_of(scenario)), Promise(), scenario.system_probing, b"false alarms")
     world = draw_world(site, scenario, random)
@@ -114,7 +114,7 @@ def simulate(seed: int, seconds: float, quiet_faults: int) -> dict[str, Any]:
                 "severity": event.severity, "lost": event.loss.lost, "of": event.loss.of,
                 "true_loss": float(f"{world.loss[site.fabric.number[event.switch]]:.2g}"),
             })  # fmt: skip
-    counts = watch.counts + fleet.sent + Counter(seconds=seconds, cpu_seconds=time.process_time() - began)
+    counts = watch.counts + fleet.sent + Counter(seconds=seconds, cpu_seconds=round(time.process_time() - began))
     return {"counts": counts, "alerts": list(alerts.values())}
 
 
@@ -154,7 +154,7 @@ def report(parts: list[dict[str, Any]]) -> None:
     def expected(odds: float, critical_odds: float | None = None) -> float:
         return counts["background_lost"] * chance_for_a_loss(odds, critical_odds, losses)
 
-    print(f"{seconds:,.0f} s of the whole fleet, {seconds / DAY_S:.1%} of a day, at {cores:.2f} cores")
+    print(f"{seconds:,} s of the whole fleet, {seconds / DAY_S:.1%} of a day, at {cores:.2f} cores")
     print("a second:")
     for name, meaning in {
         "probes_lost": "unmarked probes lost",
@@ -174,21 +174,21 @@ def report(parts: list[dict[str, Any]]) -> None:
         print(f"  {counts[name] / counts['looks']:14,.1f}  {meaning}")
     print("spells that reached odds of    seen      at most")
     for odds in range(int(decide.PROMISING_ODDS), MOST_ODDS + 1):
-        if (seen := counts[f"reached {odds}"]) or odds <= alert_odds:
+        if (seen := counts[f"reached {odds}"]) or odds <= tuning.ALERT_ODDS:
             print(f"{odds:27d} {seen:7d} {expected(odds):12.3g}")
     kinds = Counter("congestion" if alert["kind"] == "congestion" else alert["severity"] for alert in alerts)
     for alert in sorted(alerts, key=lambda alert: alert["kind"] == "congestion")[:LISTED]:
         print(json.dumps(alert))
     print(f"at odds of {alert_odds:g}, and {critical_odds:g} for critical:")
     print(f"  {kinds['critical']} pages; the arithmetic allows {expected(alert_odds, critical_odds):.2g}")
-    print(f"  {kinds['warning']} warnings of loss; the arithmetic allows {expected(alert_odds):.2g} alerts in all")
+    print(f"  {kinds['warning']} warnings of loss; the arithmetic allows {expected(alert_odds):.3g} alerts in all")
     print(f"  {kinds['congestion']} warnings of congestion")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--seconds", type=float, default=120)
+    parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--alert-odds", type=float, default=tuning.ALERT_ODDS)
     parser.add_argument("--critical-odds", type=float, default=tuning.CRITICAL_ODDS)
     parser.add_argument("--quiet-faults", type=int, default=0, help="switches that lose 0.02%%, which should only warn")

@@ -53,7 +53,8 @@ class World(NamedTuple):
 
 def draw_world(site: Site, scenario: Scenario, random: np.random.Generator) -> World:
     fabric, noise = site.fabric, scenario.noise
-    loss, full = np.exp(random.uniform(*np.log(noise.loss), len(fabric))), np.zeros(len(fabric.nic_switch))
+    low, high = np.log(noise.loss)
+    loss, full = np.exp(random.uniform(low, high, len(fabric))), np.zeros(len(fabric.nic_switch))
     for event in scenario.events:
         if isinstance(event, Congestion) and event.at == 0:
             is_named = np.array([fnmatch(name, event.switch) for name in fabric.names])[fabric.nic_switch]

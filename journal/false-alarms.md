@@ -1,96 +1,84 @@
 # The false-alarm budget
 
-Under one false alert a month for 12,000 switches.
+An alert needs odds of e^18 against the worst background that a sound switch may have, and a page needs e^9 more
+against loss of 0.02%. At Larkfield the arithmetic then allows a false warning in 8 days and a false page in 70.
+Simulation sees about an eighth of what the arithmetic allows, so expect a warning in two months and a page in 18.
 
-## What is tested, and how often
+## The problem
 
-Only marked bursts are evidence, so the number of tests follows the bursts and not the switches. At Larkfield about
-50 M scouts a second each cross 8 switches that lose 2 in a million: 800 leads a second. `Weather.at` takes those that
-lose one more probe to be sent marked: 48 a second, as 6 bursts of 2,000. That is on the high side, since probers ask
-for two more. The unmarked drops are not counted again. Leads and the localizer's orders each have an allowance
-for marked probes, and the model pays for both from the probers' own `Purse`. At ten times the loss, leads take all of
-theirs, 79 a second, and orders send 735,000 probes a second.
+The first budget took every switch to lose 2 in a million, evenly. In `larkfield-production` each switch has its own
+rate, from 0.2 to 20 in a million. Every ToR also drops in bursts, when a queue to a host is full: most 12 in a million,
+a tenth of them 92, and a hundred of them 0.2% on a fifth of their ports. And 9% of copies are lost, or too late for
+the first look.
 
-## One test
+- **Uneven loss.** The odds are not taken against the fleet's mean, but against `BACKGROUND_SHARE` of the warning
+  threshold: b = 20 in a million. A switch at rate r is then (r/b)^k as likely as the worst to show k quick losses.
+- **Bursts.** Probes that are lost together count as one event. A loss whose run shows a full queue is evidence only of
+  congestion, which never pages. The arithmetic leaves bursts out; the simulation is the check on that.
 
-A theory says that a switch drops a share *s* of some packets. With *k* drops in *n* crossings, and a background
-*r* taken as 1.5 times what was measured, its gain is
+## The arithmetic
 
-    G = k ln(1 + s/r) - s n,     at the best of 12 shares
+Only marked probes are evidence. With k lost of n, the odds are
 
-An alert needs G - 7 >= 17, where 7 is the cheapest kind of theory's penalty. (The share is fitted more finely only
-once G is past 30, which is past any theory's threshold.) For any one share, exp(G) is a
-supermartingale as long as the true loss is at most *r*, however the next burst is chosen. So the chance of ever
-getting there is at most exp(-24) = 3.8e-11 from each start. That bound is safe but too loose to check anything
-against: it ignores the margin of 1.5, and that drops come whole.
+    k ln(k / bn) - k + bn
 
-`lab/sim/budget.py` works the chance out instead. Each drop opens a case against each switch beside it, in one
-direction and in both. The Poisson distribution of *k* is carried from round to round. The next round is the one that
-the detective would order, by its own functions, with its cross-checks of up to two boundaries; once it gives up, it is another case's burst
-that crosses the switch within 25 s, if any does. An alarm needs drops in two bursts. The inputs are the topology, the loss, and how many probes were sent
-for leads and for orders. Nothing is fitted to alarms. It leaves out theories of one chip or port, whose penalties are
-higher, and the tests against neighbours, singly and [together](huddles.md), which only remove alarms.
+So odds of x need k losses within some n_k probes. The screen's clearing of the switch limits n_k too, and k is at least
+4, since 3 must be left after fading. A loss is the last of such k with the chance P(Gamma(k) < r n_k). Sum that over k.
+Average it over the switch that lost the probe, whose rate is uniform, since rates are log-uniform and losses go with
+the rate. Multiply by the 7.4 hypotheses that one loss fits, weighed by their priors, and by the marked probes that
+the background drops: 53 a second, which the allowance for marked probes limits. Nothing is fitted to alarms.
 
-At 17 it predicts 0.0006 false alerts a month, and 0.0004 at ten times the loss. That leaves a factor of 1,500 for what
-it does not know: switches whose background differs, and copies that go missing together.
+| `ALERT_ODDS` | days to a false alert, at least | days to a false page, at least |
+| --- | --- | --- |
+| **18** | 8 | 70 |
+| 19 | 22 | 115 |
+| 20 | 58 | 250 |
 
-## The first arithmetic was several times too high
-
-It sent bursts of 2,250 probes for ever, and predicted 48.5, 10.0 and 1.7 alarms an hour at thresholds 0, 2 and 4,
-where 21, 1 and 1 were seen. We guessed that the reason was the detective's giving up on a case. That was wrong.
-Taking one thing at a time out of the new arithmetic, at the same load, gives these alarms an hour:
-
-| threshold | -2 | 0 | 2 | 4 |
-| --- | --- | --- | --- | --- |
-| as the detective is | 27.8 | 27.8 | 4.9 | 0.36 |
-| if it never gave up | 31.1 | 31.1 | 5.2 | 0.39 |
-| if one round's drops on a link could name an end | 27.8 | 27.8 | 5.0 | 0.38 |
-| **if it looked after every 2,250 probes** | 51.5 | 51.5 | 11.3 | 1.9 |
-| **if a threshold could be below 0** | 82.4 | 27.8 | 4.9 | 0.36 |
-
-The detective orders 6,000 to 12,000 probes at once, and from the second drop on cross-checks as well. So a third drop
-comes with thousands of clean probes, where short bursts would have stopped at the lucky moment. And a theory that does
-not pay its penalty is in no explanation, so the small test's threshold of -2 was really 0.
-
-Two things were mended after a first comparison. Spines mirror their egress, so a spine's drop has no second suspect.
-And dividing by the mean drops in a case, to count each alarm once, was too harsh at ten times the loss (64 predicted,
-90 seen); it is now the chance that no earlier drop adds to the gain. Seeds below 1000 were used for this.
+It is an upper bound. It counts one unlucky stretch once for each k and each hypothesis, counts losses at switches that
+nobody suspects, and leaves out the tests against neighbours. `CRITICAL_ODDS` is little protection here: four losses
+that reach 18 come so close together that they nearly pass for critical too.
 
 ## The check
 
-`python benchmarks/false_alarms.py` feeds the production `Detective` made-up trails on Larkfield's topology, with
-9% of copies missing, and answers its orders. The loose runs switch off the test against neighbours.
+`benchmarks/false_alarms.py` runs the real localizer on all 12,000 switches. The probers' planners choose the probes and
+the analyzers' code sums them up; only the network is made up (`made_up_fleet.py`). Every marked probe of the follow-up
+has its own path and copies, and meets full queues in 2 ms bursts. Unmarked and census probes meet them independently.
+2% of hosts are off or stalled, and a stalled one never answers. No link is shut, and each round gets one look.
+A second of the fleet took 1.3 to 1.6 s of a core on a busy machine.
 
-| loss | threshold | fleet hours | predicted | observed |
+These are the spells in which a sound switch reached some odds, with losses enough for an alert, in 1,340 s of three fleets:
+
+| odds | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the arithmetic allows | 748 | 369 | 164 | 68 | 28 | 11 | 4.3 | 1.6 | 0.6 |
+| seen | 48 | 27 | 19 | 10 | 3 | 2 | 2 | 1 | 0 |
+
+The two fall at about the same rate, and from 6 on the bound is some 8 times too high. To carry that factor to 18 is a
+guess, and the last few columns are a single spell or two. A day cannot show one alarm in two months either.
+
+There was no alert for loss, even in the 840 s with `--alert-odds 5 --critical-odds 1`. We had expected dozens. But an
+alert must also beat having no fault at all by `RIVAL_ODDS` after paying `FAULT_COST`, so no threshold under 13 acts.
+Congestion is warned of on the ToRs with ports at 0.2%: 20 of them in 500 s.
+
+## Quiet faults must not page
+
+`--quiet-faults 30` gives 30 switches a loss of 0.02%. The chance that one pages grows with the time for which it is
+left unmended. With `CRITICAL_ODDS` at 2, two paged in 65 fault-minutes, and at 9 none did. The same sum, taken against
+0.02%, falls by 790 between those thresholds. That gives roughly one page in 400 hours of such a fault.
+
+## What the simulation found
+
+- **6 of 30 quiet faults paged within a minute.** When a weighing had more losses than it keeps, the rest were made up
+  for as if the loss had always been there. With busy borders among a ToR's rivals, that made 0.018% into 0.049%. The
+  same mistake paged the leaves above six faulty ToRs. The losses that are left out are now counted.
+- **The background can use the whole allowance for marked probes.** The screen's threshold is for each cell, and a
+  switch has up to 16. With `QUIET_S_PER_SWITCH` at 0.08, some 100 suspicions arose a second, and 500 or more waited.
+
+| `QUIET_S_PER_SWITCH` | suspicions a second | waiting | 30 faults of 0.1%: median, worst | of 10 at 0.01%, within 60 s |
 | --- | --- | --- | --- | --- |
-| 2e-6 | 0 | 2 | 113 | 62 |
-| 2e-6 | 1 | 2 | 55 | 40 |
-| 2e-6 | 2 | 2 | 15.3 | 18 |
-| 2e-6 | 3 | 2 | 9.3 | 6 |
-| 2e-5 | 0 | 0.5 | 25.8 | 30 |
-| 2e-5 | 1 | 0.5 | 16.9 | 10 |
-| 2e-5 | 2 | 0.5 | 4.3 | 5 |
-| 2e-5 | 3 | 0.5 | 1.1 | 2 |
-| 2e-6 | **17** | 24 | 0.00002 | **0** |
-| 2e-5 | **17** | 1 | 0.0000005 | **0** |
+| 0.08 | 126 | 830 | 2.9 s, 7.7 s | 6 |
+| 8 | 26 | 80 | 2.8 s, 4.2 s | 2 |
+| 80 | 18 | 42 | 2.2 s, 3.7 s | 3 |
 
-That is the localizer of `fa88651`, shared among five machines with seeds 5000 to 9000: 241 alarms predicted in all, and 173
-seen. Two earlier runs, with one allowance for leads and orders, gave 258 and 203, and 203 and 153, and no alarm at 17 either.
-So the arithmetic is about 40% too high, and 80% at the loosest threshold. That is more than chance and on the safe side.
-We did not find why. On a smaller fabric, where it predicts 49 and about 29 are seen, it made no difference to switch off
-the rules on recent drops, on sure clues or on huddles.
-
-That smaller fabric is the one of `test_dozens_of_alarms_are_predicted_to_within_a_factor_of_two`, which has little room.
-**The rule of two bursts and the second cross-checked boundary were put into the arithmetic after that test failed.**
-Both are the detective's own rules and have no free constant. They take its prediction from 56.4 to 48.6, for 28 seen.
-Seeds 0 to 5 see 28, 25, 32, 30, 25 and 24, so the last would fail, on the safe side. At `7d272b6` it was no better:
-26, 16, 20 and 19, for 39 predicted. The test and the benchmark's loose trials switch off the wait for a surer list of
-probes, which the arithmetic leaves out; with it, seed 0 sees 20.
-
-No run of this length could show one alarm a month: that rests on the arithmetic, and on its being right where it can
-be checked. The trails have no stalled hosts and no bursts of lost copies; the `innocent` campaign in
-[simulator.md](simulator.md) has those. The hour at ten times the loss could not be finished at first:
-[localizer-speed.md](localizer-speed.md).
-
-On a fabric of 18 switches with real packets, eight runs of 40 s at five and ten times the background raised no
-alert either. There the background has to be learned from few crossings.
+All 40 faults were on ToRs, in both directions, and began within 30 s. Quiet loss was found late at every setting: about
+600 switches wait to be tested for it. We think that they are the ToRs whose congestion is near 0.01%, but did not show it.

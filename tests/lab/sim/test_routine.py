@@ -77,7 +77,7 @@ def test_an_alert_is_updated_when_its_fault_worsens():
     first, *later = (alert for alert in record.claims if alert.seen_at <= 10)
     assert {alert.switch for alert in record.alerts} == {"leaf-0-1"}
     assert first.state == "firing" and first.seen_at < 6 and first.loss < 0.004
-    assert {alert.state for alert in later} == {"updated"} and 0.075 < later[-1].loss
+    assert {alert.state for alert in later} == {"updated"} and later[-1].loss > 0.075
 
 
 def test_the_api_says_why_a_suspect_has_no_alert():
