@@ -89,9 +89,10 @@ class Evidence:
 
     def pose(self, nodes: np.ndarray, congested: bool, scale: int, now: float) -> tuple[Problem, np.ndarray]:
         counts, fade = self.exposure.counts[:, scale], self.exposure.fade(now)[scale]
+        rows = self.rows(scale, now)
         return rivals.pose(
-            self.net, self.rows(scale, now), nodes, congested, counts, fade, self._site.classes, self._chips,
-            SCALES_S[scale], now,
+            self.net, rows, self.window.marks(len(rows)), nodes, congested, counts, fade, self._site.classes,
+            self._chips, SCALES_S[scale], now,
         )  # fmt: skip
 
     def exposure_of(self, hypothesis: np.ndarray, scale: int, now: float) -> float:

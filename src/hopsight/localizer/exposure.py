@@ -4,7 +4,7 @@ import numpy as np
 
 from hopsight.jit import hot, inner, signed
 from hopsight.localizer.tuning import SCALES_S
-from hopsight.memory import claim
+from hopsight.memory import claim, expect
 from hopsight.messages import crossing_key
 from hopsight.site import Site
 from hopsight.topology.graph import NONE, side_of, width
@@ -38,7 +38,14 @@ class Exposure:
 def _add(graph, crossings, growth, sent_at, counts, passed_at, by_way):
     classes = by_way.shape[2]
     for at, crossing in enumerate(crossings):
-        claim(counts, signed(crossings[min(at + AHEAD, len(crossings) - 1)]["key"]) * counts.shape[1])
+        coming = signed(crossings[min(at + AHEAD, len(crossings) - 1)]["key"])
+        claim(counts, coming * counts.shape[1])
+        port = signed(np.uint32(coming >> 3) // np.uint32(classes))
+        expect(graph.owner, port)
+        expect(graph.far_port, port)
+        port = signed(np.uint32(crossings[min(at + AHEAD // 2, len(crossings) - 1)]["key"] >> 3) // np.uint32(classes))
+        if port < len(graph.peer):
+            claim(passed_at, signed(graph.far_port[port]))
         key, probes = signed(crossing["key"]), crossing["probes"]
         if not 0 <= key < len(counts):
             continue

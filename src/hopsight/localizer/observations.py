@@ -19,6 +19,8 @@ from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop
 EATEN, INSIDE, HOST = range(PLACES := 3)
 LIKE_HOST = 0.35  # hosts drop so much that a loss which is so likely to be theirs is no evidence against a switch
 STALLED_S = 0.35  # a loss that is told so late was of a probe that waited in its host
+FAINT = 0.02  # a node is not weighed for a loss that is less likely to be its own
+NODE_MARKS = 59  # bits
 SECOND_COPY_LOSS = 0.5  # a switch that lost one copy of a packet may well have lost the other
 
 # Where `node` is NONE, it is one of those at that `level` between `upper` and `lower`, each with that `chance`.
@@ -198,23 +200,46 @@ def anyway(seen, node):
     return 1.0 * seen["background"] + seen["excused"] + max(masked, 0.0)
 
 
+@inner
+def mark_of(node, level):
+    """A bit for the node, and one for its level. Many nodes share each."""
+    return 1 << node % NODE_MARKS | 1 << NODE_MARKS + level % (63 - NODE_MARKS)
+
+
+@kernel
+def _mark(rows, marks):
+    """The bits of the nodes that may have lost each; for a hop that no copy showed, of its level."""
+    for at, seen in enumerate(rows):
+        marks[at] = 0
+        for entry in seen["path"][seen["first"] : seen["stop"]]:
+            weights, node = entry["weights"], signed(entry["node"])
+            if max(weights[EATEN], weights[INSIDE], weights[HOST]) >= FAINT:
+                own = mark_of(max(node, 0), signed(entry["level"]))
+                marks[at] |= own >> NODE_MARKS << NODE_MARKS if node == NONE else own & (1 << NODE_MARKS) - 1
+
+
 class Window:
     """The latest losses, oldest first."""
 
     def __init__(self, capacity: int = 12_000) -> None:
         self._rows, self._stop = np.zeros(2 * capacity, OBSERVATION), 0
         self._bytes, self._capacity = self._rows.view(np.uint8).reshape(len(self._rows), -1), capacity
-        self._times = np.zeros(len(self._rows))
+        self._times, self._marks = np.zeros(len(self._rows)), np.zeros(len(self._rows), np.int64)
 
     def add(self, rows: np.ndarray, now: float) -> None:
         rows = rows[: self._capacity]
         if self._stop + len(rows) > len(self._rows):
             kept = slice(self._stop - self._capacity, self._stop)
             self._bytes[: self._capacity], self._times[: self._capacity] = self._bytes[kept], self._times[kept]
-            self._stop = self._capacity
+            self._marks[: self._capacity], self._stop = self._marks[kept], self._capacity
         added = slice(self._stop, self._stop + len(rows))
         self._bytes[added], self._times[added] = rows.view(np.uint8).reshape(len(rows), OBSERVATION.itemsize), now
+        _mark(self._rows[added], self._marks[added])
         self._stop = added.stop
+
+    def marks(self, newest: int) -> np.ndarray:
+        """With these, most rows that do not concern a node can be passed over unread."""
+        return self._marks[self._stop - newest : self._stop]
 
     def since(self, moment: float, until: float = np.inf) -> np.ndarray:
         times = self._times[: self._stop]

@@ -20,13 +20,12 @@ from hopsight.localizer.hypotheses import (
     share_met,
     takes,
 )
-from hopsight.localizer.observations import EATEN, HOST, INSIDE, PLACES, anyway, visit, weight_at
+from hopsight.localizer.observations import EATEN, FAINT, HOST, INSIDE, PLACES, anyway, mark_of, visit, weight_at
 from hopsight.localizer.tuning import FAULT_COST, GROUP_RATIO, LINK_RATIO, LOUD
 from hopsight.messages import CONGESTED
 from hopsight.topology.graph import NONE, WAYS, side_of
 
 MOST_RIVALS, MOST_FAULTS, MOST_ROWS = 16, 7, 800
-FAINT = 0.02  # a node is not weighed for a loss that is less likely to be its own
 ALL_PLACES = (1 << PLACES) - 1
 
 
@@ -75,14 +74,19 @@ def find_rivals(net, window, node, congested, is_suspect):
 
 
 @kernel
-def pose(net, window, nodes, congested, counts, fade, classes, chips, scale_s, now):
+def pose(net, window, marks, nodes, congested, counts, fade, classes, chips, scale_s, now):
     """The Problem of those nodes, for the first of them; and each of its rows' place in the window."""
     slot_of = np.full(len(net.graph.level), NONE)
     slot_of[nodes] = np.arange(len(nodes))
     rows, count, starts = np.zeros(2 * MOST_ROWS, np.int64), 0, np.zeros(len(nodes) + 1, np.int64)
     # If there are too many, the newest stand for the rest: apart for the first node's rows and for the others'.
     is_own, taken, kept, total = np.zeros(len(rows), np.int64), np.zeros(2), np.zeros(2), np.zeros(2)
+    wanted = 0
+    for node in nodes:
+        wanted |= mark_of(node, signed(net.graph.level[node]))
     for at in range(len(window) - 1, -1, -1):
+        if not marks[at] & wanted:
+            continue
         seen, nearness, own = window[at], 0.0, 0
         for hop in range(seen["first"], seen["stop"] if _is_weighed(seen, nodes[0], congested) else 0):
             known, own = signed(seen["path"][hop]["node"]), own | (_nearness(net, seen, hop, nodes[0]) >= FAINT)
