@@ -14,6 +14,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 | [campaigns.md](campaigns.md) | random scenarios at the rates that are due, on a fabric with routine work |
 | [overload.md](overload.md) | Larkfield on one machine; what gives way first; its figures are the replaced method's |
 | [send-window.md](send-window.md) | sending only as fast as the wire answers; analyzers that fall behind |
+| [probing-cost.md](probing-cost.md) | what large probes, follow-up and weighing cost on real processes, and what gives way first |
 | [results.md](results.md) | the last runs of every drill, failures included |
 | [first-version.md](first-version.md) | the yardstick commit and its figures |
 

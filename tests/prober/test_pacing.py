@@ -86,8 +86,9 @@ def paces_under(pacer: Pacer, delays_s: list[float]) -> list[float]:
 
 
 def test_only_a_lasting_delay_sheds_probes_and_only_until_it_ends():
-    paces = paces_under(Pacer(), [*[0] * 6, 0.5, 0, 0.5, 0.5, 0.5, *[0] * 6])
+    paces = paces_under(Pacer(), [*[0] * 6, 0.5, 0, 0.5, 0.5, 0.5, 0.5, *[0] * 14])
     assert paces[5:9] == [1.0] * 4 and min(paces) == pytest.approx(0.49) and paces[-1] == 1.0
+    assert 0.85 < paces[17] < 1, "it comes back quickly, but not at once to the pace that was too much"
 
 
 def test_a_prober_that_takes_over_racks_keeps_its_rate_at_first():

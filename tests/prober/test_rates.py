@@ -13,7 +13,7 @@ from hopsight.plan import Avoided, Plan
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
 from hopsight.prober.costs import costs_of
 from hopsight.prober.tuning import CENSUS_RUN
-from hopsight.rates import FOLLOW_UP_S, needed_rate
+from hopsight.rates import FOLLOW_UP_S, needed_rate, shed
 from hopsight.site import Site
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, UP
 from hopsight.topology.routes import way_at
@@ -64,12 +64,19 @@ def test_the_baseline_leaves_room_under_a_nics_cap(site, nic_cap):
     assert np.bincount(nics[nics >= 0]).max() < 0.7 * nic_cap
 
 
-def test_a_slow_pace_sheds_small_probes_first_and_never_marked_ones(site):
+def test_a_slow_pace_sheds_headroom_first_and_never_marked_probes(site):
     def counts(pace: float) -> np.ndarray:
         probes = baseline(site, 1, pace=pace)
         return np.bincount(np.where(probes["marked"], 2, probes["payload"] > 1000))
 
-    assert (counts(0.25) / counts(1.0)).tolist() == pytest.approx([0.25, 0.5, 1], rel=0.02)
+    small, large, marked = counts(0.85) / counts(1.0)
+    assert small < 0.6 and [large, marked] == pytest.approx([1, 1], rel=0.02)
+
+
+def test_small_probes_stand_in_for_large_ones_before_the_promise_is_given_up():
+    assert shed(1500, 1000, 1000, 1.0) == pytest.approx((1500, 1000))
+    assert shed(1500, 1000, 1000, 3400 / 5500) == pytest.approx((200, 800))
+    assert sum(shed(1500, 1000, 1000, 0.3)) < 1000 and shed(1500, 1000, 1000, 0) == (0, 0)
 
 
 def test_a_probe_to_a_host_costs_twelve_copies(site):

@@ -18,7 +18,7 @@ IDLE_S, KNOWN_S = 0.5, 0.2  # between weighings: with no news or no hurry; of a 
 # After a switch has come back, stalled hosts' probes are still found to have died in it for this long.
 LATE_LOSSES_S = 7.0
 # In one pass, longest waiting first, so that evidence is still read: suspects with news; known faults and idle ones.
-MOST_NEW, MOST_OLD = 32, 4
+MOST_NEW, MOST_OLD = 32, 3
 STUCK = (Wait.rival, Wait.group, Wait.some_links, Wait.sure_probes)
 SAME_PROBES = ["ways", "part", "stage", "value", "traffic", "large"]
 
@@ -66,7 +66,10 @@ class Suspects(dict[int, Suspect]):
             is_idle = is_settled or suspect.is_stuck(now) or not has_news[node]
             is_worth_it = has_news[node] or suspect.is_promising or is_congested[node]
             if is_worth_it and now - suspect.decided_at >= (IDLE_S if is_idle else KNOWN_S if fault else 0):
-                due.append((is_idle or bool(fault), suspect.decided_at - IDLE_S * 4 * suspect.is_promising, node))
+                can_wait = not _may_yet_page(fault, now) if fault else is_idle and not suspect.is_promising
+                due.append(
+                    (can_wait or suspect.is_stuck(now), suspect.decided_at - IDLE_S * 4 * suspect.is_promising, node)
+                )
         due.sort()
         for *_, node in [each for each in due if not each[0]][:MOST_NEW] + [each for each in due if each[0]][:MOST_OLD]:
             suspect, fault = self[node], inference.faults.get(node)
@@ -125,3 +128,10 @@ class Suspects(dict[int, Suspect]):
         faults.refresh()
         if is_news or fault.found_at == now:
             faults.attribute(self._inference.evidence.window.since(now - 2 * SCALES_S[1]), are_new=False)
+
+
+def _may_yet_page(fault: Fault, now: float) -> bool:
+    finding = fault.finding
+    return bool(
+        finding and finding.may_be_critical and not finding.is_critical and now - fault.found_at < 2 * SEVERITY_WAIT_S
+    )
