@@ -26,7 +26,8 @@ lint: .venv/dev-installed
 	$(BIN)/lint-imports
 
 test: setup lint
-	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --ignore tests/lab/sim
+	$(BIN)/pytest --numprocesses auto --dist worksteal tests/lab/sim
 
 bench: runtime
 	@$(BIN)/hopsight drill drills/bench.yaml --out out/bench
