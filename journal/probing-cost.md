@@ -24,6 +24,10 @@ with every core full. `perf`, with the compiled loops' addresses named, showed w
 | whichever worker is free reads, and replies keep the order of reads; copies leave 4 MB at a time, not 0.5 | `larkfield`: pace before any fault | | 100% |
 | 16, then 12 and 4, weighings a pass; 40% of `max_gbit` where all of it is not half enough | `larkfield`: in time, of 300 | 104 | 127 |
 | a 64-bit mark for each loss, so that a weighing skips others' losses unread; promising suspects first | the same | 127 | 284 |
+| a fault that may yet page, or a promising suspect, does not queue behind known faults | the same | 284 | 294; coverage passes |
+
+In the end `tenth` passes (p99 6.8 s). `larkfield` is still late for 6 of 300 (worst 12.9 s). `tenth-production`, run beside
+`tenth`, is late for 3 of 60, and 21% of its readings are `partial`.
 
 ## Wrong guesses
 
