@@ -33,7 +33,10 @@ def plain_nics(site, plan: Plan):
     for kind, first, span, key, runs, run in plan.segments[["kind", "first", "span", "key", "runs", "run"]].tolist():
         for lap, place in (divmod(key + number, span) for number in range(runs)):
             item = first + place
-            yield from [item if kind == NICS else start[item] + (lap + place) % (start[item + 1] - start[item])] * run
+            if kind == RACKS:  # each turn through the rack starts elsewhere
+                turn, at = divmod(lap + place, nics := start[item + 1] - start[item])
+                item = start[item] + (at + (turn * 40503 >> 5)) % nics
+            yield from [item] * run
 
 
 @settings(deadline=None)

@@ -170,7 +170,7 @@ FATES = st.one_of(
 @settings(deadline=None, max_examples=150)
 @given(fates=st.lists(FATES, min_size=8, max_size=8))
 def test_each_probe_is_told_of_once_however_many_looks_it_takes(site, fates):
-    traced, told = Traced(site, runs=2), []
+    traced, told = Traced(site, runs=8, run=1), []  # or those lost together would share their last point
     for look in range(4):
         for index, (last, known_from, state) in enumerate(fates):
             if look <= known_from:

@@ -46,7 +46,7 @@ def test_scapy_finds_every_layer_valid(site, write, kind, first, visits, marked,
 
 @pytest.mark.parametrize("runs", [7, 160, 5000])
 def test_probes_are_spread_evenly_over_the_steps_and_a_run_leaves_at_once(write, runs):
-    times = np.array(write([segment(NICS, 1, runs, run=4, large=True)], slices=4).times).reshape(runs, 4)
+    times = np.array(write([segment(NICS, 1, runs, run=4, large=True, every=1)], slices=4).times).reshape(runs, 4)
     steps = np.round((times[:, 0] - 100) / STEP_S).astype(int)
     assert (times == times[:, :1]).all() and steps.max() < 4 * SLICE_STEPS
     assert np.ptp(np.bincount(steps, minlength=4 * SLICE_STEPS)) <= 1 and np.ptp(np.diff(steps)) <= 1

@@ -7,7 +7,8 @@ from random import Random
 import numpy as np
 import pytest
 
-from hopsight.plan import BOOST, FOLLOW_UP, NICS, RACKS, REPEAT, SWITCHES, Plan, segment
+from hopsight.messages import Orders
+from hopsight.plan import BOOST, FOLLOW_UP, NICS, RACKS, REPEAT, SWITCHES, Avoided, Plan, segment
 from hopsight.prober.baseline import BaselinePlanner
 from hopsight.prober.followup import FOLLOW_UP_S, SAVED_BOOSTS, FollowUpPlanner
 from hopsight.prober.tuning import BOOST_DROPS
@@ -16,6 +17,10 @@ from hopsight.site import Site
 
 def planner_for(site) -> FollowUpPlanner:
     return FollowUpPlanner(site, BaselinePlanner(site, Random(0)).nic_rate, 0, Counter())
+
+
+def orders_for(streams: list[tuple]) -> Orders:
+    return Orders(Plan.of(0, streams).segments, Avoided(), Avoided(), ())
 
 
 def lost_to(*nics: int) -> np.ndarray:
@@ -59,7 +64,7 @@ def test_no_nic_gets_more_than_its_cap_whatever_is_ordered(site, nic_cap, every_
     site = Site.of(site.fabric, site.promise, site.probing.model_copy(update={"nic_cap": nic_cap}), b"")
     planner, baseline = planner_for(site), BaselinePlanner(site, Random(0))
     streams = [*(segment(RACKS, rack, 9000, run=4) for rack in range(6)), *[segment(NICS, 3, 9000, run=4)] * 2]
-    planner.take_orders(Plan.of(0, streams).segments, range(6), 0)
+    planner.take_orders(orders_for(streams), range(6), 0)
     plans = rounds(site, planner, 4, lost=[0, 3, 3], every_s=every_s)
     nics = np.concatenate([plan.probes(site.routing, np.arange(plan.count))["nic"] for plan in plans])
     rates = np.bincount(nics) / 4 + baseline.nic_rate[site.fabric.nic_switch - site.fabric.first_tor]
@@ -70,7 +75,7 @@ def test_the_budget_holds_and_orders_come_before_boosts(site):
     site = replace(site, rates=replace(site.rates, follow_up=2000))
     planner = planner_for(site)
     planner.share_out(probers=2)
-    planner.take_orders(Plan.of(0, [segment(SWITCHES, 2, 10**5)]).segments, range(6), 0)
+    planner.take_orders(orders_for([segment(SWITCHES, 2, 10**5)]), range(6), 0)
     plans = rounds(site, planner, 20, lost=[3])
     assert sum(plan.count for plan in plans) == pytest.approx(1000 * (20 + 1), rel=0.02), "with a second's savings"
     assert sent_for(BOOST, plans) < 0.01 * sent_for(FOLLOW_UP, plans)
@@ -88,7 +93,7 @@ def test_each_order_has_one_prober_but_all_share_those_for_a_border(site):
     for position, racks in enumerate([range(3), range(3, 6)]):
         planner = planner_for(site)
         planner.share_out(probers=2)
-        planner.take_orders(Plan.of(0, streams).segments, racks, position)
+        planner.take_orders(orders_for(streams), racks, position)
         taken.append(planner.streams[["first", "runs"]].tolist())
     assert taken == [[(1, 100), (0, 50)], [(last_nic, 100), (5, 100), (0, 50)]]
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from hopsight.messages import LOST
-from hopsight.plan import BASELINE, NICS, RACKS, SWITCHES, Plan, segment
+from hopsight.plan import BASELINE, NICS, RACKS, SWITCHES, Avoided, Plan, segment
 from hopsight.prober.losses import LossDetector
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import SILENT_S
@@ -38,7 +38,7 @@ class Timeline:
                 due[index] = NEVER
             if 2 <= number < PROBES + 2:
                 self.detector.look_over(self.sent)
-            self.flows += self.detector.settle(now).tolist()
+            self.flows += self.detector.settle(now, Avoided()).tolist()
         self.lost = np.flatnonzero(self.sent.rows["state"] == LOST).tolist()
 
 
