@@ -125,7 +125,7 @@ def _at_the_limits() -> list[dict]:
     loss = {"kind": "loss", "direction": "down", "for": FAULT_S}
     return [
         loss | {"at": 30, "switch": "tor-18-30", "peer": "leaf-18-6", "rate": LINK_LOSS * LEAVES},
-        loss | {"at": 55, "switch": "tor-18-35", "peer": "host-18-35-3", "rate": LINK_LOSS * HOSTS},
+        loss | {"at": 55, "switch": "tor-18-35", "peer": "host-18-35-3", "stage": "egress", "rate": LINK_LOSS * HOSTS},
         loss | {"at": 10, "for": 90, "switch": "tor-18-40", "rate": QUIET_LOSS, "expect": "either"},
     ]
 
