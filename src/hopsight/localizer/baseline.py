@@ -68,7 +68,10 @@ class Baselines:
         return self.hosts[:, ANSWERED] < ANSWERING_SHARE * self.hosts[:, SENT] - 1
 
     def is_overloaded(self) -> np.ndarray:
-        return self.is_short_of_replies() & (self.hosts[:, ANSWERED_SLOWLY] > SLOW_SHARE * self.hosts[:, SENT])
+        """A fault near the probers leaves every rack short of replies, and then one busy host is not enough."""
+        answered, slow = (self.hosts[:, what] / (self.hosts[:, SENT] + 1) for what in (ANSWERED, ANSWERED_SLOWLY))
+        is_own = (answered < ANSWERING_SHARE * np.median(answered)) | (slow > 1 - ANSWERING_SHARE)
+        return self.is_short_of_replies() & (slow > SLOW_SHARE) & is_own
 
     def silent_nics(self, now: float) -> np.ndarray:
         return np.concatenate([np.zeros(0, np.int32), *(baseline.silent_nics for baseline in self.fresh(now).values())])

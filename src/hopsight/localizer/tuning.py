@@ -12,9 +12,9 @@ ALIVE_S = 0.4  # chosen: a link that carries nothing for longer may be shut
 
 # Screening: which switches to follow up
 SCREENED_SHARE = 0.5  # chosen: of the promised loss; lower finds one bad link sooner, and clears a switch later
-# Derived: background raises a suspicion this seldom in each cell, for promised and for quiet loss. That comes to
-# about as many a second in any large fleet, and to what the allowance for marked probes can clear.
-QUIET_S_PER_SWITCH, LEAST_QUIET_S = (0.08, 2.0), (300.0, 1000.0)
+# Measured: background raises a suspicion this seldom in each cell, for promised and for quiet loss. That comes to
+# about 26 a second in any large fleet, and the allowance for marked probes can clear about 35.
+QUIET_S_PER_SWITCH, LEAST_QUIET_S = (8.0, 8.0), (300.0, 1000.0)
 CLEARED_ODDS, MOST_ODDS = -4.0, 1.5  # chosen: from that threshold; a real fault is cleared by chance once in 300
 
 # Deciding

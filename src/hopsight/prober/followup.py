@@ -28,6 +28,7 @@ KIND, KEY = 0, -1  # in a row of SEGMENT
 SAVED_BOOSTS = 8  # in a row
 LEAST_ROUTES, RACKS_PER_ROUTE, ROUTES_AT_ONCE = 5, 20, 8
 POLICED_SHARE = 0.06  # of BOOST_RATE, for routes, in a fabric where some switches police IP-in-IP
+STARVED_PACE = 0.3  # below this, ordered probes are shed too, or their copies would keep the baseline starved
 SINGLE_SHARE = 0.3  # of a NIC's room, for probes aimed at it alone
 
 
@@ -103,7 +104,7 @@ class FollowUpPlanner:
         left = np.array([boost.probes for boost in self._boosts.values()])
         wanted = np.concatenate([
             np.ones(len(repeats)),
-            streams["runs"] * seconds,
+            streams["runs"] * seconds * np.clip(pace / STARVED_PACE, STARVED_PACE, 1),
             np.minimum(left, BOOST_RATE * seconds * pace * np.where(boosts["kind"] == SWITCHES, self._route_share, 1)),
         ])  # fmt: skip
         wanted = _keep_nic_cap(
