@@ -21,6 +21,8 @@ shared three. Times are the worst of a run, in ms, from the writer's stamp befor
 | waiting on the event loop, turns, a limit on unsent bytes, uvloop and httptools | 2 | 1,121; 1,121 | 253; 247 | 1,277; 564 | 726; 683 |
 | followers answered outside FastAPI's own layers | 3 | 787; 971; 1,054 | 175; 225; 241 | 558; 947; 2,199 | 654 to 722 |
 | **8 woken in a round, not 32; bulk pages give way while followers are answered** | 2 | 691; 602 | 107; 127 | 304; 262 | 694; 639 |
+| the same, but the API shares the four busy cores: **a miss** | 1 | 1,247 | 327 | 471 | 654 |
+| for comparison, no readers | 1 | 88 | 97 | 96 | 263 |
 
 The first run of the second row passed, and we nearly stopped there. The next two showed that it had no slack.
 
