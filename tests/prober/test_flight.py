@@ -55,6 +55,8 @@ def test_probes_are_spread_evenly_over_the_steps_and_a_run_leaves_at_once(write,
 def test_short_segments_do_not_all_leave_in_one_step(write):
     times = write([segment(NICS, 1, 1, key=key, every=1) for key in range(80)]).times
     assert max(Counter(times).values()) <= 4
+    times = write([segment(NICS, 1, 1, key=key) for key in range(80)]).times  # these leave each millisecond
+    assert list(Counter(times).values()) == [8] * 10
 
 
 def test_only_a_true_reply_answers_and_one_after_a_second_is_late(write):
