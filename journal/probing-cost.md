@@ -44,3 +44,10 @@ In the end `tenth` passes (p99 6.8 s). `larkfield` is still late for 6 of 300 (w
 - A thread for sending. It is a third of a prober's time, so it should add about half again to a prober's rate, for more cores.
 - Zigzags in runs of two. `larkfield`'s probers spend a quarter of their time writing probes, and a route's walk misses the cache at most hops.
 - Summing crossings at the analyzers. Adding them takes each active localizer up to a quarter of a core.
+
+## Afterwards
+
+Background raised about 100 suspicions a second at Larkfield, which took nearly all of the marked probes. With
+`QUIET_S_PER_SWITCH` raised from (0.08, 2) to (8, 8), `larkfield` went from 294 to 299 of 300 in time, and its p99 from 10.8 s to
+7.2 s. Other changes came with it, and a run that shared its cores gave 297 and 9.2 s. The first method's p99 was 1.8 s.
+Shedding ordered probes when the pace is under 30% did not cure the audit on 8 cores ([audit.md](audit.md)).

@@ -1,9 +1,188 @@
 # The last runs, failures included
 
-`3c33846` is the code as it stands. It differs from `b74e0a8` in two rules of coverage, and that from `91e2aa2` in three more, in
-an alert's direction and in the lab's tidying up. None of those bears on how a fault is pursued.
+All are of the code at `8a62e9b`, each run once. No campaign's seeds had been used before.
 
 ## The judge's line for each acceptance drill
+
+On 8 cores. `larkfield-production` and `larkfield-census` were not run. `tenth-production` was run only a few commits
+earlier, and failed: 57 of 60 in time, worst 16.6 s, 21% of switches `partial`, no false alert.
+
+    bench: PASS found 11, expected 11, p50_s 1.213, p99_s 3.55, worst_s 3.55, false_alerts 0, cores 2.612
+    blind-spots: PASS found 1, expected 1, p50_s 1.195, p99_s 1.195, worst_s 1.195, false_alerts 0, cores 1.984
+    cables: PASS found 11, expected 11, p50_s 0.8877, p99_s 1.653, worst_s 1.653, false_alerts 0, cores 1.434
+    chassis: PASS found 7, expected 7, p50_s 0.5898, p99_s 1.482, worst_s 1.482, false_alerts 0, cores 1.724
+    congestion: FAIL found 5, expected 5, p50_s 1.087, p99_s 2.962, worst_s 2.962, false_alerts 1, cores 1.82
+      FAIL  no_false_alerts        firing 7, false 1, problems 1, such_as ['tor-1-0 at 27.4']
+    crashes: PASS found 5, expected 5, p50_s 0.9105, p99_s 1.539, worst_s 1.539, false_alerts 0, cores 1.638
+    crashes seed 9101: PASS found 5, expected 5, p50_s 1.256, p99_s 1.529, worst_s 1.529, false_alerts 0, cores 1.426
+    crashes seed 9102: PASS found 5, expected 5, p50_s 1.165, p99_s 1.606, worst_s 1.606, false_alerts 0, cores 1.35
+    crashes seed 9103: PASS found 5, expected 5, p50_s 1.174, p99_s 1.621, worst_s 1.621, false_alerts 0, cores 1.319
+    eaten-copies: PASS found 6, expected 6, p50_s 0.9092, p99_s 1.822, worst_s 1.822, false_alerts 0, cores 2.053
+    false-all-clear: PASS found 2, expected 2, p50_s 0.3577, p99_s 0.3577, worst_s 0.3577, false_alerts 0, cores 1.196
+    false-all-clear seed 9101: PASS found 2, expected 2, p50_s 0.3347, p99_s 0.3347, worst_s 0.3347, false_alerts 0, cores 1.635
+    false-all-clear seed 9102: PASS found 2, expected 2, p50_s 0.396, p99_s 0.396, worst_s 0.396, false_alerts 0, cores 1.572
+    false-all-clear seed 9103: PASS found 2, expected 2, p50_s 0.4116, p99_s 0.4116, worst_s 0.4116, false_alerts 0, cores 1.847
+    false-leads: PASS found 0, expected 0, p50_s None, p99_s None, worst_s None, false_alerts 0, cores 1.833
+    first: PASS found 2, expected 2, p50_s 0.9356, p99_s 3.263, worst_s 3.263, false_alerts 0, cores 1.626
+    long-absence: PASS found 6, expected 6, p50_s 1.973, p99_s 3.603, worst_s 3.603, false_alerts 0, cores 1.893
+    long-absence seed 9101: PASS found 6, expected 6, p50_s 2.804, p99_s 3.293, worst_s 3.293, false_alerts 0, cores 1.601
+    long-absence seed 9102: PASS found 6, expected 6, p50_s 1.531, p99_s 3.624, worst_s 3.624, false_alerts 0, cores 1.576
+    long-absence seed 9103: PASS found 6, expected 6, p50_s 3.251, p99_s 3.364, worst_s 3.364, false_alerts 0, cores 1.231
+    plain-switches: PASS found 4, expected 4, p50_s 0.8655, p99_s 2.637, worst_s 2.637, false_alerts 0, cores 1.467
+    queues-and-bits: PASS found 11, expected 11, p50_s 1.596, p99_s 10.71, worst_s 10.71, false_alerts 0, cores 2.186
+    quiet-loss: PASS found 9, expected 9, p50_s 0.9568, p99_s 1.838, worst_s 1.838, false_alerts 0, cores 1.721
+    routine: PASS found 0, expected 0, p50_s None, p99_s None, worst_s None, false_alerts 0, cores 2.013
+    routine-and-faults: PASS found 8, expected 8, p50_s 0.9422, p99_s 1.598, worst_s 1.598, false_alerts 0, cores 2.369
+    store-failures: PASS found 4, expected 4, p50_s 0.963, p99_s 1.301, worst_s 1.301, false_alerts 0, cores 1.684
+    store-failures seed 9101: PASS found 4, expected 4, p50_s 0.9464, p99_s 1.008, worst_s 1.008, false_alerts 0, cores 1.534
+    store-failures seed 9102: PASS found 4, expected 4, p50_s 0.8183, p99_s 0.9228, worst_s 0.9228, false_alerts 0, cores 1.404
+    store-failures seed 9103: PASS found 4, expected 4, p50_s 1.351, p99_s 1.905, worst_s 1.905, false_alerts 0, cores 1.601
+    three-a-second: PASS found 4, expected 4, p50_s 0.9642, p99_s 1.982, worst_s 1.982, false_alerts 0, cores 0.7966
+    tight-limits: FAIL found 5, expected 6, p50_s 4.481, p99_s 13.57, worst_s 13.57, false_alerts 0, cores 2.082
+      FAIL  outcomes_true          wrong 336, marked network_blamed 336 (limit 259)
+      FAIL  alerts_in_time       found 5, expected 6, p50_s 4.481, p99_s 13.57, worst_s 13.57, problems 1, such_as ['event 4 on tor-0-1: after 13.6 s']
+      FAIL  healthy_when_quiet     switch_readings 3045, faulty 0.0, unobserved 0.0, partial 0.2227, problems 3, such_as ['the fabric', 'the spine tier', 't
+    whisper: PASS found 3, expected 3, p50_s 17.21, p99_s 28.37, worst_s 28.37, false_alerts 0, cores 1.675
+
+On 32 cores:
+
+    FAIL  alerts_in_time         found 299, expected 300, p50_s 3.169, p99_s 7.248, worst_s 12.59, problems 1, such_as ['event 173 on tor-62-35: after 12.6 s']
+    FAIL  no_false_all_clear     problems 1, such_as ['tor-62-35 at 67.7']
+    FAIL  larkfield: faults_found 299, faults_expected 300, alert_p50_s 3.169, alert_p99_s 7.248, alert_worst_s 12.59, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 20, probes_per_s 16509456, copies_per_s 12664527, system_cores 15.21
+    PASS  tenth: faults_found 60, faults_expected 60, alert_p50_s 1.833, alert_p99_s 3.491, alert_worst_s 3.491, false_alerts 0, outcomes_missing 0, outcomes_duplicated 0, outcomes_late 0, outcomes_wrong 58, probes_per_s 3529004, copies_per_s 3037820, system_cores 3.858
+
+In the simulator, with seed 9101, 16 of the 18 small drills passed. `tight-limits` failed, and `long-absence` had two
+false `unobserved_loss` notices that lasted for one reading.
+
+## Campaigns, in the simulator
+
+`hopsight campaign production --seed 71000 --runs 96`, of which 95 ended in the time allowed:
+
+                        due  in time              p50     p99   worst  read healthy
+    across               38       23   60.53%  3.46 s   never   never             2
+    blackhole           156       94   60.26%  6.16 s   never   never             6
+    burst_ms            136       94   69.12%  2.47 s   never   never             3
+    chip                 48       40   83.33%  0.93 s   never   never             2
+    corruption          113      103   91.15%  1.01 s   never   never             3
+    eats_mirror         134      111   82.84%  1.98 s   never   never             4
+    flapping             58       53   91.38%  0.54 s   never   never             0
+    host port            69       47   68.12%  5.68 s   never   never             0
+    link                 82       66   80.49%  2.45 s   never   never             1
+    min_bytes           118       87   73.73%  3.61 s   never   never             7
+    per_bytes           133      103   77.44%  3.34 s   never   never             2
+    plain               217      181   83.41%  1.84 s   never   never             1
+    queue               229      183   79.91%  2.11 s   never   never             4
+    switch_down          71       70   98.59%  0.83 s 12.18 s 12.18 s             0
+    all but ports      1533     1208   78.80%  2.13 s   never   never            35
+    links and ports named as such: 118 of 151 (78.15%)
+    sound switches named: 95; false alert events of any sort: 156
+    failed alerts_in_time: 347 times, in 78 scenarios
+    failed alert_evidence: 194 times, in 47 scenarios
+    failed no_false_alerts: 156 times, in 40 scenarios
+    failed no_needless_pages: 133 times, in 37 scenarios
+    failed no_host_alerts: 108 times, in 27 scenarios
+    failed notices_true: 68 times, in 36 scenarios
+    failed healthy_when_quiet: 67 times, in 50 scenarios
+    failed overdue_never_healthy: 35 times, in 21 scenarios
+    failed no_false_all_clear: 13 times, in 12 scenarios
+    failed never_falsely_healthy: 9 times, in 8 scenarios
+    failed alerts_precise: 7 times, in 6 scenarios
+    failed alert_kinds_true: 6 times, in 5 scenarios
+    failed nic_cap_kept: 6 times, in 6 scenarios
+    failed no_stale_alerts: 4 times, in 3 scenarios
+    failed notices_in_time: 2 times, in 2 scenarios
+    failed alerts_resolve: 2 times, in 2 scenarios
+    failed outcomes_true: 1 times, in 1 scenarios
+    failed outcomes_decided: 1 times, in 1 scenarios
+    failed faults_bit: 1 times, in 1 scenarios
+    5 of 95 scenarios passed every check
+
+`hopsight campaign innocent --seed 71000 --runs 48`:
+
+    sound switches named: 12; false alert events of any sort: 15
+    failed notices_true: 26 times, in 11 scenarios
+    failed notices_in_time: 17 times, in 8 scenarios
+    failed no_false_alerts: 15 times, in 5 scenarios
+    failed no_host_alerts: 15 times, in 5 scenarios
+    failed alert_evidence: 14 times, in 4 scenarios
+    failed no_needless_pages: 13 times, in 4 scenarios
+    failed healthy_when_quiet: 4 times, in 4 scenarios
+    failed outcomes_true: 2 times, in 2 scenarios
+    failed nic_cap_kept: 1 times, in 1 scenarios
+    25 of 48 scenarios passed every check
+
+`hopsight campaign links --seed 71000 --runs 24`:
+
+                        due  in time              p50     p99   worst  read healthy
+    host port           114       80   70.18%  4.67 s   never   never             0
+    link                102       88   86.27%  2.03 s   never   never             0
+    all but ports       102       88   86.27%  2.03 s   never   never             0
+    links and ports named as such: 197 of 216 (91.20%)
+    sound switches named: 10; false alert events of any sort: 12
+    failed alerts_in_time: 48 times, in 16 scenarios
+    failed notices_true: 21 times, in 7 scenarios
+    failed alert_evidence: 18 times, in 8 scenarios
+    failed no_false_alerts: 12 times, in 6 scenarios
+    failed no_needless_pages: 11 times, in 6 scenarios
+    failed healthy_when_quiet: 10 times, in 8 scenarios
+    failed no_host_alerts: 7 times, in 4 scenarios
+    failed outcomes_true: 5 times, in 5 scenarios
+    failed alerts_precise: 2 times, in 1 scenarios
+    failed notices_in_time: 2 times, in 2 scenarios
+    failed nic_cap_kept: 1 times, in 1 scenarios
+    failed no_false_all_clear: 1 times, in 1 scenarios
+    7 of 24 scenarios passed every check
+
+`hopsight campaign whisper --seed 71000 --runs 6`:
+
+                        due  in time              p50     p99   worst  read healthy
+    across                7        4   57.14% 54.45 s   never   never             0
+    eats_mirror          23       15   65.22% 25.61 s   never   never             0
+    plain                33       19   57.58% 41.33 s   never   never             0
+    all but ports        63       38   60.32% 36.04 s   never   never             0
+    sound switches named: 1; false alert events of any sort: 1
+    failed alerts_in_time: 25 times, in 5 scenarios
+    failed no_false_alerts: 1 times, in 1 scenarios
+    failed alert_evidence: 1 times, in 1 scenarios
+    failed no_host_alerts: 1 times, in 1 scenarios
+    failed healthy_when_quiet: 1 times, in 1 scenarios
+    1 of 6 scenarios passed every check
+
+`hopsight campaign failures --seed 81000 --runs 96`, of which 95 ended in the time allowed:
+
+                        due  in time              p50     p99   worst  read healthy
+    across                8        8  100.00%  1.85 s 17.49 s 17.49 s             0
+    eats_mirror         123       70   56.91%  5.69 s   never   never             6
+    plain               173      173  100.00%  0.71 s 22.15 s 37.17 s             0
+    all but ports       304      251   82.57%  1.49 s   never   never             6
+    failures of the system's own machines: 12059
+    sound switches named: 19; false alert events of any sort: 24
+    failed notices_true: 71 times, in 41 scenarios
+    failed alerts_in_time: 53 times, in 29 scenarios
+    failed healthy_when_quiet: 28 times, in 25 scenarios
+    failed no_false_alerts: 24 times, in 15 scenarios
+    failed no_needless_pages: 14 times, in 12 scenarios
+    failed alert_evidence: 10 times, in 9 scenarios
+    failed overdue_never_healthy: 6 times, in 5 scenarios
+    failed no_stale_alerts: 3 times, in 2 scenarios
+    failed alerts_resolve: 3 times, in 2 scenarios
+    failed faults_bit: 1 times, in 1 scenarios
+    failed no_host_alerts: 1 times, in 1 scenarios
+    failed nic_cap_kept: 1 times, in 1 scenarios
+    37 of 95 scenarios passed every check
+
+With the rule that only probed time counts towards resolving taken out, 23 runs of `failures` from seed 83000 found
+that bug three times (`no_blind_all_clear`). With the alert writer's fix taken out, 40 runs from seed 82000 did not find that
+one: their only stale alert was of a kind that also comes with the fix in. Under the first method the campaign found both.
+
+## The first method, for comparison
+
+These were judged by the rules of its time, in a lab without production conditions.
+
+`3c33846` was its last commit to be measured. It differs from `b74e0a8` in two rules of coverage, and that from `91e2aa2` in three more, in
+an alert's direction and in the lab's tidying up. None of those bears on how a fault is pursued.
+
+### The judge's line for each acceptance drill
 
 At `3c33846`, on 8 cores; the last two on 32, of which the host withheld up to three for `larkfield`.
 
@@ -25,7 +204,7 @@ At `3c33846`, on 8 cores; the last two on 32, of which the host withheld up to t
 24 more runs all passed: three other seeds of each hard case, and other seeds or drills of our own. All 36 also passed at `9b30eb2`,
 `91e2aa2` and `15f7587`, with other seeds each time.
 
-## `larkfield.yaml`, old and new alternately
+### `larkfield.yaml`, old and new alternately
 
 Every run alerted 300 of 300 in time, with no false alert, and passed. Three runs each, in their order.
 
@@ -41,7 +220,7 @@ Every run alerted 300 of 300 in time, with no false alert, and passed. Three run
 The median of nine fell from 1.53 to 1.33 s, for 0.15 more cores. But the ranges overlap, and three of the old runs had their cores
 withheld for 45 to 109 s, so that gain is not proven. The p99 of 300 is the third worst, and mostly the wait for a first drop.
 
-## `larkfield.yaml` on a host that withholds its cores
+### `larkfield.yaml` on a host that withholds its cores
 
 Here [the send window](send-window.md) counts. These were not run alternately, and the host's share was not in our hands.
 
@@ -57,7 +236,7 @@ In the failed run the probers sent 29 M probes a second, not 52 M, and in the wo
 
 With a prober killed, an analyzer paused, the stores' leader killed and a prober paused in one run, on 24 cores at `326baf8`: p99 1.55 s, worst 3.28 s, and a pass.
 
-## `make bench` against the first version, alternately
+### `make bench` against the first version, alternately
 
 | commit | cores | p50 | worst |
 | --- | --- | --- | --- |
@@ -66,7 +245,7 @@ With a prober killed, an analyzer paused, the stores' leader killed and a prober
 
 The ratio of the cores is 0.29, so **the goal of a quarter is still missed**.
 
-## The simulator
+### The simulator
 
 | `benchmarks/accuracy.py` | 0.1% in 10 s | 0.01% in 90 s | other rates | healthy switches named |
 | --- | --- | --- | --- | --- |
@@ -81,7 +260,7 @@ The two rows also had three wrong lists of probes, and one wrong chip that fired
 1,000 `innocent` scenarios raised no alert at `91e2aa2`, nor 1,000 others at `15f7587`. At `91e2aa2`, nor did a fleet-day of background loss, or an hour at ten times it.
 `hopsight chaos --failures 50 --clusters 2` passed at both.
 
-## Before the send window
+### Before the send window
 
 ### Every run of `larkfield.yaml` since the scouts were doubled
 
