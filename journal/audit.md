@@ -290,3 +290,7 @@ In 207731 the fault on a host's port was at the wrong stage and met no probe, wh
 | `a61dccb`: all checks are back in simulations and drills | Stricter |
 | `7bad15f`: intervals, claims, coverage, failures, Linux, late replies | Stricter |
 | `7bad15f`: a ToR that drops all for its hosts needs no alert (two tests); a link's far end may answer for it; `up` is allowed beside `any`; a second kind of fault is an update, and sequence numbers are no longer compared | Not as strict, though each follows the documented behaviour |
+
+Seed 365566 was then run once on 32 cores, and failed too, with 11 checks broken. So the lack of cores is not the whole cause.
+45 of 56 faults were alerted, with a median of 6.2 s, and no alert was false. The median share healthy was 15%.
+A leaf with loss read `healthy` in 7 readings, and 167 of 5,145 probes that hosts had dropped were called `network_timeout`.
