@@ -50,6 +50,19 @@ since a false page costs more than a late one, and then spared it the quiet faul
   as a bad link, for 10 s.
 - *A dead switch that has come back is losing again if one probe dies beside it.* It hid a ToR's black hole for good.
 
+## Rules that came from single scenarios
+
+These were each added after one failing scenario, and their numbers are chosen, not derived. The first three stand in for
+something that the model lacks: when a loss happened, as against when it was told, and when a fault began and ended.
+
+| Constant | What it does |
+|---|---|
+| `LATE_LOSSES_S` | keeps a `down` finding for 7 s after the switch is back |
+| `STALLED_S` | a loss that is told late is not put on its host's port |
+| `RESUMED_SHARE` | a fault has resumed only if it loses a tenth of its former rate |
+| `KIND_S` | an alert stays `down` or `corruption` for 12 s after that was last seen |
+| `STARVED_PACE` | sheds ordered probes too; it did not cure the audit for which it was added |
+
 ## Not solved
 
 With many loud faults at once nearly every switch is a suspect, the marked probes are spread thin, and policed mirrors

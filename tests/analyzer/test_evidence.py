@@ -167,10 +167,12 @@ FATES = st.one_of(
 )
 
 
+@pytest.mark.parametrize("run", [1, 4])
 @settings(deadline=None, max_examples=150)
 @given(fates=st.lists(FATES, min_size=8, max_size=8))
-def test_each_probe_is_told_of_once_however_many_looks_it_takes(site, fates):
-    traced, told = Traced(site, runs=8, run=1), []  # or those lost together would share their last point
+def test_each_probe_is_told_of_once_however_many_looks_it_takes(site, run, fates):
+    """One that was lost with others of its run may be placed as far on as any of them."""
+    traced, told = Traced(site, runs=8 // run, run=run), []
     for look in range(4):
         for index, (last, known_from, state) in enumerate(fates):
             if look <= known_from:
@@ -178,7 +180,11 @@ def test_each_probe_is_told_of_once_however_many_looks_it_takes(site, fates):
                 traced.traces["path"][index, :8] = PATH
                 traced.states[index] = state if look == known_from else OVERDUE
         told += [(index, last) for index, _, last, _ in traced.look()]
-    assert sorted(told) == [(index, last) for index, (last, _, state) in enumerate(fates) if state == LOST]
+    lost = {index: last for index, (last, _, state) in enumerate(fates) if state == LOST}
+    assert sorted(index for index, _ in told) == list(lost)
+    for index, last in told:
+        assert lost[index] <= last and last in {lost[other] for other in lost if other // run == index // run}
+    lasts = [dict(told).get(index, last) for index, (last, *_) in enumerate(fates)]
     for switch in set(PATH):
         hops = [hop for hop, each in enumerate(PATH) if each == switch]
-        assert traced.tallies[switch, REACHED] == sum(last >= 2 * hop for last, *_ in fates for hop in hops)
+        assert traced.tallies[switch, REACHED] == sum(last >= 2 * hop for last in lasts for hop in hops)

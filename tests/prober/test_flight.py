@@ -8,7 +8,7 @@ import pytest
 from scapy.layers.inet import IP, TCP
 
 from hopsight.messages import CHANGED, LATE, PROMPT, QUEUED, SLOW
-from hopsight.plan import NICS, RACKS, STEP_S, SWITCHES, Plan, segment
+from hopsight.plan import EVERY_MS, NICS, RACKS, STEP_S, SWITCHES, Plan, segment
 from hopsight.prober.rows import SLICE_S, unanswered
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
@@ -45,11 +45,13 @@ def test_scapy_finds_every_layer_valid(site, write, kind, first, visits, marked,
 
 
 @pytest.mark.parametrize("runs", [7, 160, 5000])
-def test_probes_are_spread_evenly_over_the_steps_and_a_run_leaves_at_once(write, runs):
-    times = np.array(write([segment(NICS, 1, runs, run=4, large=True, every=1)], slices=4).times).reshape(runs, 4)
+@pytest.mark.parametrize("every", [1, EVERY_MS])
+def test_probes_are_spread_evenly_over_the_steps_and_a_run_leaves_at_once(write, runs, every):
+    times = np.array(write([segment(NICS, 1, runs, run=4, large=True, every=every)], slices=4).times).reshape(runs, 4)
     steps = np.round((times[:, 0] - 100) / STEP_S).astype(int)
     assert (times == times[:, :1]).all() and steps.max() < 4 * SLICE_STEPS
-    assert np.ptp(np.bincount(steps, minlength=4 * SLICE_STEPS)) <= 1 and np.ptp(np.diff(steps)) <= 1
+    turns = steps // every
+    assert np.ptp(np.bincount(turns, minlength=4 * SLICE_STEPS // every)) <= 1 and np.ptp(np.diff(turns)) <= 1
 
 
 def test_short_segments_do_not_all_leave_in_one_step(write):
