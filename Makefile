@@ -9,7 +9,7 @@ BYTECODE := $(BIN)/python -m compileall -qq -j 0 .venv/lib src || true
 # Many tests run a whole cluster against the clock, so each worker gets ten cores.
 TEST_WORKERS ?= $(shell expr $$(nproc) / 10)
 
-.PHONY: setup runtime demo lint test bench chaos audit fuzz linux-lab
+.PHONY: setup runtime demo lint test bench score chaos audit fuzz linux-lab
 
 setup: runtime .venv/dev-installed
 	$(BIN)/hopsight compile
@@ -31,6 +31,9 @@ test: setup lint
 
 bench: runtime
 	@$(BIN)/hopsight drill drills/bench.yaml --out out/bench
+
+score: runtime
+	@$(BIN)/hopsight sweep score $(OLD) $(if $(NEW),--new $(NEW)) $(if $(SEED),--seed $(SEED)) $(if $(SCALE),--scale $(SCALE))
 
 chaos: runtime
 	@$(BIN)/hopsight chaos

@@ -5,7 +5,21 @@ import sys
 
 import typer
 
-from hopsight.cli import drill, fleet, gear, keys, lab, local, maintenance, plan, queries, roles, simulate, stores
+from hopsight.cli import (
+    drill,
+    fleet,
+    gear,
+    keys,
+    lab,
+    local,
+    maintenance,
+    plan,
+    queries,
+    roles,
+    simulate,
+    stores,
+    sweep,
+)
 from hopsight.inputs import BadInput
 
 app = typer.Typer(
@@ -20,6 +34,7 @@ app.add_typer(gear.app)
 app.add_typer(local.app)
 app.add_typer(drill.app)
 app.add_typer(simulate.app)
+app.add_typer(sweep.app, name="sweep", rich_help_panel=drill.PANEL)
 app.add_typer(plan.app)
 app.add_typer(roles.app)
 app.add_typer(stores.app)

@@ -25,13 +25,13 @@ def simulate(
 ) -> None:
     """Run a scenario in virtual time, in one process. The same seed always gives the same run."""
     from hopsight.lab.scenario import load_scenario
-    from hopsight.lab.sim.findings import findings_of
+    from hopsight.lab.sim.findings import CAMPAIGN_CHECKS, findings_of
     from hopsight.lab.sim.simulation import Simulation
 
     scenario = load_scenario(scenario_file)
     scenario.seed = scenario.seed if seed is None else seed
     record = Simulation(scenario).run()
-    findings = findings_of(record)
+    findings = findings_of(record, CAMPAIGN_CHECKS)
     for line in (*findings.timings, *_problems(findings, SHOWN_PER_CHECK)):
         print(line)
     print(

@@ -52,6 +52,25 @@ def test_production_draws_every_way_through_every_tier(production) -> None:
     assert all((f.expect == "not_healthy") == due.looks_like_the_hosts(f, shape) for f, shape in faults)
 
 
+def test_a_tor_that_drops_all_that_is_bound_for_its_hosts_is_never_due() -> None:
+    faults = [fault for fault, _ in faults_of([draw_scenario("loud", seed) for seed in range(40)])]
+    total = [f for f in faults if due.to_hosts(f) and f.rate == 1 and not f.min_bytes]
+    assert total and {fault.expect for fault in total} == {"not_healthy"}
+    assert min(fault.rate for fault in faults) >= 0.01
+    parts = {("link" if f.peer else f.chip is not None, bool(f.min_bytes), bool(f.burst_ms)) for f in faults}
+    assert len(parts) == 3 * 3
+
+
+def test_production_draws_faults_at_host_ports_while_the_hosts_are_stalled(production) -> None:
+    assert any(
+        stall.kind == "host_stall" and stall.rack == fault.switch and stall.share == 1 and 0 < fault.at - stall.at < 5
+        for scenario in production
+        for fault, _ in faults_of([scenario])
+        if due.at_host_ports(fault) and fault.expect == "alert"
+        for stall in scenario.events
+    )
+
+
 def test_every_condition_is_drawn_beside_faults_and_without_them(production) -> None:
     conditions = {kind for event in get_args(Condition) for kind in get_args(event.model_fields["kind"].annotation)}
     innocent = [draw_scenario("innocent", seed) for seed in range(30)]

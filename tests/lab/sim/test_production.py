@@ -1,5 +1,9 @@
 """What the simulator itself must carry out of a production scenario."""
 
+from functools import partial
+
+import numpy as np
+import pytest
 from scapy.layers.inet import IP, TCP
 
 from hopsight.lab.network.clos import topology_of
@@ -45,3 +49,27 @@ def test_a_reply_is_stamped_with_the_time_at_which_it_came_however_late_it_is_re
     agenda.run_until(1.5)
     replies = ports.receive("prober-0")
     assert replies and replies.trains["arrived_at"].tolist() == [1.0, 1.001]
+
+
+@pytest.mark.parametrize("apart_s", [0, 0.00002, 0.003])
+def test_two_probers_that_send_alike_get_alike_through_one_policer(apart_s: float) -> None:
+    limit = {"at": 0, "kind": "host_policer", "host": "host-0-0-0", "per_second": 2000, "burst": 10}
+    scenario = Scenario.model_validate({"duration": 1, "fabric": FABRIC, "events": [limit]})
+    topology, agenda = topology_of(scenario), Agenda(1.0)
+    network = Network(scenario, build_fabric(topology))
+    network.events.begin(0, scenario.events[0], 0)  # type: ignore[arg-type]
+    ports, answered = Ports(agenda, network), dict.fromkeys(topology.probers, 0)
+
+    def send_ten_ms(prober: str, probe: bytes) -> None:
+        while replies := ports.receive(prober):
+            answered[prober] += int(replies.trains["count"].sum())
+        packets = pack([probe] * 40)
+        packets.trains["arrived_at"] = agenda.now + 0.001 + np.arange(40) * 0.00025
+        ports.send(prober, packets)
+
+    for number, (prober, address) in enumerate(topology.probers.items()):
+        probe = bytes(IP(src=address, dst=topology.hosts["host-0-0-0"][0]) / TCP() / bytes(8))
+        for turn in range(500):
+            agenda.at(1 + number * apart_s + turn * 0.01, partial(send_ten_ms, prober, probe))
+    agenda.run_until(6)
+    assert list(answered.values()) == pytest.approx([5000, 5000], rel=0.15)

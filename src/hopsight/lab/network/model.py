@@ -8,10 +8,11 @@ from typing import Any
 import numba
 import numpy as np
 
+from hopsight.lab.conditions import Policer
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.control import Counters
 from hopsight.lab.network.dataplane import loops
-from hopsight.lab.network.dataplane.tables import Outbox
+from hopsight.lab.network.dataplane.tables import SENDER, Outbox
 from hopsight.lab.network.events import Events
 from hopsight.lab.network.garbage import PERIOD_S, GarbageMaker
 from hopsight.lab.network.recorder import Recorder
@@ -34,6 +35,7 @@ class Network:
     ) -> None:
         self.probers = fabric.prober_names
         self.analyzers = [f"analyzer-{number}" for number in range(scenario.cluster.analyzers)]
+        self.has_policers = any(isinstance(event, Policer) for event in scenario.events)
         self.next_due_at = math.inf  # `due` has nothing before this, unless packets are carried or garbage begins
         self.copy_gap_s, self._copies_at = 0.0, -math.inf  # copies leave no more often than this
         self._workers = build_tables(scenario, fabric, marks or scenario.system_probing.marks, origin, workers)
@@ -43,7 +45,7 @@ class Network:
         self._is_cut = zeros(len(self._number), bool, shared=True)
         self._liking = np.random.default_rng([scenario.seed, 0, 1]).random((len(fabric), len(self.analyzers)))
         self.become(0)
-        self._carry = _compiled(loops.carry, self._tables, 0, *pack([b"example"]), 0.0)
+        self._carry = _compiled(loops.carry, self._tables, np.zeros(1, SENDER), *pack([b"example"]), 0.0)
         self._release_replies = _compiled(loops.release_replies, self._tables, 0.0)
         self._release_copies = _compiled(loops.release_copies, self._tables, 0.0)
         self.steer(self.analyzers)
@@ -55,8 +57,14 @@ class Network:
     def carry(self, prober: str, packets: Packets, now: float) -> None:
         """Takes a prober's packets into the fabric. They were sent at their `arrived_at`, or now if that is 0."""
         if not self.is_cut(prober):
-            data, trains = np.ascontiguousarray(packets.data, np.uint8), np.ascontiguousarray(packets.trains, TRAIN)
-            self._carry(self._tables, self._number[prober], data, trains, now)
+            senders = np.zeros(len(packets.trains), SENDER)
+            senders["prober"] = self._number[prober]
+            self.carry_mixed(senders, packets, now)
+
+    def carry_mixed(self, senders: np.ndarray, packets: Packets, now: float) -> None:
+        """The same for the trains of several probers, each with its SENDER."""
+        data, trains = np.ascontiguousarray(packets.data, np.uint8), np.ascontiguousarray(packets.trains, TRAIN)
+        self._carry(self._tables, senders, data, trains, now)
 
     def due(self, now: float, with_copies: bool = True) -> Iterator[tuple[str, Packets]]:
         """All that reaches a prober or an analyzer by now, replies first. Each lot is valid until the next is taken."""

@@ -4,17 +4,20 @@ import math
 from dataclasses import dataclass
 
 from hopsight.lab.drill.checks import coverage, detection, evidence, load, notices, ordering, precision, staleness
-from hopsight.lab.drill.checks.catalogue import EVERY_CHECK, Problem, problems_in
+from hopsight.lab.drill.checks.catalogue import EVERY_CHECK, Check, Problem, problems_in
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.matching import names
 from hopsight.lab.drill.layout import tier_of
-from hopsight.lab.drill.record import Fault, Record
+from hopsight.lab.drill.record import Alert, Fault, Record
 from hopsight.lab.scenario import SwitchFault
 
 NEED_REAL_PROCESSES = (load.copies_taken_in, ordering.alerts_acknowledged)
 CHECKS = [check for check in EVERY_CHECK if check not in NEED_REAL_PROCESSES]
 CHECKS += [precision.alert_kinds_true, notices.notices_true, notices.notices_in_time]
 CHECKS += [staleness.no_stale_alerts, staleness.no_blind_all_clear]
+CAMPAIGN_CHECKS = [*CHECKS, precision.every_alert_precise]
+# These say that an answer was slow to come. Any other check that fails has found a wrong one.
+LATENESS = {"alerts_in_time", "notices_in_time", "outcomes_in_time", "healthy_when_quiet"}
 
 HOST_PORT, LINK = "host port", "link"
 
@@ -50,13 +53,14 @@ class Findings:
     node_failures: int = 0
 
 
-def findings_of(record: Record) -> Findings:
+def findings_of(record: Record, checks: list[Check] = CHECKS) -> Findings:
     required = {episode.index for episode, _ in detection.times_to_alert(record)}
-    timings = [_timing(record, fault, fault.index in required) for fault in record.faults]
+    judged = list(precision.judged_for_precision(record))
+    timings = [_timing(record, fault, fault.index in required, judged) for fault in record.faults]
     false = evidence.false_alerts(record)
     sound = {a.switch for a in false if not any(a.switch in f.switches and f.start <= a.seen_at for f in record.faults)}
     return Findings(
-        record.scenario.name, timings, len(false), len(sound), problems_in(record, CHECKS), len(record.failures)
+        record.scenario.name, timings, len(false), len(sound), problems_in(record, checks), len(record.failures)
     )
 
 
@@ -78,8 +82,9 @@ def shape_of(fault: SwitchFault) -> str:
     return next((shape for shape, applies in shapes.items() if applies), "plain")
 
 
-def _timing(record: Record, fault: Fault, required: bool) -> Timing:
+def _timing(record: Record, fault: Fault, required: bool, judged: list[tuple[Fault, list[Alert]]]) -> Timing:
     alerts = precision.alerts_for(record, fault, min(precision.narrowed_by(record, fault), fault.end))
+    alerts = next((said for each, said in judged if each is fault), alerts)
     too_late = (alert for alert in record.claims if alert.seen_at > fault.end and names(alert, fault))
     shown = alerts[0] if alerts else next(too_late, None)
     return Timing(

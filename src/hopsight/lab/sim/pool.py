@@ -11,7 +11,7 @@ from hopsight.lab.drill.checks.catalogue import Problem
 from hopsight.lab.network import model
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim.campaigns import draw_scenario
-from hopsight.lab.sim.findings import Findings, findings_of
+from hopsight.lab.sim.findings import CAMPAIGN_CHECKS, Findings, findings_of
 from hopsight.lab.sim.simulation import Simulation
 
 Job = TypeVar("Job")
@@ -30,6 +30,6 @@ def simulate(job: tuple[str, int]) -> tuple[Scenario, Findings]:
     """A campaign's scenario for a seed. A crash is one more finding, so that it does not cost the other runs."""
     scenario = draw_scenario(*job)
     try:
-        return scenario, findings_of(Simulation(scenario).run())
+        return scenario, findings_of(Simulation(scenario).run(), CAMPAIGN_CHECKS)
     except Exception:
         return scenario, Findings(scenario.name, [], 0, 0, [Problem("no_crash", traceback.format_exc(limit=-3))])

@@ -8,6 +8,7 @@ import numpy as np
 from hopsight.jit import kernel
 from hopsight.lab.network.model import Network
 from hopsight.lab.sim.agenda import Agenda
+from hopsight.lab.sim.departures import Departures
 from hopsight.lab.sim.links import LAB
 from hopsight.wire.octets import copy_bytes
 from hopsight.wire.trains import Packets
@@ -19,10 +20,18 @@ class Ports:
         self._is_open = is_open
         self.agenda, self._network, self._emptied_at = agenda, network, 0.0
         self._waiting: defaultdict[str, deque[Packets]] = defaultdict(deque)
+        self._departures = Departures(network)
 
     def send(self, prober: str, packets: Packets) -> None:
         if self._is_open(prober, LAB):
-            self._network.carry(prober, packets, self.agenda.now)
+            now, packets = self.agenda.now, Packets(packets.data, packets.trains.copy())
+            packets.trains["arrived_at"] = packets.trains["arrived_at"].clip(
+                now
+            )  # a prober that is behind sends at once
+            if self._network.has_policers:  # nothing else depends on the order of packets
+                self._departures.add(prober, packets, now)
+            else:
+                self._network.carry(prober, packets, now)
         self._emptied_at = 0.0
 
     def receive(self, node: str) -> Packets | None:
@@ -32,9 +41,14 @@ class Ports:
     def take_in(self) -> None:
         if (now := self.agenda.now) > self._emptied_at:
             self._emptied_at = now
+            self._departures.carry_until(now)
             for receiver, packets in self._network.due(now):
                 if self._is_open(LAB, receiver):
                     self._waiting[receiver].append(Packets(*_keep(*packets)))
+
+    def catch_up(self) -> None:
+        """Carries what has left the probers by now, before the network changes."""
+        self._departures.carry_until(self.agenda.now)
 
     def open(self, node: str) -> None:
         """A new process has new sockets."""

@@ -98,6 +98,8 @@ class Simulation:
                 work = Maintenance(switch=event.switch, by="drill", at=ZERO + event.at)
                 self._agenda.at(ZERO + event.at, partial(self.ledger.works.append, work))
                 self._agenda.at(ZERO + event.ends_at(duration), partial(self.ledger.works.remove, work))
+            for moment in (event.at, event.ends_at(duration)):
+                self._agenda.at(ZERO + moment, self._ports.catch_up)
             self._agenda.at(ZERO + event.at, partial(network.events.begin, index, event, ZERO + event.at))
             self._agenda.at(ZERO + event.ends_at(duration), partial(network.events.end, index))
         network.recorder.start(ZERO)

@@ -1,5 +1,6 @@
 """Promise 2, in detail: an alert soon narrows to the faulty part, and gives about the right rate."""
 
+import math
 from collections.abc import Iterator
 
 from hopsight.lab.drill.checks.downtime import Downtime
@@ -21,6 +22,30 @@ def alerts_precise(record: Record) -> Iterator[str]:
         for alert in alerts:
             if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(alert, fault.spec):
                 yield f"{alert} {mistake}, for {fault}"
+
+
+def every_alert_precise(record: Record) -> Iterator[str]:
+    """The rule itself has no exception for a fault that is over by then, or for one with trouble beside it. This
+    takes those, whose alerts `alerts_precise` and `alert_kinds_true` leave out."""
+    settled = {fault.index for fault, _ in _settled(record)}
+    for fault, alerts in judged_for_precision(record):
+        for alert in alerts if fault.index not in settled else ():
+            wrong_kind = "has the wrong kind" if alert.kind not in _kinds(fault.spec) else None
+            if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(alert, fault.spec) or wrong_kind:
+                yield f"{alert} {mistake}, for {fault}"
+
+
+def judged_for_precision(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:
+    """Every due fault that was named, with what its alerts said 10 s later, or last said if they had resolved by
+    then. A switch has one alert, so two faults on one switch or link are left out."""
+    for fault in filter(record.must_alert, record.faults):
+        if math.isinf(at := narrowed_by(record, fault)):
+            continue
+        others = (other for other in record.faults if other is not fault and other.ends & fault.ends)
+        lately = (other for other in others if other.start < at and fault.start < other.end + RECOVERY_S)
+        if all(_outweighs(fault.spec, other.spec) for other in lately):
+            said = [alert for alert in record.claims if fault.start <= alert.seen_at <= at and names(alert, fault)]
+            yield fault, alerts_for(record, fault, at) or said[-1:]
 
 
 def alert_kinds_true(record: Record) -> Iterator[str]:

@@ -50,7 +50,7 @@ def is_over_limit(net, node, slot, limit):
     if limit.per_second == 0:
         return True
     bucket = net.buckets[node * EVENTS_PER_NODE + slot]
-    at = max(bucket.at, net.current[0].wire_at)
+    at = max(bucket.at, net.current[0].wire_at + net.current[0].lag_s)
     spent = max(0.0, bucket.spent - (at - bucket.at) * limit.per_second)
     is_over = spent + 1 > limit.burst
     bucket.at, bucket.spent = at, spent if is_over else spent + 1

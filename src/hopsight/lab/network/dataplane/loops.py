@@ -40,13 +40,14 @@ def _carry_some(net, prober, data, start, size, count, sent_at, now):
 
 
 @hot
-def carry(net, prober, data, trains, now):
-    """Takes a prober's packets through the fabric. What comes back is added to the probers' outbox.
+def carry(net, senders, data, trains, now):
+    """Takes trains, each with its SENDER, through the fabric. What comes back is added to the probers' outbox.
     In the simulator a train may be handed over a few milliseconds before it is to leave."""
     tally = net.tally[0]
     if net.current[0].hops_until_loss == 0:
         net.current[0].hops_until_loss = tries_until(net, net.settings[0].loss)
-    for train in trains:
+    for number, train in enumerate(trains):
+        prober, net.current[0].lag_s = senders[number].prober, senders[number].lag_s
         size, sent_at, admitted = signed(train["size"]), train.arrived_at if train.arrived_at else now, 0
         net.wire_free_at[prober] = max(net.wire_free_at[prober], sent_at)
         for first in range(0, train["count"] if IP_BYTES <= size <= MAX_PACKET_BYTES else 0, LANE_PACKETS):

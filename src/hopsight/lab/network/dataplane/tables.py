@@ -49,6 +49,7 @@ LINK = _record(  # a switch's port
     shut_by="u2",  # 1 more than the index of the event, or 0
 )
 TOKEN_BUCKET = _record(at="f8", spent="f8")  # as it was when its last packet came
+SENDER = _record(prober="i8", lag_s="f8")  # of a train: it meets policers that much after its time
 QUEUED = _record(due_at="f8", prober="i4", size="i4")
 SEARCH_STEP = _record(node="i8", tried="i8")
 SETTINGS = _record(
@@ -138,6 +139,7 @@ CURRENT = _record(
     hops_until_loss="i8",
     fresh="i8",
     wire_at="f8",  # when it left its prober: its time for outages, queues and policers
+    lag_s="f8",  # as in SENDER
     queued_s="f8",  # how long full queues have held it so far
     refused_by="i8",  # the event for which its switch has no next hop for it
     open_to="i8",  # a node to which it is known to have a way from where it is

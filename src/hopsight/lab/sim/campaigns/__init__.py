@@ -10,7 +10,9 @@ from hopsight.lab.sim.campaigns.draft import Draft
 CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
     "production": production.production,
     "links": production.links,
+    "loud": production.loud,
     "whisper": production.whisper,
+    "never-pages": production.never_pages,
     "innocent": innocent.innocent,
     "failures": failures.failures,
     "flickering-mirrors": innocent.flickering_mirrors,

@@ -6,7 +6,7 @@ from typing import Any
 from hopsight.lab.drill.checks.coverage import LOUD_RATE
 from hopsight.lab.drill.layout import Layout, rack_of, tier_of
 from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Event, HostTrouble, Machines, Record, Scenario, SwitchFault, parse_event
+from hopsight.lab.scenario import Event, Machines, Record, Scenario, SwitchFault, parse_event
 from hopsight.lab.sim.campaigns import draws, due
 
 MACHINES = Machines(probers=2, analyzers=1)  # more analyzers share the same evidence, and only take longer to simulate
@@ -46,6 +46,10 @@ class Draft:
         }
         events = sorted(self._events, key=lambda event: event.at)
         return Scenario.model_validate(fields | {"topology_mistakes": self.mistakes, "events": events})
+
+    @property
+    def faults(self) -> list[SwitchFault]:
+        return [event for event in self._events if isinstance(event, SwitchFault)]
 
     def pick(self, *tiers: str) -> str:
         return self.random.choice(self.layout.tiers[self.random.choice(tiers)])
@@ -103,8 +107,6 @@ class Draft:
             if other.kind == "link_down" and (fault.chip is not None or ends == self._ends(other)):
                 return True
             if other.kind == "host_off" and other.host and other.host == fault.peer:
-                return True
-            if isinstance(other, HostTrouble) and due.at_host_ports(fault):
                 return True
             if other.kind == "decap_limit" and other.per_second == 0 and due.may_need_loopback(fault, self.shape):
                 return True

@@ -28,18 +28,24 @@ def meets_no_probe(fault: SwitchFault, shape: Shape) -> bool:
 
 
 def looks_like_the_hosts(fault: SwitchFault, shape: Shape) -> bool:
-    """A ToR eats a reply and its copy, or drops a probe on a last hop that has no egress copy. No alert is due, but
-    the ToR must not read healthy."""
-    return (from_hosts(fault) and fault.eats_mirror) or (
-        to_hosts(fault) and not shape.mirror_egress and not fault.eats_mirror
-    )
+    """A ToR eats a reply and its copy, drops a probe on a last hop that has no egress copy, or drops all that is
+    bound for its hosts. No alert is due, but the ToR must not read healthy."""
+    if to_hosts(fault):
+        return drops_everything(fault) or not (shape.mirror_egress or fault.eats_mirror)
+    return from_hosts(fault) and fault.eats_mirror
+
+
+def drops_everything(fault: SwitchFault) -> bool:
+    """Of what passes its place in one queue at least, whatever the size and the moment."""
+    spares_some = fault.min_bytes or fault.per_bytes or fault.every
+    return fault.kind in ("loss", "blackhole") and fault.rate == 1 and not spares_some
 
 
 def may_need_loopback(fault: SwitchFault, shape: Shape) -> bool:
     """Whether probes to hosts may fail to meet a ToR's fault, or to tell it from the hosts. Such a fault is not
     drawn at a ToR that does not end IP-in-IP."""
     needs_payload = fault.kind == "corruption" or fault.min_bytes or fault.per_bytes
-    return bool(needs_payload or fault.eats_mirror or not shape.mirror_egress)
+    return bool(needs_payload or fault.eats_mirror or drops_everything(fault) or not shape.mirror_egress)
 
 
 def from_hosts(fault: SwitchFault) -> bool:
@@ -51,7 +57,7 @@ def to_hosts(fault: SwitchFault) -> bool:
 
 
 def at_host_ports(fault: SwitchFault) -> bool:
-    """No loopback probe meets such a fault. Only `stalled-racks` draws one while the rack's hosts are in trouble."""
+    """No loopback probe meets such a fault."""
     return from_hosts(fault) or to_hosts(fault)
 
 

@@ -3,6 +3,7 @@
 import math
 from typing import Any
 
+from hopsight.lab.drill.checks.coverage import LOUD_RATE
 from hopsight.lab.drill.layout import tier_of
 from hopsight.lab.scenario import SwitchFault
 from hopsight.lab.sim.campaigns import due
@@ -24,6 +25,11 @@ SHAPES = {  # each with how often it is tried
     "link": 3,
     "port": 2,
 }
+LOUD_SHAPES = {  # `peer` is plain loss on a link, where `link` may also be bit errors
+    **{"plain": 2, "min_bytes": 1, "burst_ms": 1, "blackhole": 1},
+    **{"peer": 2, "peer+min_bytes": 1, "peer+burst_ms": 1, "link": 1},
+    **{"chip": 24, "chip+min_bytes": 12, "chip+burst_ms": 12},
+}
 
 
 def draw_loss(draft: Draft, **fixed: Any) -> SwitchFault:
@@ -34,22 +40,25 @@ def draw_loss(draft: Draft, **fixed: Any) -> SwitchFault:
             return fault
 
 
-def draw_due(draft: Draft, switch: str, shape: str, when: dict[str, float]) -> SwitchFault | None:
-    """None if that switch cannot have such a fault."""
-    random, narrowed = draft.random, _narrowed(draft, switch, shape)
-    if narrowed is None:
-        return None
+def draw_due(draft: Draft, switch: str, shape: str, when: dict[str, float], loud: bool = False) -> SwitchFault | None:
+    """None if that switch cannot have such a fault. Shapes may be combined, as in `chip+min_bytes`."""
+    random, narrowed = draft.random, dict[str, Any]()
+    for part in shape.split("+"):
+        if (more := _narrowed(draft, switch, part)) is None:
+            return None
+        narrowed |= more
     if shape == "switch_down":
         return SwitchFault.model_validate(when | {"switch": switch, **narrowed})
     fields = when | {"switch": switch, "rate": 1} | _anywhere(draft) | narrowed
     fault = SwitchFault.model_validate(fields)
     least = due.least_rate(fault, draft.shape, len(draft.hosts.get(switch, ())))
+    least = max(least, LOUD_RATE * loud)
     worst = due.WORST_PORT_RATE if shape == "port" else 0.5 if fault.burst_ms else 1
     if least > worst or due.meets_no_probe(fault, draft.shape):
         return None
-    louder = worst if random.random() < 0.1 else log_uniform(random, least, worst)
-    fields["rate"] = max(math.ceil(round(least * 1e5, 6)) / 1e5, louder * (random.random() > AT_LEAST_RATE))
-    if due.looks_like_the_hosts(fault, draft.shape):
+    louder = worst if random.random() < (0.2 if loud else 0.1) else log_uniform(random, least, worst)
+    fields["rate"] = max(math.ceil(round(least * 1e5, 6)) / 1e5, louder * (loud or random.random() > AT_LEAST_RATE))
+    if due.looks_like_the_hosts(SwitchFault.model_validate(fields), draft.shape):
         if fault.peer:  # one port's loss need not bring its ToR to the promise's rate
             return None
         fields["expect"] = "not_healthy"
@@ -85,6 +94,8 @@ def _narrowed(draft: Draft, switch: str, shape: str) -> dict[str, Any] | None:
             return {"kind": shape}
         case "corruption":
             return corruption | {"keeps_checksum": random.random() < 0.3}
+        case "peer":
+            return {"peer": random.choice(draft.layout.neighbours(switch)), "direction": "any"}
         case "link" | "port":
             peers = draft.layout.neighbours(switch) if shape == "link" else draft.hosts.get(switch)
             how: dict[str, Any] = random.choice([{}, {}, {}, {}, {"per_bytes": 1500}, corruption])

@@ -1,0 +1,63 @@
+"""Runs a sweep's jobs, and keeps each result as a line of JSON, so that a sweep cut short loses nothing."""
+
+import time
+import traceback
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from pydantic import ConfigDict, TypeAdapter, ValidationError
+
+from hopsight.inputs import BadInput
+from hopsight.lab.drill.checks.catalogue import Problem
+from hopsight.lab.sim import pool
+from hopsight.lab.sim.findings import CAMPAIGN_CHECKS, Findings, findings_of
+from hopsight.lab.sim.simulation import Simulation
+from hopsight.lab.sweep.jobs import Job, scenario_of
+
+
+@dataclass(frozen=True)
+class Result:
+    __pydantic_config__ = ConfigDict(ser_json_inf_nan="constants")
+
+    job: str
+    seed: int
+    findings: Findings
+    probes_per_s: float = 0
+    copies_per_s: float = 0
+    cpu_s: float = 0
+
+
+_LINE = TypeAdapter(Result)
+
+
+def simulate(job: Job) -> Result:
+    """A crash is one more finding, so that it does not cost the other runs."""
+    began, scenario = time.process_time(), scenario_of(job)
+    try:
+        record = Simulation(scenario).run()
+        findings = findings_of(record, CAMPAIGN_CHECKS)
+    except Exception:
+        return Result(*job, Findings(scenario.name, [], 0, 0, [Problem("no_crash", traceback.format_exc(limit=-3))]))
+    rates = record.run.probes_sent / scenario.duration, record.run.copies_sent / scenario.duration
+    return Result(*job, findings, *rates, time.process_time() - began)
+
+
+def run(jobs: list[Job], out: Path) -> None:
+    """The longest first, so that no core is left with a long one at the end."""
+    out.parent.mkdir(parents=True, exist_ok=True)
+    with out.open("wb", buffering=0) as file:
+        for result in pool.in_parallel(simulate, sorted(jobs, key=lambda job: job.name != "failures")):
+            file.write(_LINE.dump_json(result) + b"\n")
+
+
+def load(paths: Iterable[Path]) -> list[Result]:
+    """A job and seed that is in several files counts once."""
+    results: dict[Job, Result] = {}
+    for path in paths:
+        try:
+            lines = path.read_bytes().split(b"\n")[:-1]  # a sweep under way may have written half of the last
+            results |= {Job(result.job, result.seed): result for result in map(_LINE.validate_json, lines)}
+        except (OSError, ValidationError) as error:
+            raise BadInput(f"{path}: not a file that `hopsight sweep run` wrote") from error
+    return [results[job] for job in sorted(results)]
