@@ -105,6 +105,38 @@ class ProberLoss(Timed):
     rate: Chance
 
 
+class HostJitter(OnHosts):
+    """Sound hosts take a varying time to answer, so replies overtake each other."""
+
+    kind: Literal["host_jitter"]
+    most_ms: float = Field(2, gt=0, le=20, description="each reply waits for a uniform draw up to this")
+
+
+class HostFirewall(OnHosts, Policer):
+    """No reset is sent. The limit on ICMP is Linux's."""
+
+    kind: Literal["host_firewall"]
+    icmp: bool = Field(False, description="whether it answers `administratively prohibited`, within the limit")
+    per_second: float = Field(1, ge=0)
+    burst: float = Field(6, ge=1)
+
+
+class MirrorMtu(Timed):
+    kind: Literal["mirror_mtu"]
+    switch: str
+    max_bytes: int = Field(
+        1500, ge=68, description="of a copy's outer IP packet; the management path drops longer ones"
+    )
+
+
+class ChipDesign(Timed):
+    """How some switch chips work."""
+
+    kind: Literal["early_egress_copy", "interleaved_copies", "cut_through"]
+    switch: str
+
+
 Condition = (
     HostOff | HostPolicer | LinkDown | SwitchOff | PlannedWork | Congestion | Rebalance | SwitchLimit | ProberLoss
 )
+RealGear = HostJitter | HostFirewall | MirrorMtu | ChipDesign  # where some gear differs from the lab's usual

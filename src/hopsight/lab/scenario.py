@@ -14,13 +14,16 @@ from hopsight.config import Probing, TrafficClass
 from hopsight.inputs import Strict, read_model, validate
 from hopsight.lab.conditions import (
     Chance,
+    ChipDesign,
     Condition,
     Congestion,
     LinkDown,
+    MirrorMtu,
     OnHosts,
     PlannedWork,
     ProberLoss,
     Queue,
+    RealGear,
     Rebalance,
     SwitchLimit,
     SwitchOff,
@@ -227,6 +230,23 @@ class ProcessFailure(Timed):
     only: Literal["sent", "received"] | None = Field(None, description="for a link that fails one way")
     peers: str = Field("*", description="a glob of the processes, and `lab`, with which its links fail")
     rate: Chance = Field(0.1, description="for `flaky`: the share of messages that are lost, late or repeated")
+    every: float | None = Field(None, ge=0.01, description="for a `pause` that stutters")
+    active: float | None = Field(None, gt=0, description="it is paused for the first so many seconds of `every`")
+
+    @model_validator(mode="after")
+    def _stutters_sensibly(self) -> Self:
+        stutters = self.kind == "pause" and self.every and self.active and self.active < self.every
+        if (self.every or self.active) and not stutters:
+            raise ValueError("every: only for a `pause`, and with an `active` that is shorter")
+        return self
+
+    def spells(self, duration: float) -> list[tuple[float, float]]:
+        """When the process is failed, from and until."""
+        end = self.ends_at(duration)
+        if not (self.every and self.active):
+            return [(self.at, end)]
+        starts = (self.at + turn * self.every for turn in range(math.ceil((end - self.at) / self.every - 1e-9)))
+        return [(start, min(start + self.active, end)) for start in starts]
 
     @property
     def is_total(self) -> bool:
@@ -238,7 +258,7 @@ class ProcessFailure(Timed):
         return self.only is not None or not self.is_total
 
 
-LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | Garbage
+LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | RealGear | Garbage
 Event = Annotated[LabEvent | ProcessFailure, Field(discriminator="kind")]
 
 
@@ -315,7 +335,9 @@ class Scenario(Strict):
                 return f"rack: no ToR {rack}"
             case OnHosts(host=str(host)) if not (host.startswith("host") and shape.has(host)):
                 return f"host: no host {host}"
-            case MirrorTrouble() | Congestion() | Rebalance() | SwitchLimit() if not shape.matching(event.switch):
+            case MirrorTrouble() | Congestion() | Rebalance() | SwitchLimit() | MirrorMtu() | ChipDesign() if (
+                not shape.matching(event.switch)
+            ):
                 return f"switch: no switch {event.switch}"
             case ProcessFailure() if event.process not in (*processes, "store-leader", "all"):
                 return f"process: no process {event.process}"

@@ -34,6 +34,11 @@ class Layout:
         near = self.neighbours(switch)
         return [frozenset(n for n in near if tier_of(n) == tier) for tier in dict.fromkeys(map(tier_of, near))]
 
+    def below(self, switch: str) -> frozenset[str]:
+        """The switches that lie between it and any host."""
+        lower = [near for near in self.neighbours(switch) if self.number[near] > self.number[switch]]
+        return frozenset(lower).union(*map(self.below, lower))
+
     def place_of(self, event: Event) -> frozenset[str]:
         """The switches at which an event happens; for one that happens to hosts, their ToRs."""
         if host := getattr(event, "host", None):

@@ -63,15 +63,18 @@ def read_record(folder: Path) -> Record:
         alerts=[_alert(row, zero) for row in read_rows(folder / files.ALERTS)],
         final_alerts=[_alert(row, zero) for row in read_rows(folder / files.FINAL_ALERTS)],
         acks=[(row["switch"], row["seq"]) for row in read_rows(folder / files.ACKS)],
-        coverage=[
-            Reading(row["seen_at"] - zero, *(frozenset(row[name]) for name in ("faulty", "unobserved", "partial")))
-            for row in read_rows(folder / files.COVERAGE)
-        ],
+        coverage=[_reading(row, zero) for row in read_rows(folder / files.COVERAGE)],
     )
 
 
 def read_rows(path: Path) -> list[dict[str, Any]]:
     return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def _reading(row: dict[str, Any], zero: float) -> Reading:
+    faulty, unobserved, partial = (frozenset(row[name]) for name in ("faulty", "unobserved", "partial"))
+    caveats = (*row.get("untested", ()), *(notice["text"] for notice in row.get("notices", ())))
+    return Reading(row["seen_at"] - zero, faulty, unobserved, partial, caveats=caveats)
 
 
 def _alert(row: dict[str, Any], zero: float) -> Alert:

@@ -19,7 +19,9 @@ NULL = -1  # in a column of codes
 SAME_MOMENT_S = 0.1
 SWITCHED_OFF = ("host_off", "link_down", "switch_off")
 POLICERS = ("host_policer", "decap_limit", "mirror_limit")
-CONDITIONS = (*SWITCHED_OFF, *POLICERS, "maintenance", "congestion", "rebalance", "prober_loss")  # of sound gear
+REAL_GEAR = ("host_jitter", "host_firewall", "mirror_mtu", "early_egress_copy", "interleaved_copies", "cut_through")
+# What sound gear does.
+CONDITIONS = (*SWITCHED_OFF, *POLICERS, *REAL_GEAR, "maintenance", "congestion", "rebalance", "prober_loss")
 
 Spec = TypeVar("Spec", bound=Event, covariant=True)
 
@@ -137,6 +139,7 @@ class Reading:
     unobserved: frozenset[str] = frozenset()
     partial: frozenset[str] = frozenset()
     notices: frozenset[tuple[str, str]] = frozenset()  # the kind and switch of each
+    caveats: tuple[str, ...] = ()  # what it says is untested, and the notices' texts
 
     @property
     def not_healthy(self) -> frozenset[str]:
@@ -253,6 +256,11 @@ class Record:
     def misplaced_racks(self) -> frozenset[str]:
         """The ToRs whose hosts are not as the system's topology has them."""
         return frozenset(rack_of(host) for m in self.scenario.topology_mistakes for host in (m.name, m.other))
+
+    @cached_property
+    def sees_last_hop(self) -> bool:
+        """Whether a ToR's egress copy shows that a probe left for its host."""
+        return self.scenario.fabric.mirror_egress and not self.of_kind("early_egress_copy")
 
     @cached_property
     def alertable(self) -> list[Episode[Any]]:

@@ -121,9 +121,12 @@ class _Drill:
             return asdict(lab.end(index))
         nodes = self._failures.victims(event)
         started_at = time.time()
-        self._failures.strike(event, nodes)
+        for start, end in event.spells(self._scenario.duration):
+            self._sleep_until(start)
+            self._failures.strike(event, nodes)
+            self._sleep_until(end)
+            self._failures.relent(event, nodes)
         self._sleep_until(ends_at)
-        self._failures.relent(event, nodes)
         return {"index": index, "started_at": started_at, "ended_at": time.time(), "nodes": nodes}
 
     def _sleep_until(self, second: float) -> None:

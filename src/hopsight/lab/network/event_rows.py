@@ -1,6 +1,16 @@
 """A scenario's event as a row of the data plane's event table."""
 
-from hopsight.lab.conditions import Congestion, HostPolicer, ProberLoss, Rebalance, SwitchLimit
+from hopsight.lab.conditions import (
+    ChipDesign,
+    Congestion,
+    HostFirewall,
+    HostJitter,
+    HostPolicer,
+    MirrorMtu,
+    ProberLoss,
+    Rebalance,
+    SwitchLimit,
+)
 from hopsight.lab.network.dataplane import tables as t
 from hopsight.lab.network.targets import Targets
 from hopsight.lab.scenario import HostTrouble, LabEvent, MirrorTrouble, SwitchFault
@@ -21,13 +31,20 @@ KINDS = {
     "congestion": t.CONGESTION,
     "rebalance": t.REBALANCE,
     "prober_loss": t.PROBER_LOSS,
+    "host_jitter": t.HOST_JITTER,
+    "host_firewall": t.HOST_FIREWALL,
+    "mirror_mtu": t.MIRROR_MTU,
+    **dict.fromkeys(("early_egress_copy", "interleaved_copies", "cut_through"), t.CHIP_DESIGN),
 }
 TRAITS = {
     **dict.fromkeys(("loss", "switch_down", "blackhole", "corruption"), t.FAULTY),
-    **dict.fromkeys(("mirror_off", "mirror_loss", "mirror_delay", "mirror_limit"), t.MIRROR_EVENTS),
+    **dict.fromkeys(("mirror_off", "mirror_loss", "mirror_delay", "mirror_limit", "mirror_mtu"), t.MIRROR_EVENTS),
     "rebalance": t.SPRAYS,
     "decap_limit": t.LIMITS_DECAP,
     "switch_off": t.OFF,
+    "early_egress_copy": t.COPIES_EARLY,
+    "interleaved_copies": t.INTERLEAVES,
+    "cut_through": t.CUTS_THROUGH,
 }
 DIRECTIONS = {"any": t.ANY, "down": t.DOWN, "up": t.UP, "across": t.ACROSS}
 QUEUES = {"default": t.DEFAULT_QUEUE, "priority": t.PRIORITY_QUEUE, "storage": t.STORAGE_QUEUE}
@@ -53,6 +70,14 @@ def row_of(event: LabEvent, targets: Targets) -> dict[str, float]:
             fields = {"every": event.every_ms / 1000}
         case ProberLoss():
             fields = {"rate": event.rate, "direction": DIRECTIONS[event.direction]}
+        case HostJitter():
+            fields = _delays((0, event.most_ms))
+        case HostFirewall():
+            fields = {"per_second": event.per_second * event.icmp, "burst": event.burst}
+        case MirrorMtu():
+            fields = {"max_bytes": event.max_bytes}
+        case ChipDesign():
+            fields = {}
         case _:
             return {}
     return fields | {"kind": KINDS[event.kind]}

@@ -104,7 +104,7 @@ class Events:
             tables.settings["shut_events"] = sum(each.kind in SHUTTING[1:] for each in under_way.values())
         elif changed.kind.startswith("host"):
             tables.links["host_trouble"][changed.links] = tables.nodes["events"][changed.nodes] > 0
-        traits = np.zeros(int(tables.settings["first_nic"][0]), np.uint8)
+        traits = np.zeros(int(tables.settings["first_nic"][0]), np.uint16)
         for trait, switches in (pair for each in under_way.values() for pair in each.traits):
             traits[switches] |= trait
         tables.nodes["traits"][: len(traits)] = traits

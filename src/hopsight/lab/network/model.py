@@ -8,7 +8,7 @@ from typing import Any
 import numba
 import numpy as np
 
-from hopsight.lab.conditions import Policer
+from hopsight.lab.conditions import HostJitter, Policer
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.control import Counters
 from hopsight.lab.network.dataplane import loops
@@ -35,7 +35,8 @@ class Network:
     ) -> None:
         self.probers = fabric.prober_names
         self.analyzers = [f"analyzer-{number}" for number in range(scenario.cluster.analyzers)]
-        self.has_policers = any(isinstance(event, Policer) for event in scenario.events)
+        self._has_jitter = any(isinstance(event, HostJitter) for event in scenario.events)
+        self.needs_time_order = self._has_jitter or any(isinstance(event, Policer) for event in scenario.events)
         self.next_due_at = math.inf  # `due` has nothing before this, unless packets are carried or garbage begins
         self.copy_gap_s, self._copies_at = 0.0, -math.inf  # copies leave no more often than this
         self._workers = build_tables(scenario, fabric, marks or scenario.system_probing.marks, origin, workers)
@@ -80,7 +81,8 @@ class Network:
 
     def _released(self, now: float, with_copies: bool) -> Iterator[tuple[str, Packets]]:
         queued_until = self._release_replies(self._tables, now)
-        yield from _empty(self._tables.to_probers, self.probers)
+        for prober, replies in _empty(self._tables.to_probers, self.probers):
+            yield prober, _by_time(replies) if self._has_jitter else replies
         self.next_due_at = self._copies_at
         while with_copies and self.next_due_at <= now:
             self.next_due_at, self._copies_at = self._release_copies(self._tables, now), now + self.copy_gap_s
@@ -110,6 +112,10 @@ class Network:
 def _compiled(kernel: Any, *examples: object) -> Callable[..., Any]:
     """The kernel for arguments like these. Calling it directly skips working out the types of some 50 arrays."""
     return kernel.compile(tuple(map(numba.typeof, examples)))
+
+
+def _by_time(packets: Packets) -> Packets:
+    return Packets(packets.data, packets.trains.take(np.argsort(packets.trains["arrived_at"], kind="stable")))
 
 
 def _empty(outbox: Outbox, names: list[str]) -> Iterator[tuple[str, Packets]]:

@@ -34,7 +34,8 @@ class Departures:
         trains, senders = packets.trains.copy(), np.zeros(len(packets.trains), SENDER)
         self._used = _gather(packets.data, trains, self._data, self._used)
         senders[:] = self._network.probers.index(prober), self._lag_s[prober][1]
-        times = np.concatenate([self._times, trains["arrived_at"] + senders["lag_s"]])
+        earlier = self._times[self._senders["prober"] == self._network.probers.index(prober)].max(initial=0)
+        times = np.concatenate([self._times, np.maximum(trains["arrived_at"] + senders["lag_s"], earlier)])
         order = np.argsort(times, kind="stable")
         self._times = times[order]
         self._trains, self._senders = _merged(self._trains, trains, order), _merged(self._senders, senders, order)

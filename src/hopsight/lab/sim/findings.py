@@ -3,7 +3,17 @@
 import math
 from dataclasses import dataclass
 
-from hopsight.lab.drill.checks import coverage, detection, evidence, load, notices, ordering, precision, staleness
+from hopsight.lab.drill.checks import (
+    coverage,
+    detection,
+    evidence,
+    failover,
+    load,
+    notices,
+    ordering,
+    precision,
+    staleness,
+)
 from hopsight.lab.drill.checks.catalogue import EVERY_CHECK, Check, Problem, problems_in
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.matching import names
@@ -15,9 +25,9 @@ NEED_REAL_PROCESSES = (load.copies_taken_in, ordering.alerts_acknowledged)
 CHECKS = [check for check in EVERY_CHECK if check not in NEED_REAL_PROCESSES]
 CHECKS += [precision.alert_kinds_true, notices.notices_true, notices.notices_in_time]
 CHECKS += [staleness.no_stale_alerts, staleness.no_blind_all_clear]
-CAMPAIGN_CHECKS = [*CHECKS, precision.every_alert_precise]
+CAMPAIGN_CHECKS = [*CHECKS, precision.every_alert_precise, failover.watched_after_return]
 # These say that an answer was slow to come. Any other check that fails has found a wrong one.
-LATENESS = {"alerts_in_time", "notices_in_time", "outcomes_in_time", "healthy_when_quiet"}
+LATENESS = {"alerts_in_time", "notices_in_time", "outcomes_in_time", "healthy_when_quiet", "watched_after_return"}
 
 HOST_PORT, LINK = "host port", "link"
 

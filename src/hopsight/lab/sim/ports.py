@@ -28,7 +28,7 @@ class Ports:
             packets.trains["arrived_at"] = packets.trains["arrived_at"].clip(
                 now
             )  # a prober that is behind sends at once
-            if self._network.has_policers:  # nothing else depends on the order of packets
+            if self._network.needs_time_order:
                 self._departures.add(prober, packets, now)
             else:
                 self._network.carry(prober, packets, now)

@@ -91,8 +91,9 @@ class Simulation:
         network, duration = self._network, self.scenario.duration
         for index, event in enumerate(self.scenario.events):
             if isinstance(event, ProcessFailure):
-                self._agenda.at(ZERO + event.at, partial(self._failures.begin, index, event))
-                self._agenda.at(ZERO + event.ends_at(duration), partial(self._failures.end, index, event))
+                for start, end in event.spells(duration):
+                    self._agenda.at(ZERO + start, partial(self._failures.begin, index, event))
+                    self._agenda.at(ZERO + end, partial(self._failures.end, index, event))
                 continue
             if isinstance(event, PlannedWork):
                 work = Maintenance(switch=event.switch, by="drill", at=ZERO + event.at)
@@ -119,7 +120,8 @@ class Simulation:
             notices = frozenset((notice.kind, notice.switch) for notice in report.notices)
             self.noticed |= notices
             faulty, unobserved, partly = map(frozenset, (report.faulty, report.unobserved, report.partial))
-            readings.append(Reading(second, faulty, unobserved, partly, notices))
+            caveats = (*report.untested, *(notice.text for notice in report.notices))
+            readings.append(Reading(second, faulty, unobserved, partly, notices, caveats))
         return self._record(np.concatenate(truth), readings)
 
     def _length_s(self) -> float:

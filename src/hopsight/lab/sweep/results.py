@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+import structlog
 from pydantic import ConfigDict, TypeAdapter, ValidationError
 
 from hopsight.inputs import BadInput
@@ -45,6 +46,7 @@ def simulate(job: Job) -> Result:
 
 def run(jobs: list[Job], out: Path) -> None:
     """The longest first, so that no core is left with a long one at the end."""
+    structlog.configure(logger_factory=structlog.ReturnLoggerFactory())  # the nodes' logs would bury the report
     out.parent.mkdir(parents=True, exist_ok=True)
     with out.open("wb", buffering=0) as file:
         for result in pool.in_parallel(simulate, sorted(jobs, key=lambda job: job.name != "failures")):

@@ -21,6 +21,7 @@ JOBS = {
     "innocent": 24,
     "links": 8,
     "loud": 8,
+    "real-gear": 8,
     "whisper": 8,
     "failures": 4,
 }

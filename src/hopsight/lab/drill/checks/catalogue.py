@@ -53,6 +53,7 @@ PROMISES: dict[str, tuple[Check, ...]] = {
         coverage.coverage_read,
         coverage.never_falsely_healthy,
         coverage.overdue_never_healthy,
+        coverage.untested_is_said,
         coverage.healthy_when_quiet,
         coverage.healthy_is_earned,
     ),

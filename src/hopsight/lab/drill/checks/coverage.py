@@ -60,6 +60,18 @@ def never_falsely_healthy(record: Record) -> Iterator[str]:
             yield f"{episode} must not read healthy, and does {_when(times)}"
 
 
+def untested_is_said(record: Record) -> Iterator[str]:
+    """No probe can cross a switch east-west unless one below it ends IP-in-IP. The system has to say so."""
+    downtime, layout = Downtime(record), record.layout
+    for limit in (episode for episode in record.of_kind("decap_limit") if episode.spec.per_second == 0):
+        above_racks = (switch for switch in layout.switches if tier_of(switch) != "tor")
+        if any(layout.below(switch) <= limit.switches for switch in above_racks):
+            overdue = (r for r in record.coverage if downtime.deadline(limit.start, NOTICE_S) < r.seen_at < limit.end)
+            watching = (r for r in overdue if len(r.unobserved | r.faulty) < len(layout.switches))
+            if times := [r.seen_at for r in watching if not any("east-west" in text for text in r.caveats)]:
+                yield f"nothing says that east-west is untested, {_when(times)}, for {limit}"
+
+
 def overdue_never_healthy(record: Record) -> Iterator[str]:
     """No outage of the system excuses this."""
     for fault in filter(record.must_alert, record.faults):
@@ -76,9 +88,10 @@ def healthy_though_overdue(record: Record, fault: Fault) -> list[float]:
 
 
 def _is_never_healthy(episode: Episode) -> bool:
-    """A rack with every host off looks just like a ToR that drops all that is bound for them."""
+    """A rack with every host off looks just like a ToR that drops all that is bound for them. In one whose hosts
+    all have firewalls, nothing tests the way up from them."""
     spec = episode.spec
-    if spec.kind == "host_off":
+    if spec.kind in ("host_off", "host_firewall"):
         return spec.rack is not None and spec.share == 1
     return spec.kind in ("switch_off", "maintenance") or getattr(spec, "expect", None) == "not_healthy"
 
@@ -134,7 +147,7 @@ def _disturbed(record: Record, episode: Episode) -> frozenset[str]:
     spec = episode.spec
     if spec.kind == "congestion":
         is_out = spec.rate > QUIET_RATE
-    elif spec.kind == "host_off":
+    elif spec.kind in ("host_off", "host_firewall"):
         is_out = spec.rack is not None and spec.share >= 0.5
     else:  # a fabric always has some conditions, and must be watched in spite of them
         is_out = spec.kind in ("switch_off", "maintenance") or spec.kind not in CONDITIONS
@@ -153,9 +166,10 @@ def _unsettled(record: Record, episode: Episode) -> frozenset[str]:
 def _starved(record: Record, episode: Episode) -> frozenset[str]:
     """The switches that an episode may rightly make partial, because it spoils the probes that cross them."""
     everything = frozenset(record.layout.switches)
-    if episode.spec.kind == "decap_limit":
+    if episode.spec.kind in ("decap_limit", "mirror_mtu"):
         return record.layout.around(episode.switches)
-    if isinstance(episode.spec, HostTrouble) and episode.spec.rack:
+    most_are_silent = episode.spec.kind == "host_firewall" and episode.spec.share >= 0.5
+    if (isinstance(episode.spec, HostTrouble) or most_are_silent) and episode.spec.rack:
         if 2 * len(episode.switches) >= len(record.layout.tiers["tor"]):
             return everything
         racks_hit = Counter(leaf for tor in episode.switches for leaf in record.layout.neighbours(tor))

@@ -102,7 +102,8 @@ def _at_its_rate(record: Record, downtime: Downtime, fault: Fault, harmed: int, 
     payloadless = spec.kind == "corruption" and spec.direction == "up"
     may_go_unmet = spec.per_bytes or spec.burst_ms or spec.queue != "any"  # which is then the system's miss
     narrow = spec.direction == "across" or spec.peer or spec.min_bytes or spec.chip is not None
-    if not (payloadless or may_go_unmet or narrow):
+    few_replies = spec.direction == "up" and _silent_share(record) > 0
+    if not (payloadless or may_go_unmet or narrow or few_replies):
         nics = record.layout.smallest_rack_nics if tier == "tor" else record.run.nics / len(record.layout.tiers[tier])
         duty = spec.active / spec.every if spec.every and spec.active else 1
         seconds = duty * downtime.fewer_probes.seconds_clear(fault.start, fault.end)
@@ -126,8 +127,14 @@ def _hosts_suffered(record: Record, downtime: Downtime) -> Iterator[str]:
         rows = rows_per_nic_s * _nics_behind(record, episode) * seconds
         if by_event[episode.index] < fewest(rows * _chance_of_timeout(episode) / 4):
             yield f"{episode} delayed or dropped only {by_event[episode.index]} probes"
-    if by_event[NULL] < fewest(scenario.noise.busy_hosts * rows_per_nic_s * record.run.nics * scenario.duration / 20):
+    busy = scenario.noise.busy_hosts * (1 - _silent_share(record))
+    if by_event[NULL] < fewest(busy * rows_per_nic_s * record.run.nics * scenario.duration / 20):
         yield f"busy hosts delayed only {by_event[NULL]} probes"
+
+
+def _silent_share(record: Record) -> float:
+    """Of the hosts, in the racks where the most have firewalls."""
+    return max((episode.spec.share for episode in record.of_kind("host_firewall")), default=0)
 
 
 def _chance_of_timeout(episode: Episode) -> float:

@@ -119,6 +119,8 @@ class _Copies:
 
     def lost_at_worst(self) -> float:
         """Probes beyond the base load may all have been aimed through the lossiest switch of each tier."""
+        if self._record.of_kind("mirror_mtu"):
+            return 1  # they may all have been large
         lossy, worst = self._record.of_kind("mirror_loss"), self.lost
         for onset in lossy:
             active = [episode for episode in lossy if episode.start <= onset.start <= episode.end]

@@ -13,7 +13,7 @@ from hopsight.lab.drill.record import Episode, Fault, Record
 
 Notice = tuple[str, str]  # its kind and switch
 
-HOSTS_LOSE = ("host_off", "host_down", "host_stall", "host_policer")
+HOSTS_LOSE = ("host_off", "host_down", "host_stall", "host_policer", "host_firewall")
 NOTICE_OF = {
     "host_off": "hosts_off",
     "link_down": "link_shut",
@@ -71,7 +71,9 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     beside = []
     if spec.kind in HOSTS_LOSE:
         own += ["hosts_silent", "last_hop_loss"] + ["hosts_overloaded"] * (spec.kind in ("host_stall", "host_policer"))
-        own += ["hosts_off"] * (spec.kind == "host_down" and not record.scenario.fabric.mirror_egress)
+        own += ["hosts_off"] * (
+            spec.kind in ("host_down", "host_firewall") and not record.scenario.fabric.mirror_egress
+        )
     elif spec.kind == "switch_off":
         own, beside = [*own, "hosts_silent"], ["link_shut"]
     elif episode in record.alertable:

@@ -91,7 +91,7 @@ def _looks_like_the_host(record: Record) -> np.ndarray:
         event, [fault.index for fault in record.faults if fault.spec.eats_mirror or fault.spec.kind == "switch_down"]
     )
     last_hop = (event == NULL) | (reply & no_copy) | record.caused_by("host_off")[rows]
-    if not record.scenario.fabric.mirror_egress:
+    if not record.sees_last_hop:
         last_hop |= ~reply & ~no_copy
     already_late = reply & Spans.of(record.of_kind("host_stall")).near(wire.sent_at[rows], after_s=0)
     found = np.zeros(len(wire.probe_id), bool)
@@ -109,9 +109,9 @@ def outcomes_decided(record: Record) -> Iterator[str]:
         yield from _tell(probes & unsure, wire.probe_id, f"{name} are undecided", np.count_nonzero(probes) / 1000)
     if fabric.unmirrored:
         return
-    few_copies = Spans.of(record.mirror_trouble + record.of_kind("switch_down", "mirror_limit"))
+    few_copies = Spans.of(record.mirror_trouble + record.of_kind("switch_down", "mirror_limit", "mirror_mtu"))
     lost = (wire.fate == Fate.switch_dropped) | (wire.fate == Fate.corrupted_dropped)
-    lost = lost | (wire.fate == Fate.host_dropped) if fabric.mirror_egress else lost & ~_looks_like_the_host(record)
+    lost = lost | (wire.fate == Fate.host_dropped) if record.sees_last_hop else lost & ~_looks_like_the_host(record)
     in_view = calm & wire.marked & lost & ~record.caused_by(*SWITCHED_OFF)
     in_view &= ~few_copies.near(wire.sent_at, before_s=OUTCOME_S)
     allowed = most(np.count_nonzero(in_view) / 2)

@@ -30,7 +30,7 @@ def every_alert_precise(record: Record) -> Iterator[str]:
     settled = {fault.index for fault, _ in _settled(record)}
     for fault, alerts in judged_for_precision(record):
         for alert in alerts if fault.index not in settled else ():
-            wrong_kind = "has the wrong kind" if alert.kind not in _kinds(fault.spec) else None
+            wrong_kind = "has the wrong kind" if alert.kind not in _kinds(record, fault.spec) else None
             if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(alert, fault.spec) or wrong_kind:
                 yield f"{alert} {mistake}, for {fault}"
 
@@ -51,7 +51,9 @@ def judged_for_precision(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:
 def alert_kinds_true(record: Record) -> Iterator[str]:
     for fault, alerts in _settled(record):
         yield from (
-            f"{alert} has the wrong kind for {fault}" for alert in alerts if alert.kind not in _kinds(fault.spec)
+            f"{alert} has the wrong kind for {fault}"
+            for alert in alerts
+            if alert.kind not in _kinds(record, fault.spec)
         )
 
 
@@ -111,11 +113,12 @@ def _chip_of_link(record: Record, alert: Alert) -> int:
     return dict(zip(switch.ports, switch.chips, strict=False)).get(alert.peer or "", 0)
 
 
-def _kinds(fault: SwitchFault) -> set[str]:
+def _kinds(record: Record, fault: SwitchFault) -> set[str]:
     if fault.kind != "loss":
         return {fault.kind.removeprefix("switch_")}
     every_packet = fault.rate == 1 and fault.peer is None and fault.chip is None and not fault.min_bytes
     every_way_in = fault.direction == "any" or (tier_of(fault.switch), fault.direction) == ("tor", "down")
     shows_nothing = every_packet and every_way_in and fault.eats_mirror
     is_true = {"loss": True, "blackhole": fault.rate >= NEARLY_ALL, "down": shows_nothing}
+    is_true["corruption"] = bool(fault.per_bytes and record.of_kind("cut_through"))  # later copies show the damage
     return {kind for kind, true in is_true.items() if true}

@@ -17,6 +17,11 @@ WRITE_AHEAD = 8
 
 
 @inner
+def copy_size(erspan, packet_bytes):
+    return IP_BYTES + WRAPPING_BYTES[erspan] + ETHERNET_BYTES + packet_bytes
+
+
+@inner
 def _write_wrapping(out, at, copy):
     erspan = copy.erspan
     if erspan == 1:
@@ -61,7 +66,7 @@ def _choose_leaving(net, now):
         for entry in range(np.uint32(first), np.uint32(stop)):
             expect(net.copies, following + signed(entry) - first)
             copy = net.copies[entry]
-            size = IP_BYTES + WRAPPING_BYTES[copy.erspan] + ETHERNET_BYTES + copy.length
+            size = copy_size(copy.erspan, copy.length)
             kind = np.uint32(signed(net.analyzer_of[copy.switch]) * MAX_COPY_BYTES + size)
             leaving.chosen[np.uint32(chosen)], leaving.kinds[np.uint32(chosen)] = entry, kind
             if not leaving.counts[kind]:

@@ -3,9 +3,9 @@
 from hopsight.jit import inner
 from hopsight.lab.network.dataplane.conditions import event_in, frame_bytes, queue_of
 from hopsight.lab.network.dataplane.dice import fraction, happens, is_in_burst, roll
-from hopsight.lab.network.dataplane.headers import dscp, flow_hash, payload_start
+from hopsight.lab.network.dataplane.headers import IP_BYTES, TCP, dscp, flow_hash, payload_start, protocol
 from hopsight.lab.network.dataplane.routing import link_to
-from hopsight.lab.network.dataplane.tables import ACROSS, ANY, BLACKHOLE, CORRUPTION, DOWN, NONE
+from hopsight.lab.network.dataplane.tables import ACROSS, ANY, BLACKHOLE, CORRUPTION, CUTS_THROUGH, DOWN, LOSS, NONE
 from hopsight.wire.octets import fold, get16, mix, put16
 
 
@@ -21,6 +21,12 @@ def _goes_that_way(net, fault, here, behind, ahead):
 
 
 @inner
+def _has_payload(net):
+    current = net.current[0]
+    return protocol(net.frame, current.innermost) == TCP and payload_start(net.frame, current.innermost) < current.end
+
+
+@inner
 def _matches(net, fault, here, behind, ahead, start, now):
     """`ahead` is NONE for a packet that the switch will not send on, which only an ingress fault can hit."""
     current, neighbour = net.current[0], ahead if fault.at_egress else behind
@@ -32,7 +38,7 @@ def _matches(net, fault, here, behind, ahead, start, now):
         and (fault.chip == NONE or fault.chip == net.links[link_to(net, here, neighbour)].chip)
         and current.end - start >= fault.min_bytes
         and fault.queues & queue_of(dscp(net.frame, start)) != 0
-        and (fault.kind != CORRUPTION or payload_start(net.frame, current.innermost) < current.end)
+        and (fault.kind != CORRUPTION or _has_payload(net))
     )
 
 
@@ -78,6 +84,28 @@ def eats_copy(net, here, fault, now):
             other = net.events[index]
             eats = eats or other.every == 0 or (now - other.started_at) % other.every < other.active
     return eats
+
+
+@inner
+def only_damages(net, here, fault):
+    """Bit errors spoil the frame check, which a cut-through switch reads only when the frame is on its way."""
+    return (
+        net.nodes[here].traits & CUTS_THROUGH != 0
+        and fault.kind == LOSS
+        and fault.per_bytes != 0
+        and not fault.eats_mirror
+    )
+
+
+@inner
+def damage(net):
+    """Flips a bit that no switch routes by: in the payload or, failing that, in TCP's window."""
+    if _has_payload(net):
+        corrupt(net, False)
+    else:
+        window = net.current[0].innermost + IP_BYTES + 14
+        put16(net.frame, window, get16(net.frame, window) ^ 1 << roll(net) % 16)
+    net.current[0].is_damaged = True
 
 
 @inner

@@ -6,7 +6,7 @@ from hopsight.jit import inner
 from hopsight.lab.network.dataplane.arrival import hand_over
 from hopsight.lab.network.dataplane.conditions import is_mark, lost_at_prober, pass_queue, queue_of, refuses_to_unwrap
 from hopsight.lab.network.dataplane.dice import happens, tries_until
-from hopsight.lab.network.dataplane.faults import corrupt, eats_copy, strike
+from hopsight.lab.network.dataplane.faults import corrupt, damage, eats_copy, only_damages, strike
 from hopsight.lab.network.dataplane.headers import (
     IP_BYTES,
     IP_IN_IP,
@@ -27,12 +27,15 @@ from hopsight.lab.network.dataplane.mirror import dispatch_copies, mirror
 from hopsight.lab.network.dataplane.rerouting import default_border, off_by, shut_by, steer
 from hopsight.lab.network.dataplane.routing import addressee, link_to
 from hopsight.lab.network.dataplane.tables import (
+    COPIES_EARLY,
     CORRUPTED_ANSWERED,
     CORRUPTED_DROPPED,
     CORRUPTION,
+    CUTS_THROUGH,
     DOWN,
     FAULTY,
     HOST_DROPPED,
+    INTERLEAVES,
     LIMITS_DECAP,
     MIRROR_EVENTS,
     NIC,
@@ -48,9 +51,10 @@ from hopsight.lab.network.dataplane.tables import (
 from hopsight.lab.network.dataplane.truth import blame, settle, start_probe
 from hopsight.lab.network.dataplane.waiting import refer, schedule
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE
-from hopsight.wire.octets import copy_bytes, get64
+from hopsight.wire.octets import copy_bytes, get32, get64, put32
 
 DISPATCH_EVERY = 2048
+ONLY_ROUTES = MIRROR_EVENTS | LIMITS_DECAP | COPIES_EARLY | INTERLEAVES | CUTS_THROUGH  # for a sound, unmarked packet
 
 
 @inner
@@ -78,6 +82,19 @@ def _copies_leaving(net, here, ahead):
 
 
 @inner
+def _copy_early(net, here, ahead, leaving_at, now):
+    """The egress copy of a chip that makes it before the queue and the port: the packet as it is meant to leave."""
+    current = net.current[0]
+    entered_at, hop_word = current.start, get32(net.frame, leaving_at + 8)
+    current.start = leaving_at
+    if _is_mirrored(net, here) and _copies_leaving(net, here, ahead) and ttl(net.frame, leaving_at) > 1:
+        lower_ttl(net.frame, leaving_at, 1)
+        mirror(net, here, ahead, True, now)
+        put32(net.frame, leaving_at + 8, hop_word)
+    current.start = entered_at
+
+
+@inner
 def _is_background_loss(net, here):
     """It is drawn at the rate of the worst switch that there can be, and each takes its own share of that."""
     current = net.current[0]
@@ -96,17 +113,27 @@ def _cross(net, here, behind, ahead, leaving_at, now):
         blame(net, SWITCH_DROPPED, here, off_by(net, here))
         return False
     fault = strike(net, here, behind, ahead, leaving_at, now) if traits & FAULTY else NONE
-    dropped = fault != NONE and net.events[fault].kind != CORRUPTION
+    damaged = fault != NONE and only_damages(net, here, net.events[fault])
+    dropped = fault != NONE and net.events[fault].kind != CORRUPTION and not damaged
+    current.crossed += 1
     if _is_mirrored(net, here) and not (dropped and eats_copy(net, here, fault, now)):
         mirror(net, here, behind, False, now)
+        if traits & COPIES_EARLY and ahead != NONE and (fault == NONE or net.events[fault].at_egress):
+            _copy_early(net, here, ahead, leaving_at, now)
     if dropped:
         blame(net, SWITCH_DROPPED, here, fault)
         return False
-    if fault != NONE:
+    if damaged:
+        _forget_stored(net)
+        blame(net, SWITCH_DROPPED, here, fault)  # the switch at fault, wherever the frame ends
+        damage(net)
+    elif fault != NONE:
         _forget_stored(net)
         corrupt(net, net.events[fault].keeps_checksum)
         holds = tcp_checksum_holds(net.frame, current.innermost, current.end)
         blame(net, CORRUPTED_ANSWERED if holds else CORRUPTED_DROPPED, here, fault)
+    if traits & COPIES_EARLY and ahead != NONE and fault != NONE and not net.events[fault].at_egress:
+        _copy_early(net, here, ahead, leaving_at, now)
     cause = current.refused_by if ahead == NONE else NONE
     if traits & PORT_EVENTS and ahead != NONE:
         cause = pass_queue(net, here, link_to(net, here, ahead), queue_of(dscp(net.frame, leaving_at)))
@@ -119,7 +146,7 @@ def _cross(net, here, behind, ahead, leaving_at, now):
         blame(net, SWITCH_DROPPED, here, NONE)
         return False
     lower_ttl(net.frame, leaving_at, 1)
-    if _is_mirrored(net, here) and _copies_leaving(net, here, ahead):
+    if _is_mirrored(net, here) and _copies_leaving(net, here, ahead) and not traits & COPIES_EARLY:
         mirror(net, here, ahead, True, now)
     return True
 
@@ -128,11 +155,11 @@ def _cross(net, here, behind, ahead, leaving_at, now):
 def _coast(net, here, behind, goal, flow):
     """Most hops: an unmarked packet passes switches that do nothing but route it. Says where that ends."""
     current, hops = net.current[0], 0
-    if goal == NONE or _is_marked(net):
+    if goal == NONE or _is_marked(net) or current.is_damaged:
         return here, behind
     most = min(ttl(net.frame, current.start), current.hops_until_loss) - 1
     while hops < most and here < net.settings[0].first_nic and here != goal:
-        ahead = NONE if net.nodes[here].traits & ~(MIRROR_EVENTS | LIMITS_DECAP) else steer(net, here, goal, flow)
+        ahead = NONE if net.nodes[here].traits & ~ONLY_ROUTES else steer(net, here, goal, flow)
         if ahead == NONE:
             break
         here, behind, hops = ahead, here, hops + 1
@@ -183,9 +210,12 @@ def travel(net, sender, wire_at, now):
     if current.fresh >= DISPATCH_EVERY:
         dispatch_copies(net)
     current.wire_at, current.queued_s, current.open_to = wire_at, 0.0, NONE
+    current.crossed = current.is_damaged = 0
     goal, flow = _route_of(net, 0)
     while True:
         node, leaving_at, current.refused_by = net.nodes[here], current.start, NONE
+        if current.is_damaged and not node.traits & CUTS_THROUGH:
+            break  # at the port, before any copy
         if node.tier == NIC:
             if behind != NONE:
                 _forget_stored(net)

@@ -5,7 +5,7 @@ from hopsight.wire.octets import fold, get8, get16, get32, get64, mix, put32, pu
 
 IP_BYTES, TCP_BYTES, PROBE_ID_BYTES = 20, 20, 8
 SMALLEST_PROBE_BYTES = IP_BYTES + TCP_BYTES + PROBE_ID_BYTES
-IP_IN_IP, TCP, GRE = 4, 6, 47
+ICMP, IP_IN_IP, TCP, GRE = 1, 4, 6, 47
 DONT_FRAGMENT, FIRST_TTL = 0x4000, 64
 
 

@@ -6,6 +6,7 @@ from hopsight.jit import inner
 from hopsight.lab.network.dataplane.conditions import event_in, is_over_limit
 from hopsight.lab.network.dataplane.dice import between, fraction, happens, later
 from hopsight.lab.network.dataplane.headers import (
+    ICMP,
     IP_BYTES,
     TCP,
     TCP_BYTES,
@@ -20,17 +21,20 @@ from hopsight.lab.network.dataplane.tables import (
     EVENTS_PER_NODE,
     FIRST_ADDRESS,
     HOST_DROPPED,
+    HOST_FIREWALL,
+    HOST_JITTER,
     HOST_POLICER,
     NONE,
     REPLY_LEG,
 )
 from hopsight.lab.network.dataplane.truth import blame
-from hopsight.wire.octets import fold, get8, get16, get32, mix, put32
+from hopsight.wire.octets import fold, get8, get16, get32, mix, put8, put16, put32, word_sum
 
 FIN, SYN, RST, ACK = 0x01, 0x02, 0x04, 0x10
 RESET_BYTES = IP_BYTES + TCP_BYTES
 SHORTEST_STALL_S, LONGEST_STALL_S = 0.1, 5.0
 CALM_TICKS_PER_S = 16
+ICMP_BYTES, LONGEST_ICMP_BYTES, HOST_PROHIBITED, NETWORK_CONTROL = 8, 576, 0x030A, 0xC0
 
 
 @inner
@@ -51,6 +55,21 @@ def _write_reset(frame, at, end):
     put32(frame, 28, acknowledged)
     put32(frame, 32, control << 16)
     put32(frame, 36, checksum << 16)
+
+
+@inner
+def _write_rejection(frame, at, end):
+    """The same for an ICMP error, which quotes as much as Linux's does and has its DSCP. Returns its length."""
+    source, target, front = get32(frame, at + 12), get32(frame, at + 16), IP_BYTES + ICMP_BYTES
+    quoted = min(end - at, LONGEST_ICMP_BYTES - front)
+    for turn in range(quoted):  # the two places overlap
+        offset = turn if at > front else quoted - 1 - turn
+        put8(frame, front + offset, get8(frame, at + offset))
+    write_ip(frame, 0, front + quoted, NETWORK_CONTROL, ICMP, target, source)
+    put32(frame, IP_BYTES, HOST_PROHIBITED << 16)
+    put32(frame, IP_BYTES + 4, 0)
+    put16(frame, IP_BYTES + 2, fold(word_sum(frame, IP_BYTES, ICMP_BYTES + quoted)) ^ 0xFFFF)
+    return front + quoted
 
 
 @inner
@@ -91,6 +110,17 @@ def answer(net, nic, now):
         if index == NONE:
             continue
         trouble = net.events[index]
+        if trouble.kind == HOST_JITTER:
+            current.queued_s += between(net, 0.0, trouble.most_delay)
+            continue
+        if trouble.kind == HOST_FIREWALL:
+            blame(net, HOST_DROPPED, NONE, index)
+            if leaves_at > now or is_over_limit(net, nic, slot, trouble):
+                return math.inf
+            length = _write_rejection(frame, at, current.end)
+            become_reply(current)
+            current.end = length
+            return now
         if is_over_limit(net, nic, slot, trouble) if trouble.kind == HOST_POLICER else happens(net, trouble.rate):
             blame(net, HOST_DROPPED, NONE, index)
             return math.inf

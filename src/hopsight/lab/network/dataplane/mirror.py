@@ -10,14 +10,17 @@ import numpy as np
 
 from hopsight.jit import inner
 from hopsight.lab.network.dataplane.conditions import event_in, is_over_limit
+from hopsight.lab.network.dataplane.delivery import copy_size
 from hopsight.lab.network.dataplane.dice import between, happens, roll, roll_many
 from hopsight.lab.network.dataplane.routing import link_to
 from hopsight.lab.network.dataplane.tables import (
     EVENTS_PER_NODE,
+    INTERLEAVES,
     MIRROR_DELAY,
     MIRROR_EVENTS,
     MIRROR_LIMIT,
     MIRROR_LOSS,
+    MIRROR_MTU,
     MIRROR_OFF,
     NONE,
 )
@@ -31,13 +34,14 @@ SESSION_WORDS, CLAIM_AHEAD = 8, 16
 QUANTILE_BITS = 12
 QUANTILES = 1 << QUANTILE_BITS
 LUCK_BITS = 63 - 2 * QUANTILE_BITS  # what is left of a copy's one draw once its delay is taken
+PIPELINE_S = 1e-6  # from a switch's ingress to its egress, in which a hundred small packets can follow
 STOPPED, LOST = -1.0, math.inf
 
 
 @inner
 def _held_for(net, here):
     """The seconds that the events at a switch add to a copy's way: LOST, or STOPPED if none is made."""
-    held_s = 0.0
+    held_s, length = 0.0, net.current[0].end - net.current[0].start
     for slot in range(EVENTS_PER_NODE):
         if not net.nodes[here].events >> slot:
             break
@@ -48,6 +52,8 @@ def _held_for(net, here):
         if trouble.kind == MIRROR_OFF or (trouble.kind == MIRROR_LIMIT and is_over_limit(net, here, slot, trouble)):
             return STOPPED
         if trouble.kind == MIRROR_LOSS and happens(net, trouble.rate):
+            held_s = LOST
+        if trouble.kind == MIRROR_MTU and copy_size(net.nodes[here].erspan, length) > trouble.max_bytes:
             held_s = LOST
         if trouble.kind == MIRROR_DELAY:
             held_s += between(net, trouble.least_delay, trouble.most_delay)
@@ -67,6 +73,9 @@ def mirror(net, here, neighbour, at_egress, now):
     current.fresh += 1
     current.references += 1
     made.made_at, made.held_s, made.link = now + current.queued_s, held_s, link_to(net, here, neighbour)
+    made.turn = 0.0
+    if switch.traits & INTERLEAVES:
+        made.turn = current.wire_at + current.queued_s + (current.crossed + at_egress) * PIPELINE_S
     expect(net.links, made.link)
     copy.bytes_at, copy.stored, copy.length = (
         current.stored + current.start,
@@ -96,16 +105,48 @@ def _reserve_numbers(net, count):
 
 
 @inner
+def _sift(order, fresh, root, count):
+    while 2 * root + 1 < count:
+        child = 2 * root + 1
+        child += child + 1 < count and fresh[order[child + 1]].turn > fresh[order[child]].turn
+        if fresh[order[child]].turn <= fresh[order[root]].turn:
+            break
+        order[root], order[child], root = order[child], order[root], child
+
+
+@inner
+def _number_by_turns(net, order, count):
+    """Heapsort, which needs no memory of its own."""
+    for root in range(count // 2 - 1, -1, -1):
+        _sift(order, net.fresh, root, count)
+    for last in range(count - 1, 0, -1):
+        order[0], order[last] = order[last], order[0]
+        _sift(order, net.fresh, 0, last)
+    for number in order[:count]:
+        _take_number(net, net.fresh_copies[number])
+
+
+@inner
+def _take_number(net, copy):
+    session = net.own_sessions[copy.switch]
+    copy.sequence = session.sequence
+    session.sequence += 1
+
+
+@inner
 def _stamp(net, count):
     """Gives each copy its sequence number, clock and port."""
-    recorded = 0
+    recorded = interleaved = 0
     for number in range(count):
         made, copy = net.fresh[number], net.fresh_copies[number]
         session, link = net.own_sessions[copy.switch], net.links[made.link]
-        copy.sequence, copy.clock = session.sequence, int(made.made_at * CLOCK_HZ) + session.clock_error
-        copy.port, copy.chip = link.port, link.chip
-        session.sequence += 1
+        copy.clock, copy.port, copy.chip = int(made.made_at * CLOCK_HZ) + session.clock_error, link.port, link.chip
+        if made.turn:
+            net.draws[interleaved], interleaved = number, interleaved + 1  # the draws are not yet made
+        else:
+            _take_number(net, copy)
         recorded += is_recorded(net, made.made_at)
+    _number_by_turns(net, net.draws, interleaved)
     net.tally[0].copies_sent += count
     net.tally[0].recorded_copies += recorded
 

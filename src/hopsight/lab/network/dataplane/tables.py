@@ -7,8 +7,10 @@ import numpy as np
 PROBER, BORDER, SPINE, LEAF, TOR, NIC = range(6)
 LOSS, BLACKHOLE, CORRUPTION, HOST_TROUBLE, MIRROR_OFF, MIRROR_LOSS, MIRROR_DELAY = range(7)
 MIRROR_LIMIT, DECAP_LIMIT, HOST_POLICER, CONGESTION, REBALANCE, PROBER_LOSS = range(7, 13)
+HOST_JITTER, HOST_FIREWALL, MIRROR_MTU, CHIP_DESIGN = range(13, 17)
 # A switch's traits: the events that it is in. PORT_EVENTS is a port that is shut, congested or has a troubled host.
 FAULTY, SPRAYS, LIMITS_DECAP, MIRROR_EVENTS, PORT_EVENTS, OFF = (1 << bit for bit in range(6))
+COPIES_EARLY, INTERLEAVES, CUTS_THROUGH = (1 << bit for bit in range(6, 9))
 DEFAULT_QUEUE, PRIORITY_QUEUE, STORAGE_QUEUE = 1, 2, 4
 ANY, DOWN, UP, ACROSS = range(4)
 ANSWERED, LATE, HOST_DROPPED, SWITCH_DROPPED, CORRUPTED_DROPPED, CORRUPTED_ANSWERED, PROBER_DROPPED = range(7)
@@ -36,10 +38,10 @@ NODE = _record(
     pod="i2",
     plane="i2",
     events="u2",  # a bit for each of its slots in `node_events` that is in use
+    traits="u2",
     tier="i1",
     erspan="i1",
     egress="i1",
-    traits="u1",
 )
 LINK = _record(  # a switch's port
     port="i2",
@@ -87,6 +89,7 @@ EVENT = _record(
     chip="i4",
     min_bytes="i4",
     per_bytes="i4",
+    max_bytes="i4",
     queues="i1",
     kind="i1",
     direction="i1",
@@ -126,7 +129,7 @@ COPY = _record(
     erspan="u1",
     at_egress="?",
 )
-FRESH = _record(made_at="f8", held_s="f4", link="u4")
+FRESH = _record(made_at="f8", turn="f8", held_s="f4", link="u4")  # `turn` orders interleaved copies, and is else 0
 OWN_SESSION = _record(sequence="u4", wanted="u4", clock_error="i8")  # the next of the numbers that a worker has taken
 CURRENT = _record(
     start="i8",  # of its outermost header in `frame`
@@ -141,6 +144,8 @@ CURRENT = _record(
     wire_at="f8",  # when it left its prober: its time for outages, queues and policers
     lag_s="f8",  # as in SENDER
     queued_s="f8",  # how long full queues have held it so far
+    crossed="i8",  # switches so far, if it is marked
+    is_damaged="i8",  # whether its frame check fails, so that only cut-through switches pass it on
     refused_by="i8",  # the event for which its switch has no next hop for it
     open_to="i8",  # a node to which it is known to have a way from where it is
     queued="i8",  # rows of `queued` in use

@@ -21,7 +21,7 @@ def start_probe(net, sent_at, marked):
 @inner
 def blame(net, fate, switch, event):
     probe = net.probe[0]
-    if CORRUPTED_DROPPED <= probe.fate <= CORRUPTED_ANSWERED:
+    if CORRUPTED_DROPPED <= probe.fate <= CORRUPTED_ANSWERED or net.current[0].is_damaged:
         net.overtaken[probe.event] += 1
     probe.fate, probe.switch, probe.event = fate, switch, event
     probe.leg = NONE if switch == NONE else net.current[0].leg

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from random import Random
 
 from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.campaigns import failures, hard_cases, innocent, production
+from hopsight.lab.sim.campaigns import failures, hard_cases, innocent, production, real_gear
 from hopsight.lab.sim.campaigns.draft import Draft
 
 CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
@@ -13,6 +13,7 @@ CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
     "loud": production.loud,
     "whisper": production.whisper,
     "never-pages": production.never_pages,
+    "real-gear": real_gear.real_gear,
     "innocent": innocent.innocent,
     "failures": failures.failures,
     "flickering-mirrors": innocent.flickering_mirrors,

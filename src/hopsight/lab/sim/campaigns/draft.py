@@ -51,6 +51,9 @@ class Draft:
     def faults(self) -> list[SwitchFault]:
         return [event for event in self._events if isinstance(event, SwitchFault)]
 
+    def of_kind(self, kind: str) -> list[Any]:
+        return [event for event in self._events if event.kind == kind]
+
     def pick(self, *tiers: str) -> str:
         return self.random.choice(self.layout.tiers[self.random.choice(tiers)])
 
@@ -108,7 +111,8 @@ class Draft:
                 return True
             if other.kind == "host_off" and other.host and other.host == fault.peer:
                 return True
-            if other.kind == "decap_limit" and other.per_second == 0 and due.may_need_loopback(fault, self.shape):
+            no_decap_at_tor = other.kind == "decap_limit" and other.per_second == 0 and "tor" in map(tier_of, ends)
+            if no_decap_at_tor and due.may_need_loopback(fault, self.shape):
                 return True
         return any(fault.peer in mistake.values() for mistake in self.mistakes)
 

@@ -1,4 +1,4 @@
-"""Which faults must be alerted in 10 s, and from what rate. Everything that the campaigns excuse is in this file.
+"""Which faults must be alerted in 10 s, and from what rate. What the campaigns excuse is here, or in `real_gear.py`.
 
 The rules are those of the promise and of docs/outcomes.md. None may be added because a method finds a case hard.
 """
@@ -44,8 +44,12 @@ def drops_everything(fault: SwitchFault) -> bool:
 def may_need_loopback(fault: SwitchFault, shape: Shape) -> bool:
     """Whether probes to hosts may fail to meet a ToR's fault, or to tell it from the hosts. Such a fault is not
     drawn at a ToR that does not end IP-in-IP."""
-    needs_payload = fault.kind == "corruption" or fault.min_bytes or fault.per_bytes
-    return bool(needs_payload or fault.eats_mirror or drops_everything(fault) or not shape.mirror_egress)
+    return needs_payload(fault) or fault.eats_mirror or drops_everything(fault) or not shape.mirror_egress
+
+
+def needs_payload(fault: SwitchFault) -> bool:
+    """Whether it spares resets, or nearly."""
+    return bool(fault.kind == "corruption" or fault.min_bytes or fault.per_bytes)
 
 
 def from_hosts(fault: SwitchFault) -> bool:

@@ -5,6 +5,7 @@ from random import Random
 from typing import Any
 
 from hopsight.lab.drill.checks.downtime import Outages
+from hopsight.lab.drill.checks.limits import AFTERMATH_S
 from hopsight.lab.drill.record import Episode
 from hopsight.lab.scenario import Machines, ProcessFailure
 from hopsight.lab.sim.campaigns import draws, due
@@ -15,6 +16,7 @@ from hopsight.lab.sim.campaigns.faults import draw_loss
 
 MACHINES = Machines(probers=2, analyzers=3, stores=3, apis=1)
 NAMES = {role: [name for name in MACHINES.names() if name.startswith(role)] for role in ("prober", "analyzer", "store")}
+LEADER = "analyzer-0"  # its localizer leads whenever it can
 WAVES_S, SAMPLE = 240, 53
 SMALL: dict[str, Any] = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2}
 SMALL["hosts_per_tor"] = (6, 16)
@@ -37,6 +39,7 @@ def failures(random: Random) -> Draft:
     racks = [random.choice(draft.shape.matching(f"tor-{pod}-*")) for pod in range(2)]
     for switch in (*racks, draft.pick("border", "spine")):
         _add_faults(draft, switch, events)
+    _add_late_takeovers(draft, events)
     sound = [tor for tor in draft.layout.tiers["tor"] if tor not in racks]
     for span in (draft.span(5, 20) for _ in range(2)):
         draft.add(draws.draw_surge(random, random.choice(sound), span["at"], span["for"]))
@@ -65,6 +68,21 @@ def _add_faults(draft: Draft, switch: str, failed: list[ProcessFailure]) -> None
         at += lasts + random.choice([moment(random, 5, 30), moment(random, 45, 70)])
 
 
+def _add_late_takeovers(draft: Draft, failed: list[ProcessFailure]) -> None:
+    """The leading analyzer fails when a fault is too old to be news, and another takes over with its own memory of
+    it. No other analyzer is failed just then, so every fault stays due."""
+    for fault in draft.faults:
+        at = round(fault.ends_at(draft.duration) + draft.random.uniform(AFTERMATH_S, 70), 2)
+        takeover = _failure(draft.random, LEADER, at, moment(draft.random, 4, 10))
+        end = at + (takeover.lasts or 0)
+        clashes = [other for other in draft.faults if other.switch == fault.switch and fault.at < other.at < end]
+        analyzers = (other for other in failed if other.process.startswith(("analyzer", "all")))
+        is_clear = not any(other.at < end and at < other.ends_at(draft.duration) for other in analyzers)
+        if is_clear and not clashes and end < draft.duration:
+            draft.add(takeover)
+            failed.append(takeover)
+
+
 def _may_strike(event: ProcessFailure) -> tuple[str, ...]:
     """Which store will lead is not yet known, so it counts as one more."""
     return tuple(MACHINES.names()) if event.process == "all" else (event.process,)
@@ -83,8 +101,7 @@ def _failure(random: Random, process: str, at: float, lasts: float) -> ProcessFa
 
 
 def _anyone(random: Random) -> str:
-    """The first analyzer's localizer leads, so it is picked more often."""
-    return random.choice([*NAMES["prober"] * 2, *NAMES["analyzer"] * 2, "analyzer-0", *NAMES["store"], "store-leader"])
+    return random.choice([*NAMES["prober"] * 2, *NAMES["analyzer"] * 2, LEADER, *NAMES["store"], "store-leader"])
 
 
 def _storm(random: Random, at: float, seconds: float = 0) -> Wave:
@@ -108,7 +125,7 @@ def _one_of_each(random: Random, at: float) -> Wave:
 def _absence(random: Random, at: float) -> Wave:
     """One or two machines are away for up to minutes. Others fail as they go, and as they come back."""
     lasts = log_uniform(random, 20, 150)
-    for process in dict.fromkeys([random.choice(["analyzer-0", _anyone(random)]), _anyone(random)]):
+    for process in dict.fromkeys([random.choice([LEADER, _anyone(random)]), _anyone(random)]):
         yield _failure(random, process, at + random.uniform(1, 3), lasts)
     yield from _storm(random, at, 4)
     yield from _storm(random, at + lasts, 4)
@@ -125,4 +142,24 @@ def _outage(random: Random, at: float) -> Wave:
             yield _failure(random, process, at + random.uniform(0, 1), round(lasts + random.uniform(0, 2), 2))
 
 
-WAVES: list[Callable[[Random, float], Wave]] = [_storm, _storm, _one_of_each, _one_of_each, _absence, _outage, _outage]
+def _stutter(random: Random, at: float) -> Wave:
+    """An analyzer, a prober or both run only now and then, as on a machine that swaps. That excuses no deadline."""
+    lasts = moment(random, 15, 40)
+    for role in random.choice([["analyzer"], ["analyzer"], ["prober"], ["analyzer", "prober"]]):
+        every, share = random.choice([0.3, 1, 1, 1, 2.5]), random.choice([0.5, 0.8, 0.8, 0.9])
+        fields = {"process": random.choice([NAMES[role][0], *NAMES[role]]), "every": every}
+        yield ProcessFailure.model_validate(
+            {"at": round(at, 2), "for": lasts, "kind": "pause", "active": round(every * share, 2)} | fields
+        )
+
+
+def _leader_returns(random: Random, at: float) -> Wave:
+    """After a calm, the leading analyzer alone is cut off for long enough to be replaced."""
+    yield ProcessFailure(at=round(at + AFTERMATH_S, 2), lasts=log_uniform(random, 5, 40), kind="cut", process=LEADER)
+
+
+WAVES: list[Callable[[Random, float], Wave]] = [
+    *2 * [_storm, _one_of_each, _outage, _stutter],
+    _absence,
+    _leader_returns,
+]

@@ -16,7 +16,7 @@ def _lasting(draft: Draft) -> dict[str, float]:
     return draft.span(12, 30) if draft.random.random() < 0.5 else {"at": 0}
 
 
-def _some_racks(draft: Draft) -> str:
+def some_racks(draft: Draft) -> str:
     tor = draft.pick("tor")
     return draft.random.choice([tor, tor.rpartition("-")[0] + "-*", "tor-*"])
 
@@ -49,7 +49,7 @@ def switch_away(draft: Draft) -> None:
 
 def light_congestion(draft: Draft) -> None:
     """As much as most racks have all day."""
-    for racks, most in (("tor-*", QUIET_RATE / 10), (_some_racks(draft), QUIET_RATE / 2)):
+    for racks, most in (("tor-*", QUIET_RATE / 10), (some_racks(draft), QUIET_RATE / 2)):
         rate = log_uniform(draft.random, most / 5, most)
         draft.add({"at": 0, "kind": "congestion", "switch": racks, "direction": "down", "rate": rate})
 
@@ -74,17 +74,17 @@ def no_decap(draft: Draft) -> None:
 
 def policed_decap(draft: Draft) -> None:
     rate = draft.random.choice([3000, 6000, 20_000])
-    draft.add({"at": 0, "kind": "decap_limit", "switch": _some_racks(draft), "per_second": rate, "burst": rate // 10})
+    draft.add({"at": 0, "kind": "decap_limit", "switch": some_racks(draft), "per_second": rate, "burst": rate // 10})
 
 
 def policed_mirrors(draft: Draft) -> None:
-    rate, switches = draft.random.choice([10_000, 20_000, 50_000]), draft.random.choice(["*", _some_racks(draft)])
+    rate, switches = draft.random.choice([10_000, 20_000, 50_000]), draft.random.choice(["*", some_racks(draft)])
     draft.add({"at": 0, "kind": "mirror_limit", "switch": switches, "per_second": rate, "burst": rate // 40})
 
 
 def policed_hosts(draft: Draft) -> None:
     rate = draft.random.choice([300, 500, 1000])
-    draft.add({"at": 0, "kind": "host_policer", "rack": _some_racks(draft), "per_second": rate, "burst": rate // 5})
+    draft.add({"at": 0, "kind": "host_policer", "rack": some_racks(draft), "per_second": rate, "burst": rate // 5})
 
 
 def bad_prober(draft: Draft) -> None:
