@@ -31,4 +31,4 @@ In scenarios that had passed until then: 270 probes that hosts dropped were call
 and hosts choked together, with no egress copies; a rack behind a link that lost 86% was called `hosts_silent`; and a second bad
 link took over the first one's alert, which is a false all-clear.
 
-The script that ran the published rule beside ours is gone, since it read the old plans. Its figures are in [simulator.md](simulator.md).
+The script that ran the published rule beside ours read the old plans; `benchmarks/published_rule.py` now works from the ground truth alone. The old figures are in [simulator.md](simulator.md).

@@ -30,7 +30,7 @@ from hopsight.records import Evidence, Outcome
 DURATION_S, PROBES_PER_S, NICS = 80, 3000, 16
 SOUND, FAULTY, SURGING, DARK = "tor-0-0", "tor-0-1", "tor-1-0", "tor-1-1"
 SWAP = HostsSwapped(kind="hosts_swapped", name="host-0-0-1", other="host-1-0-2")
-CHECKS = {check.__name__: check for check in (*EVERY_CHECK, *findings.CHECKS)}
+CHECKS = {check.__name__: check for check in (*EVERY_CHECK, *findings.CAMPAIGN_CHECKS)}
 SCENARIO = {
     "duration": DURATION_S,
     "fabric": {
@@ -274,6 +274,25 @@ BREAKAGES: list[tuple[str, str, Callable[[Record], object]]] = [
     ("notices_true", "has no cause", lambda r: notify(r, "blind", "", 10)),
     ("no_stale_alerts", "after its fault ended", lambda r: change(r.alerts, 0, seen_at=41)),
     ("no_blind_all_clear", "resolves 13 s into", lambda r: change(r.alerts, 2, seen_at=18)),
+    ("wire_is_whole", "do not go with its fate", lambda r: put(r.wire.switch, 0, 1)),
+    ("wire_is_whole", "a NIC or a time", lambda r: put(r.wire.nic, 0, NICS)),
+    ("untested_is_said", "east-west", lambda r: happen(r, "decap_limit", switch="tor-0-*", per_second=0)),
+    ("never_falsely_healthy", "must not read", lambda r: happen(r, "host_firewall", rack=SOUND)),
+    (
+        "every_alert_precise",
+        "one link",
+        lambda r: [change(r.episodes, 0, end=17), change(r.alerts, 0, peer="leaf-0-0")],
+    ),
+    (
+        "every_alert_precise",
+        "wrong rate",
+        lambda r: [happen(r, "loss", 6, switch="leaf-0-0", rate=0.001), change(r.alerts, 0, loss=0.1)],
+    ),
+    (
+        "watched_after_return",
+        "no switch read healthy",
+        lambda r: [fail(r, "analyzer-0", 30, 40), change(r.coverage, 42, partial=frozenset(r.layout.switches))],
+    ),
     ("notices_in_time", "`host_moved` at", lambda r: r.scenario.topology_mistakes.append(SWAP)),
 ]
 
@@ -332,6 +351,13 @@ def test_an_update_that_is_no_news_may_come_long_after_the_fault():
     record = sound_record()
     update(record, 46, loss=0.0001)
     assert not complaints(record, "no_false_alerts")
+
+
+def test_a_fabric_without_ip_in_ip_passes_once_east_west_is_said_to_be_untested():
+    record = sound_record()
+    happen(record, "decap_limit", switch="*", per_second=0)
+    change_coverage(record, caveats=("east-west traffic, since no switch ends IP-in-IP",))
+    assert not complaints(record, "untested_is_said")
 
 
 def test_heavy_congestion_may_get_a_warning():

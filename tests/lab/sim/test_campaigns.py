@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from random import Random
 from typing import get_args
 
 import pytest
@@ -9,11 +10,12 @@ import yaml
 from typer.testing import CliRunner
 
 from hopsight.cli.simulate import app
-from hopsight.lab.conditions import Condition
+from hopsight.lab.conditions import Condition, RealGear
 from hopsight.lab.drill.checks.catalogue import Problem
-from hopsight.lab.scenario import Scenario, Shape, SwitchFault
+from hopsight.lab.scenario import ProcessFailure, Scenario, Shape, SwitchFault
 from hopsight.lab.sim import report
-from hopsight.lab.sim.campaigns import CAMPAIGNS, draw_scenario, due
+from hopsight.lab.sim.campaigns import CAMPAIGNS, draw_scenario, due, real_gear
+from hopsight.lab.sim.campaigns.draft import Draft
 from hopsight.lab.sim.campaigns.faults import SHAPES
 from hopsight.lab.sim.findings import Findings, Timing, shape_of
 
@@ -99,6 +101,71 @@ def test_every_condition_is_drawn_beside_faults_and_without_them(production) -> 
 def test_the_rate_from_which_a_fault_is_due(fields: dict, rate: float) -> None:
     fault = SwitchFault.model_validate({"at": 0, "kind": "loss", "rate": 1, **fields})
     assert due.least_rate(fault, SHAPE, rack_hosts=20) == pytest.approx(rate)
+
+
+def test_real_gear_draws_every_trait_and_leaves_most_faults_due() -> None:
+    scenarios = [draw_scenario("real-gear", seed) for seed in range(30)]
+    traits = {kind for event in get_args(RealGear) for kind in get_args(event.model_fields["kind"].annotation)}
+    events = [event for scenario in scenarios for event in scenario.events]
+    assert traits | {"decap_limit"} <= {event.kind for event in events}
+    assert any(event.kind == "congestion" and event.queue_ms == 0.04 for event in events)
+    expected = Counter(fault.expect for fault, _ in faults_of(scenarios))
+    assert expected["alert"] > 0.8 * expected.total() and len(expected) == 3
+
+
+NO_DECAP = {"kind": "decap_limit", "switch": "*", "per_second": 0}
+FIREWALLS = {"kind": "host_firewall", "rack": "tor-0-*"}
+TO_HOSTS, FROM_HOSTS = (
+    {"switch": "tor-0-0", "direction": "down", "stage": "egress"},
+    {"switch": "tor-0-0", "direction": "up"},
+)
+BIT_ERRORS = {"switch": "leaf-0-0", "direction": "down", "per_bytes": 1500}
+
+
+@pytest.mark.parametrize(
+    ("trait", "fields", "expect"),
+    [
+        ({"kind": "mirror_mtu", "switch": "*"}, BIT_ERRORS, "not_healthy"),
+        ({"kind": "mirror_mtu", "switch": "tor-*"}, BIT_ERRORS, "alert"),
+        ({"kind": "mirror_mtu", "switch": "*"}, TO_HOSTS, "alert"),
+        ({"kind": "cut_through", "switch": "*"}, BIT_ERRORS, "alert"),
+        (NO_DECAP, BIT_ERRORS, "alert"),
+        (NO_DECAP, BIT_ERRORS | {"direction": "up"}, "either"),
+        (NO_DECAP, {"switch": "leaf-0-0", "direction": "up"}, "alert"),
+        (NO_DECAP, {"switch": "spine-0-0", "direction": "across"}, "either"),
+        (NO_DECAP | {"switch": "tor-*"}, {"switch": "spine-0-0", "direction": "across"}, "alert"),
+        (NO_DECAP | {"switch": "tor-*"}, {"switch": "leaf-0-0", "direction": "across"}, "either"),
+        (NO_DECAP | {"switch": "tor-*"}, BIT_ERRORS | {"direction": "up", "stage": "egress"}, "alert"),
+        ({"kind": "early_egress_copy", "switch": "*"}, TO_HOSTS, "not_healthy"),
+        ({"kind": "early_egress_copy", "switch": "*"}, TO_HOSTS | {"switch": "spine-0-0"}, "alert"),
+        (FIREWALLS, FROM_HOSTS, "not_healthy"),
+        (FIREWALLS, FROM_HOSTS | {"stage": "egress"}, "alert"),
+        (FIREWALLS, TO_HOSTS, "alert"),
+        (FIREWALLS | {"share": 0.3}, FROM_HOSTS, "alert"),
+    ],
+)
+def test_what_is_due_on_real_gear(trait: dict, fields: dict, expect: str) -> None:
+    draft = Draft(Random(0), 30, erspan=3, mirror_egress=True)
+    draft.add({"at": 0} | trait)
+    assert real_gear.expectation(draft, SwitchFault(at=0, kind="loss", rate=0.001, **fields)) == expect
+
+
+def test_failures_stutter_as_faults_begin_and_strike_the_leader_long_after_they_end() -> None:
+    pairs = [
+        (failure, fault)
+        for scenario in (draw_scenario("failures", seed) for seed in range(10))
+        for fault, _ in faults_of([scenario])
+        for failure in scenario.events
+        if isinstance(failure, ProcessFailure)
+    ]
+    stuttering = {one.process[:-2] for one, fault in pairs if one.every and abs(one.at - fault.at) <= 1}
+    assert stuttering == {"analyzer", "prober"}
+    assert any(one.process == "analyzer-0" and 40 < one.at - fault.ends_at(math.inf) < 60 for one, fault in pairs)
+
+
+def test_a_stutter_is_many_short_pauses() -> None:
+    pause = ProcessFailure(at=1, lasts=2.25, kind="pause", process="prober-0", every=1, active=0.5)
+    assert pause.spells(60) == [(1, 1.5), (2, 2.5), (3, 3.25)]
 
 
 def test_saved_results_add_up_with_each_scenario_counted_once(tmp_path) -> None:

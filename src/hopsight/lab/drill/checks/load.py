@@ -31,6 +31,11 @@ def probe_rates(record: Record, downtime: Downtime, among: np.ndarray | bool = T
 def wire_is_whole(record: Record) -> Iterator[str]:
     if np.any(np.diff(record.wire.probe_id) == 0):
         yield "a probe ID entered the fabric twice"
+    wire = record.wire
+    if np.any(wire.harmed != (wire.switch != NULL)) or np.any(wire.leg[wire.harmed] == NULL):
+        yield "a probe's switch and leg do not go with its fate"
+    if np.any((wire.nic >= record.run.nics) | (wire.sent_at < -1) | (wire.sent_at > record.scenario.duration + 2)):
+        yield "a probe has a NIC or a time that the drill did not have"
     rows, due = np.count_nonzero(record.wire_sampled), record.run.probes_sent / record.sample
     slack = 0.001 * due if record.sample == 1 else 0.05 * due + 4 * math.sqrt(due)
     if abs(rows - due) > slack:

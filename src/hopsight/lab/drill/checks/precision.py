@@ -26,11 +26,11 @@ def alerts_precise(record: Record) -> Iterator[str]:
 
 def every_alert_precise(record: Record) -> Iterator[str]:
     """The rule itself has no exception for a fault that is over by then, or for one with trouble beside it. This
-    takes those, whose alerts `alerts_precise` and `alert_kinds_true` leave out."""
+    takes those, whose alerts `alerts_precise` and `alert_kinds_true` leave out. Here `loss` will do for any kind."""
     settled = {fault.index for fault, _ in _settled(record)}
     for fault, alerts in judged_for_precision(record):
         for alert in alerts if fault.index not in settled else ():
-            wrong_kind = "has the wrong kind" if alert.kind not in _kinds(record, fault.spec) else None
+            wrong_kind = "has the wrong kind" if alert.kind not in {"loss", *_kinds(record, fault.spec)} else None
             if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(alert, fault.spec) or wrong_kind:
                 yield f"{alert} {mistake}, for {fault}"
 
