@@ -1,0 +1,119 @@
+"""Trouble that is not a switch alert."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from hopsight.jit import hot
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import HOST
+from hopsight.localizer.evidence.places import PROBES, WAY
+from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
+from hopsight.localizer.inference.proof import Wait
+from hopsight.localizer.search.trials import Trials
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, QUIET_SHARE, SILENT_S
+from hopsight.messages import DELIVERED, SLOW_HOST, UNDELIVERED, UNMARKED
+from hopsight.records import Reason
+from hopsight.topology.fabric import EGRESS_NONE
+from hopsight.topology.graph import DOWN, NONE
+
+Found = Iterator[tuple[str, int, str]]  # the kind, node and text of each
+
+
+class Notices:
+    def __init__(self, evidence: Evidence, trials: Trials) -> None:
+        self._site, self._evidence, self._trials = evidence.site, evidence, trials
+        self._at_hosts = np.zeros((self._site.nodes, 2))  # fading: marked runs lost at its hosts; probes sent to them
+        self._faded_at = -math.inf
+        self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
+
+    def add(self, rows: np.ndarray) -> None:
+        _count_at_hosts(rows, QUIET_SHARE * self._site.promise.loss, self._at_hosts)
+
+    def has_last_hop_loss(self, now: float) -> np.ndarray:
+        """For each switch."""
+        places, seconds, self._faded_at = self._evidence.places, min(now - self._faded_at, SILENT_S), now
+        self._at_hosts[:, 1] += seconds * places.rates(places.first[:-1] + WAY + DOWN, now)[..., PROBES].sum(axis=1)
+        for counts in (self._at_hosts, self._evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]):
+            counts *= math.exp(-seconds / SILENT_S)
+        lost, probed = self._at_hosts[: len(self._site.fabric)].T
+        return lost > FEW + QUIET_SHARE * self._site.promise.loss * probed
+
+    def of(self, reasons: np.ndarray, now: float) -> Found:
+        for reason, text in (
+            (Reason.maintenance, Reason.maintenance.sentence),
+            (Reason.out_of_service, "all of its links are shut, and routing goes round it"),
+            (Reason.last_hop_loss, Reason.last_hop_loss.sentence),
+        ):
+            yield from ((reason.name, node, text) for node in np.flatnonzero(reasons == reason).tolist())
+        yield from self._of_gear(now)
+        yield from self._of_losses(reasons, now)
+        yield from self._of_hosts()
+        yield from self._of_silent_hosts(now)
+
+    def _of_gear(self, now: float) -> Found:
+        evidence, graph, switches = self._evidence, self._site.graph, len(self._site.fabric)
+        is_heard, is_policed = evidence.mirrors.is_heard(now), now - evidence.policers.policed_at[LOOPBACKS] < 2 * ACTIVE_S
+        for node in np.flatnonzero(is_policed & is_heard).tolist():
+            is_refusing = node in evidence.refusing
+            what = "does not end IP-in-IP, so its east-west traffic is untested" if is_refusing else "polices IP-in-IP"
+            yield "decap_limited", node, f"it {what}"
+        table, shut = evidence.links.table, evidence.links.having(State.shut)
+        shut = shut[(now - table["died_at"][shut] > SILENT_S) & (table["state"][graph.far_port[shut]] != State.dead)]
+        shut = shut[table["passed_at"][graph.far_port[shut]] < now - SILENT_S]  # a shut link passes nothing either way
+        away = {*evidence.unreachable, *evidence.refusing}
+        for ends in sorted({tuple(sorted(ends)) for ends in zip(graph.owner[shut].tolist(), graph.peer[shut].tolist(), strict=True)}):
+            if away.isdisjoint(ends) and not is_policed[[*ends]].any() and ends[1] < switches:
+                yield "link_shut", ends[0], f"its link to {self._site.name_of(ends[1])} is shut, and routing goes round it"
+
+    def _of_losses(self, reasons: np.ndarray, now: float) -> Found:
+        evidence, fabric, is_heard = self._evidence, self._site.fabric, self._evidence.mirrors.is_heard(now)
+        is_slow = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_slow())
+        for node, trial in self._trials.items():
+            is_stuck = trial.wait is Wait.rival and trial.is_doubted and now - trial.promising_since > SILENT_S
+            if node >= len(fabric):
+                if trial.fault is not None and trial.is_active(now):
+                    yield "prober_loss", node, f"its own NIC or machine loses about {trial.fault['rate']:.2%} of probes"
+            elif not is_heard[node] and reasons[node] != Reason.alert_open:
+                by_hosts = is_slow[node] or np.isfinite(evidence.policers.limits[REPLIES, node])
+                if trial.is_active(now) or (is_stuck and trial.rival == node and not by_hosts):
+                    yield "unobserved_loss", node, "probes are being lost here, but no mirror shows by which switch"
+            elif is_stuck and trial.rival == NONE and trial.lead is not None and trial.lead["events"] > ENOUGH / 2:
+                yield "ambiguous_loss", node, "probes are lost on its links, and its neighbours could all be the cause"
+
+    def _of_hosts(self) -> Found:
+        fabric = self._site.fabric
+        for node in (fabric.first_tor + np.flatnonzero(self._evidence.baselines.is_overloaded())).tolist():
+            yield "hosts_overloaded", node, "its hosts answer late or not at all, so loss at their ports is found slowly"
+        for nic, tor in self._moved().items():
+            listed = fabric.names[fabric.nic_switch[nic]]
+            yield "host_moved", tor, f"{fabric.nic_host[nic]} is under it, but the topology has it under {listed}"
+
+    def _moved(self) -> dict[int, int]:
+        return {nic: tor for found in self.moved.values() for nic, tor in found}
+
+    def _of_silent_hosts(self, now: float) -> Found:
+        evidence, fabric, moved, silent = self._evidence, self._site.fabric, self._moved(), defaultdict[int, list[int]](list)
+        nics = evidence.baselines.silent_nics(now)
+        for nic, tor in zip(nics.tolist(), fabric.nic_switch[nics].tolist(), strict=True):
+            silent[moved.get(nic, tor)].append(nic)
+        for tor, own in silent.items():
+            delivered, undelivered = evidence.mirrors.tallies[tor, DELIVERED : UNDELIVERED + 1].tolist()
+            if delivered + undelivered < len(own) or evidence.known.faults["rate"][tor] > 0.5:
+                continue
+            hosts = ", ".join(list(dict.fromkeys(fabric.nic_host[nic] for nic in own))[:FEW]) + " and more" * (len(own) > FEW)
+            if fabric.egress[tor] == EGRESS_NONE or undelivered > len(own) + delivered * evidence.mirrors.shares[tor, 0, 0] * 2:
+                yield "hosts_off", tor, f"{hosts}: off, so those ports are not tested"
+            else:
+                yield "hosts_silent", tor, f"{hosts}: reached, and not answering"
+
+
+@hot
+def _count_at_hosts(rows, harmless, at_hosts):
+    for row in rows:
+        loss, last = row["loss"], row["path"][row["seen_at"]]
+        if loss["flags"] < SLOW_HOST and not loss["flags"] & UNMARKED and last["weights"][HOST] == 1:
+            at_hosts[last["node"], 0] += loss["events"] * (row["explained"] < harmless / FEW)

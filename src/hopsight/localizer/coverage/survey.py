@@ -1,0 +1,114 @@
+"""Gives each switch its coverage, and says which need marked probes to earn it."""
+
+import numpy as np
+
+from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded
+from hopsight.localizer.coverage.notices import Notices
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
+from hopsight.localizer.evidence.policers import COPIES
+from hopsight.localizer.inference.patterns import QUEUE
+from hopsight.localizer.inference.proof import Wait
+from hopsight.localizer.search.trials import Trials
+from hopsight.localizer.tuning import ACTIVE_S, HEALTHY_ODDS, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.messages import MirrorHealth
+from hopsight.records import Coverage, Notice, Reason, Suspect, Tally
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN
+
+LOSSY_SHARE = 0.6  # chosen: a mirror that loses more of its copies is not relied on
+BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
+MOST_NOTICES = 1000
+BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
+UNOBSERVED = np.array([reason.coverage == "unobserved" for reason in Reason])
+
+
+class Surveyor:
+    def __init__(self, evidence: Evidence, bounds: LossBounds, trials: Trials, now: float) -> None:
+        self._site, self._evidence, self._bounds, self._trials = evidence.site, evidence, bounds, trials
+        self._started_at, self._swamped_at, self._silent_at = now, -np.inf, np.full(self._site.nodes, -np.inf)
+        self._overflows: dict[str, float] = {}
+        self.notices = Notices(evidence, trials)
+        self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
+
+    def hear(self, analyzer: str, health: MirrorHealth, now: float) -> None:
+        overflows = health.counters.get("copies_overflowed", 0)
+        if health.counters.get("capture_behind_seconds", 0) > BEHIND_S or overflows > self._overflows.get(analyzer, np.inf):
+            self._swamped_at = now
+        self._overflows[analyzer], self.notices.moved[analyzer] = overflows, health.moved
+
+    def blindness(self, now: float) -> str | None:
+        baselines = self._evidence.baselines.fresh(now).values()
+        if baselines and all(baseline.deaf for baseline in baselines):
+            return "no reply reaches any prober"
+        if baselines and now - max(self._started_at, self._evidence.mirrors.copied_at.max()) > SILENT_S / 2:
+            return "no mirror copy reaches any analyzer"
+        return None
+
+    def report(self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], now: float) -> Coverage:
+        site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
+        reasons = self._reasons(odds, clean, alerted, maintenance, now)
+        self._choose_watched(odds, reasons, now)
+        found = [("blind", -1, BLIND.format(why))] if (why := self.blindness(now)) else self.notices.of(reasons, now)
+        floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
+        return Coverage(
+            reasons,
+            np.where(UNOBSERVED[reasons], 1, floors.clip(max=1)).astype(np.float32),
+            [Notice(kind=kind, switch=site.name_of(n) * (n >= 0), text=text) for kind, n, text in found][:MOST_NOTICES],
+            rechecks={site.name_of(node): Tally(*trials[node].tally.tolist()) for node in alerted if node in trials},
+            peers=Tally(*self._evidence.take_background(RECENT_S)),
+            topology=site.fabric.fingerprint,
+            suspects=[Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()],
+            untested=self._untested(),
+        )
+
+    def _reasons(
+        self, odds: np.ndarray, clean: np.ndarray, alerted: list[int], maintenance: list[int], now: float
+    ) -> np.ndarray:
+        evidence, trials, fabric, graph = self._evidence, self._trials, self._site.fabric, self._site.graph
+        is_heard, shares = evidence.mirrors.is_heard(now), evidence.mirrors.shares
+        self._silent_at[~is_heard & (now - self._started_at > SILENT_S)] = now
+        is_lossy = (shares[..., ANY_COPY] > LOSSY_SHARE).any(axis=1) & np.isinf(evidence.policers.limits[COPIES])
+        is_lossy |= (shares[:, 0, LONE_COPY] > LOSSY_SHARE) | (now - self._swamped_at < SILENT_S)
+        unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
+        proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}
+        is_short = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies())
+        reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
+        for reason, which in (  # the last that applies stands
+            (Reason.loss_not_located, np.flatnonzero(unbounded)),
+            (Reason.too_few_probes, np.flatnonzero(~is_bounded(clean) | (now - self._started_at < SILENT_S))),
+            (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
+            (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
+            (Reason.congested, [node for node, fault in proved.items() if fault["pattern"] == QUEUE]),
+            (Reason.last_hop_loss, np.flatnonzero(unbounded & self.notices.has_last_hop_loss(now))),
+            (Reason.hosts_not_answering, np.flatnonzero(is_short & unbounded)),
+            (Reason.hosts_not_answering, fabric.first_tor + np.flatnonzero(evidence.baselines.is_short_of_replies(1 / 3))),
+            (Reason.mirror_lossy, is_lossy),
+            (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
+            (Reason.not_probed, ~evidence.baselines.is_probed),
+            (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
+            (Reason.out_of_service, [node for node in evidence.unreachable if not is_heard[node]]),
+            (Reason.maintenance, maintenance),
+            (Reason.alert_open, alerted),
+        ):
+            reasons[which] = reason
+        return reasons[: len(fabric)]
+
+    def _choose_watched(self, odds: np.ndarray, reasons: np.ndarray, now: float) -> None:
+        """Once begun, a watch goes on until its test has odds to spare."""
+        ripe = min((now - self._started_at - 1) / WINDOW_S, 1)
+        best, needed = best_of(odds), HEALTHY_ODDS * max(ripe, 0)
+        is_wanted = (odds[0] > -needed) & (best > -2 * needed) | (reasons == Reason.mirror_lossy)[:, None, None]
+        is_wanted &= (~UNOBSERVED[reasons] & (reasons != Reason.alert_open) & (ripe > 0))[:, None, None]
+        tests = np.argwhere(is_wanted)[np.argsort(-best[is_wanted], kind="stable")[:MOST_NOTICES]]
+        ways = np.where(tests[:, 0] < self._site.fabric.first_tor, ACROSS, np.array([DOWN, DOWN, BOUNCE])[tests[:, 2]])
+        self.watched = list(dict.fromkeys(zip(tests[:, 0].tolist(), ways.tolist(), tests[:, 1].tolist(), strict=True)))
+
+    def _untested(self) -> list[str]:
+        untested = [
+            "traffic between the hosts of one rack",
+            "large packets as they enter a ToR from a host, since a reset is small",
+            "the ports of hosts that are off, and links that are shut",
+            f"classes of traffic other than {', '.join(self._site.probing.classes)}",
+        ]
+        return untested + ["east-west traffic at and beside switches that end no IP-in-IP"] * bool(self._evidence.refusing)

@@ -1,0 +1,121 @@
+"""Explains some losses by the few causes that fit them best: a Poisson mixture, with a cost for each cause used."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.jit import hot, kernel
+
+MOST_CAUSES, STEPS = 24, 8
+
+
+class Mixture(NamedTuple):
+    """Cause c has the entries `starts[c]:starts[c + 1]` of `rows` and `chances`. Its rate at a row is that chance times
+    its count of losses."""
+
+    starts: np.ndarray
+    rows: np.ndarray
+    chances: np.ndarray
+    costs: np.ndarray
+    weights: np.ndarray  # how many losses each row is
+    floors: np.ndarray  # each row's rate with none of these causes
+
+
+@hot
+def settle(mixture, counts, used, rates):
+    """Fits the counts of the causes in use by expectation-maximization. Returns the log likelihood less their costs,
+    and leaves each row's rate in `rates`."""
+    score = 0.0
+    for step in range(STEPS + 1):
+        for row in range(len(rates)):
+            rates[row] = mixture.floors[row]
+        for cause in used:
+            for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
+                rates[mixture.rows[at]] += counts[cause] * mixture.chances[at]
+        for cause in used[: len(used) * (step < STEPS)]:
+            owned = 0.0
+            for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
+                owned += mixture.weights[mixture.rows[at]] * mixture.chances[at] / rates[mixture.rows[at]]
+            counts[cause] = max(counts[cause] * owned, 1e-9)
+    for row in range(len(rates)):
+        score += mixture.weights[row] * math.log(rates[row])
+    for cause in used:
+        score -= counts[cause] + mixture.costs[cause]
+    return score
+
+
+@hot
+def gain_of(mixture, cause, rates):
+    """What adding it would gain if no other cause gave way, and its count then."""
+    entries, count = range(mixture.starts[cause], mixture.starts[cause + 1]), 1e6
+    for _ in range(4):
+        owned = 0.0
+        for at in entries:
+            rate = count * mixture.chances[at]
+            owned += mixture.weights[mixture.rows[at]] * rate / (rate + rates[mixture.rows[at]])
+        count = owned
+    gain = -count
+    for at in entries:
+        gain += mixture.weights[mixture.rows[at]] * math.log1p(count * mixture.chances[at] / rates[mixture.rows[at]])
+    return gain, count
+
+
+@kernel
+def prune(mixture, counts, kept):
+    """Drops each cause, but `kept`, that is not worth its cost. Returns the score and the rates."""
+    rates, spare = np.zeros(len(mixture.floors)), np.zeros(len(mixture.floors))
+    used = np.flatnonzero(counts)
+    score = settle(mixture, counts, used, rates)
+    for cause in used[np.argsort(counts[used])]:
+        fewer = counts.copy()
+        fewer[cause] = 0
+        if cause != kept and (other := settle(mixture, fewer, np.flatnonzero(fewer), spare)) > score:
+            score, counts[:], rates[:] = other, fewer, spare
+    return score, rates
+
+
+@kernel
+def grow(mixture, counts, first):
+    """Adds causes from `first` on, the most promising first, for as long as that explains more. Returns the score."""
+    rates, spare, failures = np.zeros(len(mixture.floors)), np.zeros(len(mixture.floors)), 0
+    score = settle(mixture, counts, np.flatnonzero(counts), rates)
+    # A gain only falls as others are added, so the last one worked out is a bound.
+    bounds, is_fresh = np.where(counts > 0, -np.inf, np.inf), np.zeros(len(counts), np.bool_)
+    bounds[:first], guesses = -np.inf, np.zeros(len(counts))
+    for cause in np.flatnonzero(bounds > 0):
+        gain, guesses[cause] = gain_of(mixture, cause, rates)
+        bounds[cause], is_fresh[cause] = gain - mixture.costs[cause], True
+    while failures < 3 and np.count_nonzero(counts) < MOST_CAUSES:
+        cause = bounds.argmax()
+        if bounds[cause] < -mixture.costs[cause] / 2:
+            break
+        if not is_fresh[cause]:
+            gain, guesses[cause] = gain_of(mixture, cause, rates)
+            bounds[cause], is_fresh[cause] = gain - mixture.costs[cause], True
+            continue
+        more, bounds[cause] = counts.copy(), -np.inf
+        more[cause] = guesses[cause] + 1e-9
+        if (other := settle(mixture, more, np.flatnonzero(more), spare)) > score:
+            score, counts[:], rates[:], is_fresh[:] = other, more, spare, False
+        else:
+            failures += 1
+    return prune(mixture, counts, first - 1)[0]
+
+
+@kernel
+def compare(mixture):
+    """By how much the best explanation with cause 0 beats the best without it; the counts of the two; and each row's
+    rate in the first. Each explanation is also tried as a start for the other, so that neither is missed by bad luck."""
+    without, with_it = np.zeros(len(mixture.costs)), np.zeros(len(mixture.costs))
+    with_it[0] = gain_of(mixture, 0, mixture.floors)[1] + 1e-9
+    best_without, best_with = grow(mixture, without, 1), grow(mixture, with_it, 1)
+    added = without.copy()
+    added[0] = gain_of(mixture, 0, mixture.floors)[1] + 1e-9
+    if (score := prune(mixture, added, 0)[0]) > best_with:
+        best_with, with_it = score, added
+    taken_out = with_it.copy()
+    taken_out[0] = 0
+    if (score := grow(mixture, taken_out, 1)) > best_without:
+        best_without, without = score, taken_out
+    return best_with - best_without, with_it, without, prune(mixture, with_it, 0)[1]

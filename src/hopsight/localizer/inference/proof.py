@@ -1,0 +1,133 @@
+"""The one check before an alert. It reads only evidence, and has no memory of how the suspect was found.
+
+A supposed fault may be alerted only if
+1. marked probes of several runs were lost at its place, and lately;
+2. that is beyond background, by the false-alarm budget;
+3. no other explanation comes close: other switches, hosts, probers, full queues, policers or missing copies;
+4. its switch's mirror was working; and, if it is on one link, neither end has wider trouble.
+It is `critical` only if the loss is also shown to be more than what never pages.
+"""
+
+import math
+from dataclasses import dataclass
+from enum import Enum
+
+import numpy as np
+
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import take
+from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.places import BY_CHIP
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
+from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.tuning import (
+    ALERT_ODDS,
+    BACKGROUND,
+    CRITICAL_ODDS,
+    FEW,
+    QUIET_SHARE,
+    RECENT_S,
+    RIVAL_ODDS,
+    SHUT_S,
+    SILENT_S,
+    STRAY_SHAPE,
+)
+from hopsight.messages import CORRUPTED
+from hopsight.topology.graph import NONE, ports_of
+
+
+class Wait(Enum):
+    losses = "it has lost too few marked probes to tell from background"
+    rival = "another switch, its hosts, a full queue or a policer could have lost the same probes"
+    link = "it is not yet clear which of its links lose them, or whether those are shut"
+    far_end = "the loss is on one link, and is to be named from the other end"
+    severity = "it is not yet clear whether the loss is critical"
+    mirror = "its mirror is not working"
+    maintenance = "it is in maintenance"
+
+
+@dataclass(frozen=True)
+class Proof:
+    fault: np.void
+    rows: np.ndarray  # the losses that are surest to be its own
+    hops: np.ndarray  # at which each was lost
+    critical_odds: float
+    is_covered: bool  # if not, the loss is there but no alert may name the switch
+    at: float
+
+    @property
+    def is_critical(self) -> bool:
+        return self.critical_odds > CRITICAL_ODDS
+
+
+def odds_against(rate: float, other: float, events: float) -> float:
+    """Of so many losses at that rate, against a lower one."""
+    ratio = max(rate / other, 1.0)
+    return events * (math.log(ratio) - 1 + 1 / ratio)
+
+
+def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
+    site, fault, rows = evidence.site, weighing.fault, weighing.rows
+    rate, events, is_congestion = float(fault["rate"]), float(fault["events"]), fault["pattern"] == QUEUE
+    quiet, times = QUIET_SHARE * site.alerting.critical, rows["at"][weighing.shares > 0.5]
+    if events < FEW or len(times) < FEW - 1 or now - times[-1] > SILENT_S:
+        return Wait.losses
+    if odds_against(rate, BACKGROUND, events) < ALERT_ODDS + math.log(site.nodes) or rate < site.alerting.warning / 2:
+        return Wait.losses
+    if is_congestion and (odds_against(rate, quiet, events) < CRITICAL_ODDS or rate < site.alerting.congestion / 2):
+        return Wait.losses
+    if weighing.margin < RIVAL_ODDS or not len(best := _surest(weighing)):
+        return Wait.rival
+    is_dead = _has_dead_link(evidence, int(fault["node"]))
+    if times[-1] - times[0] < (SHUT_S if fault["pattern"] in (OUTAGE, QUEUE) and not is_dead else RECENT_S / 2):
+        return Wait.losses  # one burst, or a link in the moment of being shut
+    if wait := _doubt_about_link(evidence, weighing):
+        return wait
+    # Exactly the likelihood ratio of the two rates, so that it may be looked at as often as one likes.
+    critical_odds = events * (math.log(1 / QUIET_SHARE) - (site.alerting.critical - quiet) / rate)
+    critical_odds = -math.inf if is_congestion else critical_odds
+    is_covered = _is_covered(evidence, int(fault["node"]), now)
+    return Proof(fault, take(rows, best), weighing.hops[best], critical_odds, is_covered, now)
+
+
+def _surest(weighing: Weighing) -> np.ndarray:
+    """As many rows as can be listed with hardly a chance that two are another's; none if three cannot."""
+    rows, mode = weighing.rows, weighing.fault["mode"]
+    weights, own = rows["path"]["weights"], rows["path"]["weights"][np.arange(len(rows)), weighing.hops, mode]
+    doubts = 1 - weighing.shares * own + STRAY_SHAPE / FEW * (weights.sum(axis=(1, 2)) - own)
+    order = np.argsort(doubts, kind="stable")[: 2 * FEW]
+    count = max(FEW - 1, np.count_nonzero(np.cumsum(doubts[order]) < STRAY_SHAPE / 2))
+    return np.sort(order[:count]) if len(order) >= count and doubts[order[count - 1]] < 0.2 else order[:0]
+
+
+def _has_dead_link(evidence: Evidence, node: int) -> bool:
+    graph, dead = evidence.site.graph, evidence.links.having(State.dead)
+    return node in graph.owner[dead] or node in graph.peer[dead]
+
+
+def _doubt_about_link(evidence: Evidence, weighing: Weighing) -> Wait | None:
+    """One link of a line chip is not told from the chip, so such a link is named from the end that has chips."""
+    graph, fault, node = evidence.site.graph, weighing.fault, int(weighing.fault["node"])
+    if fault["slot"] >= BY_CHIP and evidence.links.is_unsettled(node):
+        return Wait.link
+    if not is_on_link.py_func(graph, fault) and not (weighing.rows["loss"]["flags"] & CORRUPTED).any():
+        return None
+    if fault["port"] == NONE or (far_port := graph.far_port[fault["port"]]) == NONE:
+        return None
+    peer = int(graph.peer[fault["port"]])
+    theirs, has_chips = evidence.known.faults[peer], [graph.chip[ports_of(graph, end)].any() for end in (node, peer)]
+    if theirs["rate"] and theirs["port"] not in (NONE, far_port):
+        return None
+    if theirs["rate"] > fault["rate"] / FEW**2 or has_chips == [False, True]:
+        return Wait.far_end
+    return Wait.link if evidence.links.is_unsettled(peer) else None
+
+
+def _is_covered(evidence: Evidence, node: int, now: float) -> bool:
+    """A dead switch takes its mirror with it. One whose mirror had stopped before was not covered."""
+    links, mirrors = evidence.links, evidence.mirrors
+    into = links.having(State.dead)[evidence.site.graph.peer[links.having(State.dead)] == node]
+    since = links.table["died_at"][into].min(initial=now)
+    return bool(mirrors.copied_at[node] > since - SILENT_S / 2 and mirrors.shares[node, 0, ANY_COPY] < 0.98)

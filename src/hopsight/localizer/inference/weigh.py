@@ -1,0 +1,149 @@
+"""Sets a supposed fault beside its rivals, and shares out the losses among them."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.jit import kernel
+from hopsight.localizer.evidence.known import Known, known_rate, unnamed_rate
+from hopsight.localizer.evidence.losses import SHOWN, near_hops, take
+from hopsight.localizer.evidence.places import PROBES
+from hopsight.localizer.inference.explain import Mixture, compare
+from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
+from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
+from hopsight.localizer.inference.rivals import list_rivals, probed_at
+from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, NARROW_COST, RECENT_S
+from hopsight.messages import PINNED
+from hopsight.topology.graph import NONE
+
+MOST_TRIES = 3
+
+
+class Weighing(NamedTuple):
+    fault: np.void  # with the pattern, rate and events of the losses that are its own
+    margin: float  # the odds by which it beats the best explanation without its switch
+    rival: int  # the node that would take most of its losses in that; NONE for several alike
+    numbers: np.ndarray  # of the rows that it could have lost, among those given
+    rows: np.ndarray
+    hops: np.ndarray  # at which it would have
+    shares: np.ndarray  # the chance that each is its own
+    others: np.ndarray  # each one's rate by other causes, on the fault's own scale
+
+
+def best_weighing(known: Known, node: int, rows: np.ndarray, is_congestion: bool = False) -> Weighing | None:
+    """Of the fault that fits best, once other causes have had their share. `rows` are from `nearby.rows_near`."""
+    others, weighing = _floors(known, node, rows), None
+    for _ in range(MOST_TRIES):
+        [supposed] = best_fault(known.places, node, rows, others, is_congestion)
+        if supposed["odds"] == -np.inf or (weighing and supposed["events"] < weighing.fault["events"] + 1):
+            break
+        if not (found := weigh(known, supposed, rows)):
+            break
+        weighing = found if not weighing or found.fault["events"] > weighing.fault["events"] else weighing
+        if found.fault["events"] > 0.75 * supposed["events"]:
+            break
+        others[found.numbers] = np.maximum(others[found.numbers], found.others)
+    return weighing
+
+
+def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
+    """None if it could have lost none of the rows."""
+    fault = np.array([supposed])[0]
+    numbers = np.flatnonzero((rows["loss"]["nic"] < 0) | (fault["sort"] < PINNED))
+    rows = take(rows, numbers) if len(numbers) < len(rows) else rows
+    hops, chances = _read_runs(known.places, fault, rows)
+    if not len(own := np.flatnonzero(hops != NONE)):
+        return None
+    mixture, nodes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
+    margin, with_it, without, rates = compare(mixture)
+    own_rates = with_it[0] * mixture.chances[: len(own)]
+    shares = own_rates / rates[own]
+    _count_own(fault, rows, own, shares)
+    others = (rates[own] - own_rates).clip(1e-12) / chances[own, fault["pattern"]]
+    rival = int(nodes[(without - with_it)[1:].argmax()]) if len(nodes) else NONE
+    return Weighing(fault, margin, rival, numbers[own], take(rows, own), hops[own], shares, others)
+
+
+@kernel
+def _floors(known, node, rows):
+    others = np.zeros(len(rows))
+    for number, row in enumerate(rows):
+        others[number] = sum(floor_of(known, row, node)) + unnamed_rate(known, row)
+    return others
+
+
+@kernel
+def floor_of(known, row, but):
+    """The rate at which background, known faults and hops far beyond its last copy would lose it."""
+    shown = 0.0
+    for at in near_hops(row):
+        shown += row["path"][at]["weights"][SHOWN]
+    return BACKGROUND / FEW * max(shown, 1 / FEW), KNOWN_MARGIN * known_rate(known, row, but) + row["beyond"]
+
+
+@kernel
+def _read_runs(places, fault, rows):
+    """Where it could have lost each row, and the row's chance by each pattern. Sets its pattern to the likeliest."""
+    hops, chances, fits = np.full(len(rows), NONE), np.zeros((len(rows), PATTERNS)), np.zeros(FLOWS + 1)
+    fits[FLOWS] = -NARROW_COST
+    for number, row in enumerate(rows):
+        hops[number] = hop_hit(places, fault, row)
+    for number, row in enumerate(rows):
+        rate, at = 0.0, hops[number]
+        for other in range(len(rows) * (at != NONE)):  # the fading count of probes has its like in a count of losses
+            earlier, age_s = rows[other], row["at"] - rows[other]["at"]
+            if other != number and hops[other] != NONE and age_s >= 0:
+                weight = earlier["path"][hops[other]]["weights"][fault["mode"]]
+                rate += weight * earlier["loss"]["probes"] * math.exp(-age_s / RECENT_S)
+        if at != NONE:
+            routed, pinned = row["probed"][at - row["seen_at"], fault["slot"], :, PROBES]
+            rate /= pinned + routed * (fault["sort"] < PINNED) + ENOUGH
+        else:  # it is another place's, and may be loud
+            rate = (row["loss"]["together"] - 1) / row["loss"]["arrived"] / FEW
+        chances_of(row["loss"], rate, chances[number])
+        if at != NONE and fault["pattern"] != QUEUE:
+            weight = row["path"][at]["weights"][fault["mode"]] * row["loss"]["events"]
+            fits += weight * np.log(chances[number, : FLOWS + 1])
+    fault["pattern"] = QUEUE if fault["pattern"] == QUEUE else fits.argmax()
+    return hops, chances
+
+
+@kernel
+def _mix(known, fault, rows, hops, chances, entries):
+    """The fault is cause 0. Also returns each other cause's node."""
+    own, weights, floors = np.flatnonzero(hops != NONE), np.zeros(len(rows)), np.zeros(len(rows))
+    for number, row in enumerate(rows):
+        background, by_faults = floor_of(known, row, fault["node"])
+        weights[number] = size_of(row["loss"], fault["pattern"])
+        floors[number] = background * chances[number, RANDOM] + by_faults * chances[number, ANY_FAULT]
+    own_chances, events, size, lately = np.zeros(len(own)), 1e-9, 1e-9, 1e-9
+    for at, number in enumerate(own):
+        row, probed = rows[number], probed_at(rows[number], hops[number], fault["slot"], fault)
+        weight = row["path"][hops[number]]["weights"][fault["mode"]]
+        own_chances[at] = weight * chances[number, fault["pattern"]] / probed
+        telling = weight * chances[number, fault["pattern"]] / chances[number].max()
+        events, size = events + telling * row["loss"]["events"], size + telling * weights[number]
+        lately += telling * row["loss"]["events"] * probed
+    # Losses that came together count as one, and all counts are scaled to make them rates.
+    fault["probed"], scale = probed_by(known.places, fault), min(events, ENOUGH) / size
+    span = scale * max(fault["probed"] * events / lately, 1.0)
+    starts = np.flatnonzero(np.concatenate((np.ones(1, np.bool_), entries["key"][1:] != entries["key"][:-1])))[: len(entries)]
+    mixture = Mixture(
+        np.concatenate((np.zeros(1, np.int64), len(own) + starts, np.full(1, len(own) + len(entries)))),
+        np.concatenate((own, entries["row"])),
+        np.concatenate((own_chances, entries["chance"])) / span,
+        np.concatenate((np.full(1, FAULT_COST), entries["cost"][starts])),
+        scale * weights,
+        floors,
+    )
+    return mixture, entries["node"][starts]
+
+
+@kernel
+def _count_own(fault, rows, own, shares):
+    fault["events"] = lost = 0.0
+    for at, number in enumerate(own):
+        fault["events"] += shares[at] * rows[number]["loss"]["events"]
+        lost += shares[at] * size_of(rows[number]["loss"], fault["pattern"])
+    fault["rate"] = min(lost / max(fault["probed"], 1.0), 1.0)

@@ -1,0 +1,156 @@
+"""The marked probes that each trial, each switch to watch and each troubled link calls for."""
+
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
+from hopsight.localizer.inference.proof import Wait
+from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.localizer.search.trials import Trials
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    BACKGROUND,
+    CLEAR_ODDS,
+    ENOUGH,
+    FEW,
+    FOCUS,
+    FULL_RATE,
+    QUIET_S,
+    TEST_RATE,
+    WATCH_RATE,
+)
+from hopsight.messages import LARGE, PINNED, SORTS
+from hopsight.plan import RUN
+from hopsight.topology.graph import ACROSS, BOUNCE, LOWER, NONE, UPPER, ports_of, side_of
+
+# To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn.
+ROUTED, BOUNCED, CROSSING, ZIGZAG = range(4)
+SHORT_RUN = 2  # an outage takes a run of any length as one, so it is found by many short ones
+
+
+class Stream(NamedTuple):
+    kind: int
+    node: int
+    rate: float
+    cell: int
+    run: int = RUN
+    port: int = NONE
+
+
+class Streams:
+    def __init__(self, evidence: Evidence, trials: Trials) -> None:
+        self._evidence, self._trials, self._site, self._random = evidence, trials, evidence.site, Random(0)
+
+    def of_trial(self, trial: Trial, now: float) -> list[Stream]:
+        if trial.stage is Stage.followed:
+            return [self._following(trial, now)]
+        lead, aim, rate = trial.lead, trial.aim, self._rate(trial, now)
+        is_whole = lead is not None and lead["events"] > 0.5 and lead["pattern"] in (OUTAGE, FLOWS)
+        is_whole &= lead is not None and (lead["pattern"] == OUTAGE or not aim.cell & PINNED)
+        short = 1 if is_whole else FOCUS if trial.stage is Stage.lingering else 0 if trial.is_promising else 1 - FOCUS
+        if self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:  # its large copies do not arrive
+            aim = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side)
+        streams = self._through(trial.node, aim, (1 - short) * rate, RUN) + self._through(trial.node, aim, short * rate, SHORT_RUN)
+        run = SHORT_RUN if is_whole else RUN
+        if trial.stage is not Stage.quiet or not trial.is_promising:  # other probes show whether it spares them
+            cell = self._random.randrange(self._site.classes) * SORTS + (not aim.cell & LARGE)
+            other = Aim(BOUNCE if aim.way != BOUNCE and self._is_tor(trial.node) else ACROSS, cell)
+            other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
+            streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)
+        if trial.is_promising and trial.fault is None:
+            streams += self._controls(trial, rate / 2, run)
+        return streams
+
+    def _rate(self, trial: Trial, now: float) -> float:
+        if trial.stage is Stage.quiet:
+            return FULL_RATE / (1 if trial.is_promising else FEW)
+        if not trial.is_promising or trial.lead is None:
+            return FULL_RATE / (FEW if trial.stage is Stage.lingering else 1)
+        enough = 2 * ENOUGH / trial.lead["rate"] + 2 * WATCH_RATE if trial.lead["events"] > FEW else np.inf
+        is_stuck = trial.is_congested or (trial.wait is Wait.rival and now - trial.promising_since > ACTIVE_S)
+        return min(2 * FULL_RATE, enough) / (FEW if is_stuck or trial.wait is Wait.far_end else 1)
+
+    def _following(self, trial: Trial, now: float) -> Stream:
+        """Enough to resolve its alert in time, and to see its fault about once a second."""
+        assert trial.fault is not None
+        rate = 3 * CLEAR_ODDS / (self._trials.sought_of(trial.fault) - 2 * BACKGROUND) / QUIET_S
+        rate *= 1 / 2 if trial.clean > 3 * CLEAR_ODDS else 1 if trial.is_active(now) else 2
+        run = SHORT_RUN if trial.fault["pattern"] in (OUTAGE, FLOWS) else RUN
+        rate = max(rate, ENOUGH * run / FEW) * (run if run == SHORT_RUN else 1)
+        return self._aimed(trial.node, trial.aim, rate, run)
+
+    def _is_tor(self, node: int) -> bool:
+        return self._site.fabric.first_tor <= node < len(self._site.fabric)
+
+    def _can_loop(self, node: int) -> bool:
+        evidence = self._evidence
+        is_cut_off = node in evidence.unreachable or node in evidence.refusing
+        return not is_cut_off and evidence.policers.limits[LOOPBACKS, node] > TEST_RATE
+
+    def _aimed(self, node: int, aim: Aim, rate: float, run: int) -> Stream:
+        graph = self._site.graph
+        if node >= len(self._site.fabric):
+            return Stream(BOUNCED, node, rate, aim.cell, run)
+        if not self._can_loop(node) or (self._is_tor(node) and aim.way != BOUNCE):
+            is_at_host = aim.port != NONE and graph.far_port[aim.port] == NONE
+            is_pinned = aim.port != NONE and not is_at_host and self._can_loop(node)
+            if not is_pinned:
+                return Stream(ROUTED, self._tor_below(node), rate, aim.cell, run, aim.port if is_at_host else NONE)
+        is_above = aim.way == BOUNCE or self._is_tor(node)
+        port = aim.port if aim.port != NONE and (not is_above or side_of(graph, aim.port) == UPPER) else NONE
+        return Stream(BOUNCED if is_above else CROSSING, node, rate, aim.cell, run, port)
+
+    def _through(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
+        """If one port is suspected, then half go by the others."""
+        aims = [aim] if aim.port == NONE else [aim, Aim(aim.way, aim.cell)]
+        return [self._aimed(node, each, rate / len(aims), run) for each in aims if rate]
+
+    def _controls(self, trial: Trial, rate: float, run: int) -> list[Stream]:
+        """Probes that cross its rivals and not the suspect."""
+        graph, node, aim, switches = self._site.graph, trial.node, trial.aim, len(self._site.fabric)
+        if node >= switches:
+            return []
+        rival = int(graph.peer[aim.port]) if aim.port != NONE and aim.side != NONE else trial.rival
+        streams = []
+        if rival not in (NONE, node) and rival < switches:
+            is_below = graph.level[rival] > graph.level[node]
+            streams += self._through(rival, Aim(BOUNCE if is_below else ACROSS, aim.cell | PINNED), rate / 2, run)
+        if aim.side != NONE and aim.port == NONE:
+            lower = node if aim.side == UPPER else int(self._random.choice(graph.peer[ports_of(graph, node, LOWER)]))
+            if lower < switches and self._can_loop(lower):
+                streams.append(Stream(ZIGZAG, lower, rate / 2, aim.cell, run))
+        if run == SHORT_RUN and not self._is_tor(node):  # no policer or shut link takes routed probes
+            streams.append(Stream(ROUTED, self._tor_below(node), rate, aim.cell, run))
+        elif run == SHORT_RUN and aim.way == BOUNCE:
+            streams.append(Stream(ROUTED, node, rate, aim.cell, run))
+        return streams
+
+    def _tor_below(self, node: int) -> int:
+        while node < self._site.fabric.first_tor:
+            node = int(self._random.choice(self._site.graph.peer[ports_of(self._site.graph, node, LOWER)]))
+        return node
+
+    def of_watch(self, node: int, way: int, traffic: int) -> list[Stream]:
+        """Single large probes, each of which counts in full towards `healthy`."""
+        is_routed = self._is_tor(node) and way != BOUNCE
+        aim = Aim(way, SORTS * traffic + LARGE + PINNED * (not is_routed))
+        return [self._aimed(node, aim, WATCH_RATE, 1)] if is_routed or self._can_loop(node) else []
+
+    def of_links(self) -> list[Stream]:
+        """Each test goes down a link and back up it. Routed probes tell whether one that is blocked is dead."""
+        graph, links, streams = self._site.graph, self._evidence.links, list[Stream]()
+        lower_ends = np.where(links.troubled >= graph.sides[2 * graph.owner[links.troubled] + 1], graph.far_port[links.troubled], links.troubled)
+        is_unsettled = links.table["state"][links.troubled] <= State.blocked
+        unsettled, traffic = {*lower_ends[is_unsettled].tolist()}, self._random.randrange(self._site.classes)
+        for port in np.unique(lower_ends).tolist():
+            rate = TEST_RATE * min(1, ENOUGH / len(unsettled)) if port in unsettled else TEST_RATE / ENOUGH * FEW
+            streams.append(Stream(BOUNCED, int(graph.owner[port]), rate, SORTS * traffic, SHORT_RUN, port))
+        nodes = {*graph.owner[lower_ends[is_unsettled & (links.table["deaths"][links.troubled] >= FEW)]].tolist()}
+        rate = WATCH_RATE / max(2, len(nodes) / FEW)
+        return streams + [Stream(ROUTED, self._tor_below(node), rate, SORTS * traffic, 1) for node in sorted(nodes)]
