@@ -44,6 +44,7 @@ PROMISES: dict[str, tuple[Check, ...]] = {
         evidence.no_blind_alerts,
         evidence.alert_evidence,
         precision.alerts_precise,
+        precision.every_alert_precise,
     ),
     "3. host overload raises no switch alert": (hosts.no_host_alerts,),
     "4. loss is alerted in time, and the unwatched is not healthy": (
