@@ -1,17 +1,16 @@
 """A prober's end of the wire: sends each slice when it is due, hears replies, and says when a slice should be back."""
 
 import math
-from collections import Counter
-from typing import Protocol
+from collections import Counter, deque
+from typing import NamedTuple, Protocol
 
 from hopsight.prober.flight import Flights
 from hopsight.prober.rows import SLICE_S, SLICES_KEPT, Round
-from hopsight.prober.tuning import DEAF_S, SLICE_STEPS, WINDOW_S
+from hopsight.prober.tuning import DEAF_S, LONGEST_DEBT_S, SLICE_STEPS, WINDOW_S
 from hopsight.prober.writer import Writer
 from hopsight.wire.trains import Packets
 
 EARLY_S, HOLD_S = 0.001, 0.002  # a slice is written this long before it is due; one that is held is tried again
-LONGEST_DEBT_S = 0.4  # a prober that is later than this gives up the time, or it would exceed `nic_cap` catching up
 WINDOW_SLICES = round(WINDOW_S / SLICE_S)
 NEVER_SOUND = -1  # as a round's `own_drops`, it matches no count
 
@@ -23,8 +22,17 @@ class Wire(Protocol):
     def overflows(self) -> int: ...
 
 
+class SentSlice(NamedTuple):
+    ended_at: float
+    probes: int
+    late_s: float
+
+
 class Sender:
-    def __init__(self, wire: Wire, flights: Flights, writer: Writer, counters: Counter[str]) -> None:
+    def __init__(
+        self, wire: Wire, flights: Flights, writer: Writer, counters: Counter[str], max_rate: float = math.inf
+    ) -> None:
+        self._max_rate, self._last_second = max_rate, deque[SentSlice]()
         self._wire, self._flights, self._writer, self._counters = wire, flights, writer, counters
         self.next_slice, self.due_at = 0, -math.inf
         self._moved_at = self._deaf_at = self._held_at = -math.inf
@@ -57,6 +65,16 @@ class Sender:
         waited_s = now - self._sent_at(self._unanswered[0]) if self._unanswered and not self.is_deaf() else 0.0
         return max(0.0, now - self.due_at) + max(0.0, waited_s)
 
+    def late_s(self, now: float) -> float:
+        """The most that it has been behind in the last second, of the time that it makes up for."""
+        return min(LONGEST_DEBT_S, max(0.0, now - self.due_at, *(sent.late_s for sent in self._last_second)))
+
+    def _would_pass_max_rate(self, rounds: list[Round], now: float) -> bool:
+        while self._last_second and self._last_second[0].ended_at < now - 1:
+            self._last_second.popleft()
+        gone = sum(sent.probes for sent in self._last_second)
+        return bool(rounds) and gone > 0 and gone + sum(sent.most_in_slice for sent in rounds) > self._max_rate
+
     def send_slice(self, rounds: list[Round], now: float) -> float:
         """Sends the rounds' next slice if it is due, and returns when to call again.
 
@@ -72,6 +90,8 @@ class Sender:
         rounds = [sent for sent in rounds if sent.ended_at == math.inf]
         if rounds and len(self._unanswered) >= WINDOW_SLICES and not self.is_deaf():
             self._held_at = now
+            return now + HOLD_S
+        if self._would_pass_max_rate(rounds, now):
             return now + HOLD_S
         if rounds:
             self._send(rounds, now)
@@ -89,7 +109,9 @@ class Sender:
             self._counters["probes_sent"] += probes
         # Read after sending, so that a pause in the middle cannot make a prompt reply look late.
         ended_at = self._flights.sent_at[number % SLICES_KEPT] = max(self._wire.now(), self.due_at + SLICE_S)
-        if self._counters["probes_sent"] > before:
+        probes = self._counters["probes_sent"] - before
+        self._last_second.append(SentSlice(ended_at, probes, ended_at - SLICE_S - self.due_at))
+        if probes:
             self._unanswered.append(number)
         for sent in rounds:
             sent.started_at, sent.slices_sent = min(sent.started_at, now), sent.slices_sent + 1
