@@ -1,5 +1,6 @@
 """Promise 2, in detail: an alert soon narrows to the faulty part, and gives about the right rate."""
 
+import math
 from collections.abc import Iterator
 
 from hopsight.lab.drill.checks.downtime import Downtime
@@ -23,10 +24,36 @@ def alerts_precise(record: Record) -> Iterator[str]:
                 yield f"{alert} {mistake}, for {fault}"
 
 
+def every_alert_precise(record: Record) -> Iterator[str]:
+    """The rule itself has no exception for a fault that is over by then, or for one with trouble beside it. This
+    takes those, whose alerts `alerts_precise` and `alert_kinds_true` leave out. Here `loss` will do for any kind."""
+    settled = {fault.index for fault, _ in _settled(record)}
+    for fault, alerts in judged_for_precision(record):
+        for alert in alerts if fault.index not in settled else ():
+            wrong_kind = "has the wrong kind" if alert.kind not in {"loss", *_kinds(record, fault.spec)} else None
+            if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(alert, fault.spec) or wrong_kind:
+                yield f"{alert} {mistake}, for {fault}"
+
+
+def judged_for_precision(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:
+    """Every due fault that was named, with what its alerts said 10 s later, or last said if they had resolved by
+    then. A switch has one alert, so two faults on one switch or link are left out."""
+    for fault in filter(record.must_alert, record.faults):
+        if math.isinf(at := narrowed_by(record, fault)):
+            continue
+        others = (other for other in record.faults if other is not fault and other.ends & fault.ends)
+        lately = (other for other in others if other.start < at and fault.start < other.end + RECOVERY_S)
+        if all(_outweighs(fault.spec, other.spec) for other in lately):
+            said = [alert for alert in record.claims if fault.start <= alert.seen_at <= at and names(alert, fault)]
+            yield fault, alerts_for(record, fault, at) or said[-1:]
+
+
 def alert_kinds_true(record: Record) -> Iterator[str]:
     for fault, alerts in _settled(record):
         yield from (
-            f"{alert} has the wrong kind for {fault}" for alert in alerts if alert.kind not in _kinds(fault.spec)
+            f"{alert} has the wrong kind for {fault}"
+            for alert in alerts
+            if alert.kind not in _kinds(record, fault.spec)
         )
 
 
@@ -86,11 +113,12 @@ def _chip_of_link(record: Record, alert: Alert) -> int:
     return dict(zip(switch.ports, switch.chips, strict=False)).get(alert.peer or "", 0)
 
 
-def _kinds(fault: SwitchFault) -> set[str]:
+def _kinds(record: Record, fault: SwitchFault) -> set[str]:
     if fault.kind != "loss":
         return {fault.kind.removeprefix("switch_")}
     every_packet = fault.rate == 1 and fault.peer is None and fault.chip is None and not fault.min_bytes
     every_way_in = fault.direction == "any" or (tier_of(fault.switch), fault.direction) == ("tor", "down")
     shows_nothing = every_packet and every_way_in and fault.eats_mirror
     is_true = {"loss": True, "blackhole": fault.rate >= NEARLY_ALL, "down": shows_nothing}
+    is_true["corruption"] = bool(fault.per_bytes and record.of_kind("cut_through"))  # later copies show the damage
     return {kind for kind, true in is_true.items() if true}
