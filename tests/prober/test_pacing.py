@@ -7,6 +7,7 @@ import pytest
 
 from hopsight.plan import SWITCHES, Plan, segment
 from hopsight.prober.flight import Flights
+from hopsight.prober.outlet import Outlet
 from hopsight.prober.pacer import Pacer
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.sender import WINDOW_SLICES, Sender
@@ -24,7 +25,9 @@ class EchoWire:
         self.clock, self.is_cut, self.counters, self._waiting = 100.0, False, Counter(), []
         flights, rows = Flights(site, 0), Plan.of(0, [segment(SWITCHES, 0, EACH * SLICES, visits=1)]).segments
         self.round = flights.claim(1 << 40, Plan(0, rows, SLICES * SLICE_STEPS))
-        self.sender = Sender(self, flights, Writer(site, 0), self.counters)
+        self.sender = Sender(
+            self, flights, [Outlet(Writer(site, 0), flights.ring.rows, self.send, self.now)], self.counters
+        )
         self.sender.due_at = self.clock
 
     def now(self) -> float:

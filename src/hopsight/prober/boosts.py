@@ -6,59 +6,71 @@ import numpy as np
 
 from hopsight.jit import kernel, signed
 from hopsight.messages import COUNT, SORTS, cell_of
-from hopsight.plan import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES
-from hopsight.prober.tuning import BOOST_DROPS, LARGE_BOOST, NIC_BOOST, SAVED_BOOSTS, TRIED_RATE
+from hopsight.plan import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, join, pick
+from hopsight.prober.tuning import BOOST_DROPS, BUSY_BOOST, FIRST_BOOST_LARGE, NIC_BOOST, SAVED_BOOSTS, TRIED_RATE
 from hopsight.site import Site
 from hopsight.topology.graph import DOWN, UP, WAYS
-
-KIND, FIRST, MARKED, LARGE = ((SEGMENT.names or ()).index(name) for name in ("kind", "first", "marked", "large"))
 
 
 class Boosts:
     def __init__(self, site: Site, counters: Counter[str]) -> None:
         self._site, self._counters, racks = site, counters, len(site.fabric.rack_start) - 1
         self._size = BOOST_DROPS / site.promise.loss
-        self._credit_s = (SAVED_BOOSTS - 0.5) * self._size / site.rates.needed
         self._owed_until, self._is_tried = np.zeros(racks), np.zeros(racks, bool)
-        self.left: dict[tuple, float] = {}  # for each row of SEGMENT, the runs still to be sent
+        self.flows = np.zeros(0, SEGMENT)  # their `runs` are those still to be sent; the marked ones come first
 
     def give_way(self, ordered: np.ndarray) -> None:
         """A rack for which many probes a second are ordered gets no boost, which would take their room."""
         self._is_tried = ordered > TRIED_RATE
 
     def add_routes(self, flows: np.ndarray) -> None:
-        flows["purpose"], flows["stride"] = BOOST, 0
-        self.left.update(zip(flows.tolist(), flows["runs"].tolist(), strict=True))
+        if len(flows):
+            flows["stride"] = 0
+            self._add([flows])
 
     def add_racks(self, lost: np.ndarray, now: float) -> None:
-        """For lost probes to NICs. Over time a rack's boosts add up to no more than the promise's own rate."""
-        racks = self._site.rack_of[lost["first"]]
-        for at in np.flatnonzero((self._owed_until[racks] < now + self._credit_s) & ~self._is_tried[racks]).tolist():
-            if self._owed_until[rack := racks[at]] < now + self._credit_s:
-                self._owed_until[rack] = max(self._owed_until[rack], now) + self._size / self._site.rates.needed
-                self._add(lost[at].copy(), rack)
+        """For lost probes to NICs. Over time a rack's boosts add up to no more than the promise's own rate.
 
-    def _add(self, flow: np.void, rack: int) -> None:
-        """Where the baseline is thin, a fault that survives its first boost is slow to get another."""
-        whole = (LARGE_BOOST if flow["large"] else 1.1) if self._site.crowd else 1 - NIC_BOOST
-        flow["purpose"], flow["every"], flow["stride"], flow["key"], flow["port"] = BOOST, EVERY_MS, 1, 0, 0
-        for kind, first, share in ((RACKS, rack, whole), (NICS, int(flow["first"]), NIC_BOOST)):
-            flow["kind"], flow["first"] = kind, first
-            row = tuple(flow.item())
-            self.left[row] = self.left.get(row, 0.0) + share * self._size
-        self._counters["boosts"] += 1
+        Most losses are background, and boosts for those are a fifth of all probes. So a busy prober makes a rack's
+        first boost mostly of small probes, and only another loss soon after earns a whole one of large.
+        """
+        rates, racks = self._site.rates, self._site.rack_of[lost["first"]]
+        is_first, each_s = self._owed_until[racks] < now, self._size / rates.needed
+        chosen = _take_credit(racks, self._is_tried, self._owed_until, now, each_s)
+        if not chosen.any():
+            return
+        to_nics = pick(lost, chosen)
+        to_nics["every"], to_nics["stride"], to_nics["port"], to_nics["run"] = EVERY_MS, 1, 0, 1
+        to_racks, whole = to_nics.copy(), (BUSY_BOOST if rates.is_busy else 1 - NIC_BOOST) * self._size
+        to_racks["kind"], to_racks["first"], to_nics["runs"] = RACKS, racks[chosen], NIC_BOOST * self._size
+        is_mixed = is_first[chosen] & (to_racks["large"] > 0) & rates.is_busy
+        small = pick(to_racks, is_mixed)
+        small["large"], small["runs"] = False, (1 - FIRST_BOOST_LARGE) * whole
+        to_racks["runs"] = np.where(is_mixed, FIRST_BOOST_LARGE, 1) * whole
+        self._add([to_racks, small, to_nics])
+        self._counters["boosts"] += len(to_nics)
 
-    def wanted(self) -> tuple[np.ndarray, np.ndarray]:
-        """Their segments, the marked ones first, and the runs that each has left."""
-        self.left = dict(sorted(self.left.items(), key=lambda item: (-item[0][MARKED], item[0][LARGE])))
-        return np.array(list(self.left), SEGMENT), np.array(list(self.left.values()))
+    def _add(self, more: list[np.ndarray]) -> None:
+        """Those of one size are together, so that they share a train."""
+        flows = join([self.flows, *more])
+        flows["purpose"] = BOOST
+        self.flows = pick(flows, np.lexsort((flows["kind"] == SWITCHES, flows["large"], flows["marked"] == 0)))
 
     def spend(self, sent: np.ndarray, seconds: float) -> None:
         """What a cap holds back is not kept for long, since it would come too late to help."""
-        for row, runs in zip(list(self.left), sent.tolist(), strict=True):
-            self.left[row] -= max(runs, (NIC_BOOST if row[KIND] == NICS else 1) * self._size * seconds)
-            if self.left[row] < 1 or (row[KIND] == RACKS and self._is_tried[row[FIRST]]):
-                del self.left[row]
+        flows, is_rack = self.flows, self.flows["kind"] == RACKS
+        least = np.where(flows["kind"] == NICS, NIC_BOOST, 1) * self._size * seconds
+        flows["runs"] -= np.maximum(sent, least.astype(np.int64))
+        self.flows = pick(flows, (flows["runs"] > 0) & ~(is_rack & self._is_tried[flows["first"] * is_rack]))
+
+
+@kernel
+def _take_credit(racks, is_tried, owed_until, now, each_s):
+    chosen = np.zeros(len(racks), np.bool_)
+    for at, rack in enumerate(racks):
+        if not is_tried[rack] and owed_until[rack] < now + (SAVED_BOOSTS - 0.5) * each_s:
+            owed_until[rack], chosen[at] = max(owed_until[rack], now) + each_s, True
+    return chosen
 
 
 def crossings_of(site: Site, segments: np.ndarray) -> np.ndarray:

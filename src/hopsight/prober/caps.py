@@ -27,8 +27,9 @@ from hopsight.site import Site
 
 FOLLOW_UP_S = FOLLOW_UP_SLICES * SLICE_S
 EDGES_S = 2 * SLICE_S  # a second may take in part of a slice at each end
-# For a NIC of each rack: the follow-up that it may get in any second and in one round, and the rate to space it at.
-ROOM = np.dtype([("in_second", "f8"), ("in_round", "f8"), ("rate", "f8")])
+# For a NIC of each rack: the follow-up that it may get in any second and in one round, the rate to space it at, and
+# how far a run may go ahead of its time.
+ROOM = np.dtype([(name, "f8") for name in ("in_second", "in_round", "rate", "ahead_s")])
 # For each NIC: the follow-up that it has got, and when its next run is due.
 ACCOUNT = np.dtype([("in_second", "i4"), ("in_round", "i4"), ("due_at", "f8")])
 CHARGE = np.dtype([("nic", "i4"), ("probes", "i4")])
@@ -74,12 +75,13 @@ class NicCaps:
             spare - LONGEST_DEBT_S * load.highest_rate
         )  # a pause may put it among the slices that are owed
         room["rate"] = np.minimum(share * (load.limit - load.rate), room["in_second"]).clip(0)
+        room["ahead_s"] = np.where(load.limit < self._site.probing.nic_cap, 1, 3) * FOLLOW_UP_S
         return room["rate"].copy()
 
     def shorten_runs(self, segments: np.ndarray) -> None:
         """A run that no NIC could take at once is sent as more and shorter ones."""
         routed = np.flatnonzero(segments["kind"] != SWITCHES)
-        racks, run = self._site.racks_of(segments[routed]), segments["run"][routed]
+        racks, run = self._site.racks_of(segments)[routed], segments["run"][routed]
         limit = self.load.limit[racks]
         burst = POLICER_BURST_S * limit - np.maximum(REPEAT_AHEAD_S * limit, self.load.rounding)
         burst[limit >= self._site.probing.nic_cap] = math.inf
@@ -131,7 +133,7 @@ def _charge(account, room, probes, now, may_hurry):
     """Whether the NIC has room for the run, which is then charged to it."""
     if account["in_second"] + probes > room["in_second"] or account["in_round"] + probes > room["in_round"]:
         return False
-    if room["rate"] <= 0 or account["due_at"] > now + (REPEAT_AHEAD_S if may_hurry else FOLLOW_UP_S):
+    if room["rate"] <= 0 or account["due_at"] > now + room["ahead_s"] + may_hurry * (REPEAT_AHEAD_S - FOLLOW_UP_S):
         return False
     account["in_second"] += probes
     account["in_round"] += probes

@@ -2,12 +2,13 @@
 
 import math
 from collections import Counter, deque
+from concurrent.futures import Future
 from typing import NamedTuple, Protocol
 
 from hopsight.prober.flight import Flights
+from hopsight.prober.outlet import Outlet, Sent, Slice
 from hopsight.prober.rows import SLICE_S, SLICES_KEPT, Round
 from hopsight.prober.tuning import DEAF_S, LONGEST_DEBT_S, SLICE_STEPS, WINDOW_S
-from hopsight.prober.writer import Writer
 from hopsight.wire.trains import Packets
 
 EARLY_S, HOLD_S = 0.001, 0.002  # a slice is written this long before it is due; one that is held is tried again
@@ -30,10 +31,12 @@ class SentSlice(NamedTuple):
 
 class Sender:
     def __init__(
-        self, wire: Wire, flights: Flights, writer: Writer, counters: Counter[str], max_rate: float = math.inf
+        self, wire: Wire, flights: Flights, outlets: list[Outlet], counters: Counter[str], max_rate: float = math.inf
     ) -> None:
+        """Each outlet but the first sends from a thread of its own."""
+        self._wire, self._flights, self._outlets, self._counters = wire, flights, outlets, counters
         self._max_rate, self._last_second = max_rate, deque[SentSlice]()
-        self._wire, self._flights, self._writer, self._counters = wire, flights, writer, counters
+        self._under_way: tuple[Slice, float, Sent, list[Future[Sent]]] | None = None
         self.next_slice, self.due_at = 0, -math.inf
         self._moved_at = self._deaf_at = self._held_at = -math.inf
         self._unanswered: list[int] = []  # the slices with any probe, beyond the newest that has had an answer
@@ -83,9 +86,12 @@ class Sender:
         """
         if now < self.due_at - EARLY_S:
             return self.due_at - EARLY_S
+        if self._under_way:
+            self._finish()
+            now = self._wire.now()
         self.due_at = max(self.due_at, now - LONGEST_DEBT_S * bool(rounds))
         for sent in rounds:
-            if now + SLICE_S > sent.deadline:
+            if now + SLICE_S > sent.deadline and sent.ended_at == math.inf:
                 self._cut_short(sent, now)
         rounds = [sent for sent in rounds if sent.ended_at == math.inf]
         if rounds and len(self._unanswered) >= WINDOW_SLICES and not self.is_deaf():
@@ -99,22 +105,32 @@ class Sender:
         return self.due_at - EARLY_S
 
     def _send(self, rounds: list[Round], now: float) -> None:
-        deadline, number, before = min(sent.deadline for sent in rounds), self.next_slice, self._counters["probes_sent"]
-        for packets, probes in self._writer.slice(rounds, number, self._flights.ring.rows, self.due_at):
-            if self._wire.now() > deadline:  # it was paused
-                for sent in rounds:
-                    self._cut_short(sent, now)
-                break
-            self._counters["sends_failed"] += not self._wire.send(packets)
-            self._counters["probes_sent"] += probes
+        """Other threads may still be at this slice until the next is due. Meanwhile none of its replies is late."""
+        work = Slice(rounds, self.next_slice, self.due_at)
+        self._flights.sent_at[work.number % SLICES_KEPT] = math.inf
+        steady = work._replace(rounds=[sent for sent in rounds if sent.is_baseline])
+        others = [outlet.send_in_background(steady) for outlet in self._outlets[1:] if steady.rounds]
+        self._under_way = work, now, self._outlets[0].send(work), others
+        if all(other.done() for other in others):
+            self._finish()
+
+    def _finish(self) -> None:
+        assert self._under_way
+        (work, began_at, own, others), self._under_way = self._under_way, None
+        parts = [own, *(other.result() for other in others)]
+        probes = sum(part.probes for part in parts)
+        self._counters["probes_sent"] += probes
+        self._counters["sends_failed"] += sum(part.failures for part in parts)
         # Read after sending, so that a pause in the middle cannot make a prompt reply look late.
-        ended_at = self._flights.sent_at[number % SLICES_KEPT] = max(self._wire.now(), self.due_at + SLICE_S)
-        probes = self._counters["probes_sent"] - before
-        self._last_second.append(SentSlice(ended_at, probes, ended_at - SLICE_S - self.due_at))
-        if probes:
-            self._unanswered.append(number)
-        for sent in rounds:
-            sent.started_at, sent.slices_sent = min(sent.started_at, now), sent.slices_sent + 1
+        ended_at = max(work.due_at + SLICE_S, *(part.ended_at for part in parts))
+        self._flights.sent_at[work.number % SLICES_KEPT] = ended_at
+        self._last_second.append(SentSlice(ended_at, probes, ended_at - SLICE_S - work.due_at))
+        if probes and work.number > self._flights.newest_step // SLICE_STEPS:
+            self._unanswered.append(work.number)
+        for sent in work.rounds:
+            if not all(part.is_whole for part in parts):
+                self._cut_short(sent, began_at)
+            sent.started_at, sent.slices_sent = min(sent.started_at, began_at), sent.slices_sent + 1
             if sent.slices_sent == sent.slices:
                 sent.ended_at = ended_at
 

@@ -17,7 +17,7 @@ PR_SET_PDEATHSIG = 1
 COPY_GAP_S = 0.008  # adds to every copy's delay, and makes trains several times as long
 # While probes flow, a gateway is read this often. Waking a worker for each train would cost it, and the prober, more
 # than carrying the train does. Each keeps the kernel's time of arrival.
-POLL_S, TRAINS_AT_ONCE = 0.001, 48
+POLL_S, TRAINS_AT_ONCE = 0.001, 96
 LONGEST_SLEEP_S = 0.25  # garbage has to start even while no probe comes
 
 
@@ -61,7 +61,8 @@ def _forward(network: Network, config: Config, number: int, prober: str, gateway
         packets = None
         if _take(turns.reading):
             if select.select([gateway], [], [], _until_due(network))[0]:
-                time.sleep(max(0.0, turns.read_at[0] - time.monotonic()))
+                if (wait_s := turns.read_at[0] - time.monotonic()) > 0:
+                    time.sleep(wait_s)
                 packets = gateway.receive()
             if packets is not None:
                 own ^= 1
