@@ -77,6 +77,12 @@ def weight_of(hop):
 
 
 @inner
+def heaviest(hop):
+    """Of the switch or its host."""
+    return max(weight_of(hop), hop["weights"][HOST])
+
+
+@inner
 def place_at(places, hop, slot):
     return place_of(places, signed(hop["node"]), signed(hop["way"]), signed(hop["ports"][slot & 1]), slot)
 
@@ -143,13 +149,11 @@ def note_probing(places, rows, now):
     for row in rows:
         for at in near_hops(row):
             hop, probed, cell = row["path"][at], row["probed"][at - row["seen_at"]], signed(row["path"][at]["cell"])
-            if hop["weights"].max() < NEGLIGIBLE:
+            if heaviest(hop) < NEGLIGIBLE:
                 continue
             if hop["node"] == NONE:
-                if (layer := layer_ahead(places, row["path"][at - 1])) != NONE:
-                    note_recent(places, layer, cell, probed[BY_LAYER], now)
+                note_recent(places, layer_ahead(places, row["path"][at - 1]), cell, probed[BY_LAYER], now)
                 continue
             note_recent(places, places.first[hop["node"]], cell & ~LARGE, probed[ANY_SIZE], now)
             for slot in range(SLOTS):
-                if (place := place_at(places, hop, slot)) != NONE:
-                    note_recent(places, place, cell, probed[slot], now)
+                note_recent(places, place_at(places, hop, slot), cell, probed[slot], now)

@@ -158,7 +158,9 @@ def total_at(places, place, cell, unit):
 @inner
 def note_recent(places, place, cell, counts, now):
     """Adds to `counts`, by whether they were pinned and by unit, those of that cell's class and at least its size."""
-    for each, share in ((signed(place), 1.0), (signed(places.spread[place]), float(places.share[place]))):
+    if place == NONE:
+        return
+    for each, share in ((signed(place), 1.0), (signed(places.spread[place]), np.float64(places.share[place]))):
         fade = share * math.exp((places.updated_at[each] - now) / RECENT_S) if share else 0.0
         for sort in range(cell & LARGE, SORTS if fade else 0, 1 + (cell & LARGE)):
             for unit in (PROBES, RUNS):

@@ -70,7 +70,8 @@ def prune(mixture, counts, kept):
     for cause in used[np.argsort(counts[used])]:
         fewer = counts.copy()
         fewer[cause] = 0
-        if cause != kept and (other := settle(mixture, fewer, np.flatnonzero(fewer), spare)) > score:
+        other = -np.inf if cause == kept else settle(mixture, fewer, np.flatnonzero(fewer), spare)
+        if other > score:
             score, counts[:], rates[:] = other, fewer, spare
     return score, rates
 
@@ -96,7 +97,8 @@ def grow(mixture, counts, first):
             continue
         more, bounds[cause] = counts.copy(), -np.inf
         more[cause] = guesses[cause] + 1e-9
-        if (other := settle(mixture, more, np.flatnonzero(more), spare)) > score:
+        other = settle(mixture, more, np.flatnonzero(more), spare)
+        if other > score:
             score, counts[:], rates[:], is_fresh[:] = other, more, spare, False
         else:
             failures += 1
@@ -112,10 +114,12 @@ def compare(mixture):
     best_without, best_with = grow(mixture, without, 1), grow(mixture, with_it, 1)
     added = without.copy()
     added[0] = gain_of(mixture, 0, mixture.floors)[1] + 1e-9
-    if (score := prune(mixture, added, 0)[0]) > best_with:
+    score = prune(mixture, added, 0)[0]
+    if score > best_with:
         best_with, with_it = score, added
     taken_out = with_it.copy()
     taken_out[0] = 0
-    if (score := grow(mixture, taken_out, 1)) > best_without:
+    score = grow(mixture, taken_out, 1)
+    if score > best_without:
         best_without, without = score, taken_out
     return best_with - best_without, with_it, without, prune(mixture, with_it, 0)[1]

@@ -76,7 +76,8 @@ def best_fault(places, node, rows, others, is_congestion):
     """`precise` is by how much it beats the best of another extent: the switch, one chip or one link."""
     graph, has_classes, faults = places.graph, places.total.shape[1] > SORTS, np.zeros(4, FAULT)
     fault, tried, weights = faults[3], {(0, 0, 0)}, np.zeros(len(rows))
-    fault["node"], fault["pattern"], faults["odds"] = node, QUEUE if is_congestion else RANDOM, -np.inf
+    fault["node"], fault["pattern"] = node, QUEUE if is_congestion else RANDOM
+    faults["odds"][:] = -np.inf
     telling, events, probes = np.zeros(len(rows)), 0.0, 1e-9
     for number, row in enumerate(rows):
         for hop in row["path"][row["seen_at"] : min(row["seen_at"] + 2, row["hops"])]:

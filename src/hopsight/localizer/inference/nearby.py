@@ -5,7 +5,7 @@ import numpy as np
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.links import may_be_shut_out
-from hopsight.localizer.evidence.losses import layer_ahead, near_hops, place_at, take, weight_of
+from hopsight.localizer.evidence.losses import heaviest, layer_ahead, near_hops, place_at, take, weight_of
 from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
 from hopsight.localizer.tuning import ENOUGH, STRAY_SHAPE
 from hopsight.messages import SCATTERED
@@ -33,7 +33,7 @@ def may_be_at(row, node):
 def _widest(places, row, at):
     """The places that hold all the others at that hop."""
     hop = row["path"][at]
-    if hop["weights"].max() < STRAY_SHAPE:
+    if heaviest(hop) < STRAY_SHAPE:
         return signed(NONE), signed(NONE), signed(NONE)
     if hop["node"] == NONE:
         return signed(layer_ahead(places, row["path"][at - 1])), signed(NONE), signed(NONE)

@@ -13,6 +13,7 @@ from hopsight.localizer.evidence.losses import (
     HOST,
     NEGLIGIBLE,
     SHOWN,
+    heaviest,
     layer_ahead,
     near_hops,
     place_at,
@@ -44,7 +45,7 @@ MOST_ENTRIES = 2 * SLOTS + 8  # for one hop
 @inner
 def probed_at(row, at, slot, fault):
     """Lately; in the fault's units, and of loopbacks alone if it hits only those."""
-    routed, pinned = row["probed"][at - row["seen_at"], slot]
+    routed, pinned = row["probed"][at - row["seen_at"], slot, 0], row["probed"][at - row["seen_at"], slot, 1]
     own = 1.0 if row["loss"]["arrived"] < 2 else 0.1  # the lost probe's, in case it was not counted
     probed = pinned[unit_of(fault["pattern"], True)] + routed[unit_of(fault["pattern"], False)] * (fault["sort"] < PINNED)
     return max(probed, own)
@@ -135,7 +136,7 @@ def list_rivals(places, fault, rows, chances):
                 entries = np.concatenate((entries, entries))
             if row["path"][at]["node"] == NONE:
                 filled = _put_unnamed(places, fault, row, number, at, chances[number], entries, filled)
-            elif row["path"][at]["weights"].max() > NEGLIGIBLE:
+            elif heaviest(row["path"][at]) > NEGLIGIBLE:
                 filled = _put_faults(places, fault, row, number, at, chances[number], entries, filled)
                 filled = _put_sound_gear(places, fault, row, number, at, chances[number], entries, filled)
     entries = _with_inherited(entries[:filled], rows)
@@ -144,7 +145,8 @@ def list_rivals(places, fault, rows, chances):
 
 @kernel
 def _with_inherited(entries, rows):
-    unnamed = [entry for entry in entries if entry["node"] == NONE and _has_unnamed_next(rows[entry["row"]])]
+    is_unnamed = np.array([_has_unnamed_next(rows[number]) for number in range(len(rows))])
+    unnamed = entries[(entries["node"] == NONE) & is_unnamed[entries["row"]]]
     heirs, more = {signed(NONE)}, [(0, 0)][:0]
     for at in range(len(entries) if len(unnamed) else 0):
         if entries[at]["parent"] != NONE and entries[at]["key"] not in heirs:

@@ -146,7 +146,8 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
                             test["odds"][tier] = min(test["odds"][tier], 3 * tables.needed)
                             test["lost"] += (tier == LOUDER and is_unmarked) * most / (most + causes + suspected / ENOUGH)
                         # A busy test has more chances to pass any threshold.
-                        chances = max(SOUGHT[tier] * tables.rates[node, way, traffic, size:].sum(), 1)
+                        rates = tables.rates[node, way, traffic]
+                        chances = max(SOUGHT[tier] * (rates[LARGE] + rates[0] * (not size)), 1)
                         excess, found = test["odds"][tier] - tables.needed - math.log(chances), tables.suspicions[node, tier]
                         best = max(best, excess)
                         if turn and excess > max(best - 1, found["excess"] * (found["at"] > now - 1)):
