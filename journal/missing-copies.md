@@ -42,6 +42,8 @@ They were also used while writing the rule. The old rule passed the checks on al
 | all of `tight-limits`, with the localizer of `c402f64` | 102 of 6,998 | 3 of 5,816 |
 | ... of which undecided | 73% | 86% |
 
+On real processes, with that localizer, the drill now has 1 wrong where 213 are allowed. 91% of its lost marked probes are undecided.
+
 Most that remain are at ToRs with no egress copy. There an outcome rests on one copy, and is wrong as often as that is lost.
 
 ## What was wrong at first, and what was not built
