@@ -15,6 +15,7 @@ class Slice(NamedTuple):
     rounds: list[Round]
     number: int
     due_at: float
+    answered: int  # the newest slice that has had a reply
 
 
 class Sent(NamedTuple):
@@ -22,6 +23,11 @@ class Sent(NamedTuple):
     failures: int
     is_whole: bool
     ended_at: float
+
+
+class Socket(NamedTuple):
+    send: Callable[[Packets], bool]
+    lent_lots: int = 0  # see blanks.py
 
 
 class Outlet:
@@ -35,7 +41,7 @@ class Outlet:
 
     def send(self, work: Slice) -> Sent:
         deadline, sent, failures = min(each.deadline for each in work.rounds), 0, 0
-        for packets, probes in self.writer.slice(work.rounds, work.number, self._rows, work.due_at):
+        for packets, probes in self.writer.slice(work.rounds, work.number, self._rows, work.due_at, work.answered):
             if self._now() > deadline:  # it was paused
                 return Sent(sent, failures, False, self._now())
             sent, failures = sent + probes, failures + (not self._send(packets))

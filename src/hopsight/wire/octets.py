@@ -85,7 +85,9 @@ def _sum_blocks(_, data, offset, blocks):
 
     def build(context, builder, signature, args):
         lanes, length = ir.VectorType(ir.IntType(32), BLOCK_BYTES // 4), builder.mul(args[2], INT64(BLOCK_BYTES))
-        first = builder.bitcast(_pointer(context, builder, signature.args[0], *args[:2], length), lanes.as_pointer())
+        first = builder.bitcast(
+            _pointer(context, builder, signature.args[0], args[0], args[1], length), lanes.as_pointer()
+        )
         sums = cgutils.alloca_once_value(builder, lanes([0] * lanes.count))
         with cgutils.for_range(builder, args[2]) as loop:
             words = builder.load(builder.gep(first, [loop.index]), align=1)

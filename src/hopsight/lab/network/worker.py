@@ -17,7 +17,7 @@ PR_SET_PDEATHSIG = 1
 COPY_GAP_S = 0.008  # adds to every copy's delay, and makes trains several times as long
 # While probes flow, a gateway is read this often. Waking a worker for each train would cost it, and the prober, more
 # than carrying the train does. Each keeps the kernel's time of arrival.
-POLL_S, TRAINS_AT_ONCE = 0.001, 96
+POLL_S, TRAINS_AT_ONCE = 0.001, 48
 LONGEST_SLEEP_S = 0.25  # garbage has to start even while no probe comes
 
 
