@@ -9,7 +9,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.search.orders import Dispatcher
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import RECENT_S
+from hopsight.localizer.tuning import RECENT_S, WINDOW_S
 from hopsight.site import Site
 from hopsight.topology.graph import WAYS
 
@@ -28,7 +28,7 @@ class Watch:
     def read(self, sender: str, message: tuple, now: float) -> None:
         evidence, fabric = self.evidence, self._site.fabric
         match message:
-            case messages.Evidence() if len(rows := evidence.add(message, now)):
+            case messages.Evidence() if message.age_s < WINDOW_S and len(rows := evidence.add(message, now)):
                 self.bounds.add_losses(rows, self.screen.add(rows, now))
                 self.surveyor.notices.add(rows)
             case messages.Boosted(crossings):

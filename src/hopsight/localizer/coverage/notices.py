@@ -6,10 +6,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from hopsight.jit import hot
+from hopsight.jit import hot, signed
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import HOST
+from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import PROBES, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.proof import Wait
@@ -31,7 +32,7 @@ class Notices:
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
 
     def add(self, rows: np.ndarray) -> None:
-        _count_at_hosts(rows, QUIET_SHARE * self._site.promise.loss, self._at_hosts)
+        _count_at_hosts(rows, self._evidence.mirrors.shares, self._at_hosts)
 
     def has_last_hop_loss(self, now: float) -> np.ndarray:
         """For each switch."""
@@ -105,15 +106,18 @@ class Notices:
             if delivered + undelivered < len(own) or evidence.known.faults["rate"][tor] > 0.5:
                 continue
             hosts = ", ".join(list(dict.fromkeys(fabric.nic_host[nic] for nic in own))[:FEW]) + " and more" * (len(own) > FEW)
-            if fabric.egress[tor] == EGRESS_NONE or undelivered > len(own) + delivered * evidence.mirrors.shares[tor, 0, 0] * 2:
+            if fabric.egress[tor] == EGRESS_NONE or undelivered > len(own) + delivered * evidence.mirrors.shares[tor, 0, ANY_COPY] * 2:
                 yield "hosts_off", tor, f"{hosts}: off, so those ports are not tested"
             else:
                 yield "hosts_silent", tor, f"{hosts}: reached, and not answering"
 
 
 @hot
-def _count_at_hosts(rows, harmless, at_hosts):
+def _count_at_hosts(rows, shares, at_hosts):
+    """Less the replies that were lost further on, and only seem not to have left their hosts since copies are missing."""
     for row in rows:
-        loss, last = row["loss"], row["path"][row["seen_at"]]
-        if loss["flags"] < SLOW_HOST and not loss["flags"] & UNMARKED and last["weights"][HOST] == 1:
-            at_hosts[last["node"], 0] += loss["events"] * (row["explained"] < harmless / FEW)
+        loss, tor = row["loss"], row["path"][row["loss"]["outward_hops"]]["node"]
+        if loss["nic"] >= 0 and loss["flags"] < SLOW_HOST and not loss["flags"] & UNMARKED:
+            hops_back, missing = row["seen_at"] - signed(loss["outward_hops"]), shares[tor, 0, ANY_COPY]
+            at_hosts[tor, 0] += loss["events"] * (row["path"][row["seen_at"]]["weights"][HOST] == 1)
+            at_hosts[tor, 0] -= loss["events"] * (hops_back > 0) * min(FEW * missing ** max(hops_back, 1), 1.0)

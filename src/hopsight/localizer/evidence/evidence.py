@@ -6,11 +6,12 @@ from hopsight import messages
 from hopsight.jit import hot, kernel
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.known import Known, explain
-from hopsight.localizer.evidence.links import Links, is_on_shut_link
-from hopsight.localizer.evidence.losses import LossLog, near_hops, note_probing, observe, take, weight_of
+from hopsight.localizer.evidence.links import Links, State, worst_link
+from hopsight.localizer.evidence.losses import LossLog, near_hops, observe, take, weight_of
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import add_crossings, build_places
 from hopsight.localizer.evidence.policers import Policers
+from hopsight.localizer.evidence.probing import note_probing
 from hopsight.messages import SILENT_HOST, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER
@@ -42,7 +43,7 @@ class Evidence:
             explain(self.known, rows)
             self._background[0] += np.count_nonzero((rows["loss"]["flags"] == UNMARKED) & (rows["explained"] == 0))
             kept = take(rows, _may_be_evidence(self.links.table, rows))
-            note_probing(self.places, kept, now)
+            note_probing(self.places, self.links.table, kept, now)
             self.log.add(kept)
             _count_news(kept, self.news)
         return rows
@@ -68,7 +69,7 @@ class Evidence:
 def _may_be_evidence(links, rows):
     is_kept = np.zeros(len(rows), np.bool_)
     for number, row in enumerate(rows):
-        is_kept[number] = not row["loss"]["flags"] & (UNMARKED | SILENT_HOST) and not is_on_shut_link(links, row)
+        is_kept[number] = not row["loss"]["flags"] & (UNMARKED | SILENT_HOST) and worst_link(links, row) != State.shut
     return np.flatnonzero(is_kept)
 
 

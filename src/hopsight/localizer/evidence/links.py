@@ -133,32 +133,26 @@ def _may_end_on_link(row, at):
 
 @inner
 def may_be_shut_out(links, row):
-    """A run of loopbacks is evidence only once each link that it may have died on has passed another, or is dead."""
-    for at in near_hops(row) if _is_run_of_loopbacks(row) else range(0):
+    """A run of loopbacks is evidence only once each link that it may have died on has passed another, or is dead.
+    Nor is it if it was bound for a link that is in trouble: then all that is odd about it is a missing copy."""
+    for at in range(row["seen_at"], row["hops"] - 1 if _is_run_of_loopbacks(row) else 0):
+        link, is_likely = links[row["path"][at]["ports"][LEAVING]], _may_end_on_link(row, at)
+        if is_likely and link["dead_at"] > row["sent_by"] - SHUT_S:
+            return False
+        has_passed = link["passed_at"] >= row["sent_by"] or not (is_likely or link["deaths"])
+        if not has_passed or link["blocked_at"] > row["sent_by"] - SHUT_S:
+            return True
+    return False
+
+
+@inner
+def worst_link(links, row):
+    """The state of the worst link that a run of loopbacks was still to cross."""
+    state = State.passing.value
+    for at in range(row["seen_at"], row["hops"] - 1 if _is_run_of_loopbacks(row) else 0):
         link = links[row["path"][at]["ports"][LEAVING]]
-        if _may_end_on_link(row, at):
-            if link["dead_at"] > row["sent_by"] - SHUT_S:
-                return False
-            if link["passed_at"] < row["sent_by"] or link["blocked_at"] > row["sent_by"] - SHUT_S:
-                return True
-    return False
-
-
-@inner
-def is_on_shut_link(links, row):
-    """Then it will never be evidence."""
-    for at in near_hops(row) if _is_run_of_loopbacks(row) else range(0):
-        if _may_end_on_link(row, at) and links[row["path"][at]["ports"][LEAVING]]["state"] == State.shut:
-            return True
-    return False
-
-
-@inner
-def is_on_troubled_link(links, row):
-    for at in near_hops(row) if _is_run_of_loopbacks(row) else range(0):
-        if _may_end_on_link(row, at) and links[row["path"][at]["ports"][LEAVING]]["deaths"] >= FEW:
-            return True
-    return False
+        state = max(state, link["state"] * (link["deaths"] >= FEW))
+    return state
 
 
 @inner

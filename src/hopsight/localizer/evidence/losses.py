@@ -3,12 +3,12 @@
 import numpy as np
 
 from hopsight import messages
-from hopsight.jit import hot, inner, kernel, signed
+from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.mirrors import chance_missing
-from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING, SLOTS, note_recent, place_of
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, SLOTS, place_of
 from hopsight.messages import CORRUPTED, DEAD_FLOW, LARGE, UNMARKED, cell_of
 from hopsight.topology.fabric import mirrors_egress
-from hopsight.topology.graph import NONE
+from hopsight.topology.graph import NONE, UPPER, port_towards
 from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop
 
 # How a hop may have lost a probe: after copying it, with its copy, or by the host below it.
@@ -116,15 +116,31 @@ def _weigh_hops(egress, shares, row):
     row["path"][hops + 1]["weights"][SHOWN] = chance * (limit == 2 * hops and is_whole)
 
 
+@inner
+def _fill_in_path(graph, loss):
+    """A hop that no copy showed is known all the same if only one switch joins the hops on either side of it."""
+    path = loss["path"]
+    for h in range(1, loss["hops"] - 1):
+        lower, upper = (path[h + 1], path[h - 1]) if h < loss["outward_hops"] else (path[h - 1], path[h + 1])
+        if path[h] != NONE or min(lower, upper) == NONE:
+            continue
+        ways, between = 0, NONE
+        for port in range(graph.sides[2 * lower + UPPER], graph.sides[2 * lower + UPPER + 1]):
+            if port_towards(graph, graph.peer[port], UPPER, upper) != NONE:
+                ways, between = ways + 1, graph.peer[port]
+        path[h] = between if ways == 1 else NONE
+
+
 @kernel
 def observe(graph, egress, shares, losses, at, sent_by):
     """A row for each loss. `shares` are the mirrors'."""
     rows = np.zeros(len(losses), ROW)
     for number, row in enumerate(rows):
-        row["loss"] = loss = losses[number]
+        row["loss"], loss = losses[number], row["loss"]
         hops, outward, nic = signed(loss["hops"]), signed(loss["outward_hops"]), signed(loss["nic"])
         prober = len(egress) + signed(loss["prober"])
         row["at"], row["sent_by"], row["hops"], row["seen_at"] = at, sent_by, hops + 2, (loss["last"] >> 1) + 1
+        _fill_in_path(graph, loss)
         for h in range(-1, hops + 1):
             hop, node = row["path"][h + 1], signed(loss["path"][h]) if 0 <= h < hops else prober
             way = way_of_hop(graph, loss["path"], outward, hops, h)
@@ -144,16 +160,3 @@ def layer_ahead(places, behind):
     return places.of_layer[behind["node"], behind["way"] & 1, 1] if behind["node"] != NONE else NONE
 
 
-@hot
-def note_probing(places, rows, now):
-    for row in rows:
-        for at in near_hops(row):
-            hop, probed, cell = row["path"][at], row["probed"][at - row["seen_at"]], signed(row["path"][at]["cell"])
-            if heaviest(hop) < NEGLIGIBLE:
-                continue
-            if hop["node"] == NONE:
-                note_recent(places, layer_ahead(places, row["path"][at - 1]), cell, probed[BY_LAYER], now)
-                continue
-            note_recent(places, places.first[hop["node"]], cell & ~LARGE, probed[ANY_SIZE], now)
-            for slot in range(SLOTS):
-                note_recent(places, place_at(places, hop, slot), cell, probed[slot], now)

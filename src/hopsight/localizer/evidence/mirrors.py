@@ -4,7 +4,7 @@ import numpy as np
 
 from hopsight.jit import hot, inner, signed
 from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, SILENT_S
-from hopsight.messages import CUT, DELIVERED, DUE, ENDINGS, FOR_LARGE, MISSED, STRAYED, TALLIES, VOUCHED
+from hopsight.messages import CUT, DELIVERED, DUE, ENDINGS, FOR_LARGE, MISSED, SLOW_HOST, STRAYED, TAIL, TALLIES, VOUCHED
 from hopsight.plan import RUN
 from hopsight.site import Site
 
@@ -59,6 +59,9 @@ def chance_missing(shares, loss, point):
     if loss["due"][point]:  # the rest of its run measures the mirror at that very moment
         share = (loss["missed"][point] + RUN / 2 * shares[LONE_COPY]) / (loss["due"][point] + RUN / 2)
         return min(1.0, COPY_MARGIN * share + 1 / COPIES_KEPT)
+    is_fragile = loss["flags"] & TAIL or (loss["flags"] & SLOW_HOST and not point & 1)
+    if is_fragile or (loss["flags"] & SLOW_HOST and point > loss["last"] + 1):  # then a policer alone would do it
+        return 1.0
     alone = min(1.0, COPY_MARGIN * shares[ANY_COPY] + 1 / COPIES_KEPT)
     in_gaps = GAP_MARGIN * max(shares[RUN_END] - COPY_MARGIN * shares[LONE_COPY] ** 2, 0.0)
     return min(1.0, alone ** min(loss["together"], 2) + in_gaps)

@@ -56,7 +56,7 @@ def _pick(places, links, node, rows):
         if is_wanted and not may_be_shut_out(links, row):
             kind = (loss["flags"] & ~SCATTERED) * 8 + (loss["last"] & 1) * 4 + (loss["limit"] < 2 * loss["hops"]) * 2
             numbers.append(number)
-            kinds.append((signed(last["node"]) * 4 + last["way"]) * 8192 + kind + may_be_at(row, node))
+            kinds.append((signed(last["node"]) * 4 + last["way"]) * 16384 + kind + may_be_at(row, node))
     return np.array(numbers), np.array(kinds)
 
 

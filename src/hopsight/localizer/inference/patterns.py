@@ -8,8 +8,8 @@ import math
 
 from hopsight.jit import inner, step
 from hopsight.localizer.evidence.places import PROBES, RUNS
-from hopsight.localizer.tuning import FULL_SHARE, QUEUE_DROPS, STRAY_SHAPE
-from hopsight.messages import CORRUPTED, HELD, SCATTERED, TAIL, WHOLE_RUN
+from hopsight.localizer.tuning import FULL_SHARE, QUEUE_DROPS, STRAY_SHAPE, UNHELD_SHARE
+from hopsight.messages import CORRUPTED, HELD, SCATTERED, TAIL, UNHELD, WHOLE_RUN
 
 RANDOM, OUTAGE, FLOWS, QUEUE, POLICER, ANY_FAULT, ANYTHING = range(PATTERNS := 7)
 
@@ -38,7 +38,9 @@ def chances_of(loss, rate, chances):
     chances[OUTAGE] = 1.0 if is_alone or flags & WHOLE_RUN else chances[RANDOM] * rate
     chances[FLOWS] = chances[RANDOM] if loss["nic"] < 0 else chances[OUTAGE]
     for drop in QUEUE_DROPS:
-        chances[QUEUE] = max(chances[QUEUE], _if_each_drops(drop, loss) * min(FULL_SHARE * drop / rate, 1.0) ** 4)
+        excess = max(rate / (FULL_SHARE * drop), 1.0)  # over what such a queue can drop
+        chances[QUEUE] = max(chances[QUEUE], _if_each_drops(drop, loss) * math.exp(1 - 1 / excess) / excess)
+    chances[QUEUE] *= UNHELD_SHARE if flags & UNHELD else 1.0
     chances[POLICER] = 2 / loss["arrived"] if flags & TAIL else STRAY_SHAPE if flags & SCATTERED else 1.0
     for pattern in range(POLICER + 1):
         if flags & CORRUPTED:

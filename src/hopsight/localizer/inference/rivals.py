@@ -121,8 +121,8 @@ def _put_unnamed(places, fault, row, number, at, chances, entries, filled):
     by_layer, cost = weight / probed_at(row, at, BY_LAYER, fault), FAULT_COST + RARE_COST
     filled = _put(entries, filled, layer_ahead(places, behind), EATEN, NONE, number, NONE, by_layer, cost)
     is_lead_link = is_on_link(places.graph, fault) and behind["node"] == fault["node"] and fault["slot"] & 1 == LEAVING
-    by_link = weight / probed_at(row, at - 1, BY_SIDE + LEAVING, fault)
-    side = place_at(places, behind, BY_SIDE + LEAVING) if at > row["seen_at"] and not is_lead_link else NONE
+    by_link = weight / probed_at(row, at - 1, BY_PORT + LEAVING, fault)
+    side = place_at(places, behind, BY_SIDE + LEAVING) if heaviest(behind) >= NEGLIGIBLE and not is_lead_link else NONE
     return _put(entries, filled, side, SOME_LINK, NONE, number, NONE, by_link, cost)
 
 

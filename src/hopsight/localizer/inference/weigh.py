@@ -98,7 +98,7 @@ def _read_runs(places, fault, rows):
                 rate += weight * earlier["loss"]["probes"] * math.exp(-age_s / RECENT_S)
         if at != NONE:
             routed, pinned = row["probed"][at - row["seen_at"], fault["slot"], :, PROBES]
-            rate /= pinned + routed * (fault["sort"] < PINNED) + ENOUGH
+            rate = max(rate / (pinned + routed * (fault["sort"] < PINNED) + ENOUGH), fault["rate"])
         else:  # it is another place's, and may be loud
             rate = (row["loss"]["together"] - 1) / row["loss"]["arrived"] / FEW
         chances_of(row["loss"], rate, chances[number])

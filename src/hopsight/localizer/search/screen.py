@@ -12,7 +12,7 @@ import numpy as np
 from hopsight.jit import hot, inner
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
-from hopsight.localizer.evidence.links import is_on_troubled_link
+from hopsight.localizer.evidence.links import worst_link
 from hopsight.localizer.evidence.losses import is_placed, weight_of
 from hopsight.localizer.evidence.places import PROBES
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, KNOWN_MARGIN, NOISE_PROBES, SOUGHT, SUSPECT_ODDS
@@ -120,7 +120,7 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
     for number, row in enumerate(rows):
         loss, path = row["loss"], row["path"][: row["hops"]]
         is_policed = loss["flags"] & TAIL and loss["together"] > 1
-        if not is_steady[number] or loss["flags"] >= SLOW_HOST or is_policed or is_on_troubled_link(known.links, row):
+        if not is_steady[number] or loss["flags"] >= SLOW_HOST or is_policed or worst_link(known.links, row):
             continue
         causes, suspected = KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row)), 0.0
         least, most, is_unmarked = 1.0, BACKGROUND, loss["flags"] & UNMARKED != 0

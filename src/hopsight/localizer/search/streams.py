@@ -83,7 +83,7 @@ class Streams:
         rate *= 1 / 2 if trial.clean > 3 * CLEAR_ODDS else 1 if trial.is_active(now) else 2
         run = SHORT_RUN if trial.fault["pattern"] in (OUTAGE, FLOWS) else RUN
         rate = max(rate, ENOUGH * run / FEW) * (run if run == SHORT_RUN else 1)
-        return self._aimed(trial.node, trial.aim, rate, run)
+        return self._aimed(trial.node, trial.fault_aim or trial.aim, rate, run)
 
     def _is_tor(self, node: int) -> bool:
         return self._site.fabric.first_tor <= node < len(self._site.fabric)

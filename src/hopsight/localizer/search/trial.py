@@ -57,8 +57,8 @@ class Trial:
     promising_since: float = math.inf
     # Once a fault has been proved
     fault: np.void | None = None
+    fault_aim: Aim | None = None
     proof: Proof | None = None  # the latest, until the alert has been compared with it
-    is_covered: bool = True
     lost_at: float = -math.inf  # when it last lost a probe
     shown_at: float = -math.inf  # when it was last shown to be going on
     clean: float = 0.0  # the odds that it has ended

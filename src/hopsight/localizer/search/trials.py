@@ -148,7 +148,7 @@ class Trials(dict[int, Trial]):
         if trial.fault is None:
             log.info("proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds)
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
-        trial.fault, trial.aim, trial.is_covered, trial.shown_at, trial.clean = fault, aim, proof.is_covered, now, 0
+        trial.fault, trial.fault_aim, trial.shown_at, trial.clean = fault, aim, now, 0
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         self._evidence.known.set(trial.node, fault)
         self._screen.tables.suspected[trial.node], self.changes = 0, self.changes + 1

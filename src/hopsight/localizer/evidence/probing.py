@@ -1,0 +1,40 @@
+"""Notes in each new loss how fast the places where it may have happened were being probed."""
+
+import numpy as np
+
+from hopsight.jit import hot, inner, signed
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import ANY_SIZE, NEGLIGIBLE, heaviest, layer_ahead, near_hops, place_at
+from hopsight.localizer.evidence.places import BY_LAYER, BY_PORT, BY_WAY, LEAVING, PROBES, RUNS, SLOTS, note_recent
+from hopsight.messages import LARGE
+from hopsight.topology.graph import NONE, width
+
+
+@inner
+def _note_any_link(places, links, hop, probed, now):
+    """For a hop whose way out is not known, in the slot of that port: what all its links would carry if each carried no
+    more loopbacks than the least. Loopbacks may be going round the very link that is at fault."""
+    counts, first = probed[BY_PORT + LEAVING], places.graph.sides[2 * hop["node"] + (hop["way"] & 1)]
+    ports, least_probes, least_runs = width(places.graph, hop["node"], hop["way"] & 1), np.inf, np.inf
+    for port in range(first, first + ports):
+        if links[port]["state"] != State.shut:
+            counts[1, PROBES] = counts[1, RUNS] = 0
+            note_recent(places, places.of_port[port, 0] + LEAVING, signed(hop["cell"]), counts, now)
+            least_probes, least_runs = min(least_probes, counts[1, PROBES]), min(least_runs, counts[1, RUNS])
+    for unit, least in ((PROBES, least_probes), (RUNS, least_runs)):
+        counts[0, unit], counts[1, unit] = probed[BY_WAY, 0, unit], ports * least if least < np.inf else 0
+
+
+@hot
+def note_probing(places, links, rows, now):
+    for row in rows:
+        for at in near_hops(row):
+            hop, probed, cell = row["path"][at], row["probed"][at - row["seen_at"]], signed(row["path"][at]["cell"])
+            if hop["node"] == NONE:
+                note_recent(places, layer_ahead(places, row["path"][at - 1]), cell, probed[BY_LAYER], now)
+            elif heaviest(hop) >= NEGLIGIBLE:
+                note_recent(places, places.first[hop["node"]], cell & ~LARGE, probed[ANY_SIZE], now)
+                for slot in range(SLOTS):
+                    note_recent(places, place_at(places, hop, slot), cell, probed[slot], now)
+                if at + 1 < row["hops"] and row["path"][at + 1]["node"] == NONE:
+                    _note_any_link(places, links, hop, probed, now)
