@@ -7,7 +7,7 @@ from hopsight.jit import hot, kernel
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.known import Known, explain
 from hopsight.localizer.evidence.links import Links, State, worst_link
-from hopsight.localizer.evidence.losses import LossLog, near_hops, observe, take, weight_of
+from hopsight.localizer.evidence.losses import HOST, LossLog, near_hops, observe, take, weight_of
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import add_crossings, build_places
 from hopsight.localizer.evidence.policers import Policers
@@ -35,7 +35,7 @@ class Evidence:
         """Returns its rows. Those that may be evidence against a switch are also logged."""
         site, sent_at = self.site, now - look.age_s
         self.mirrors.add(look.tallies, sent_at)
-        add_crossings(self.places, look.crossings, now)
+        add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         rows = observe(site.graph, site.fabric.egress, self.mirrors.shares, look.losses, now, sent_at + look.seconds)
         self.links.add(look.looped, rows, sent_at)
         if len(rows):
@@ -70,6 +70,7 @@ def _may_be_evidence(links, rows):
     is_kept = np.zeros(len(rows), np.bool_)
     for number, row in enumerate(rows):
         is_kept[number] = not row["loss"]["flags"] & (UNMARKED | SILENT_HOST) and worst_link(links, row) != State.shut
+        is_kept[number] &= row["beyond"] < 1 or row["path"][row["seen_at"]]["weights"][HOST] > 0
     return np.flatnonzero(is_kept)
 
 

@@ -19,13 +19,14 @@ class Mirrors:
         self.shares = np.full((site.nodes, 2, len(RATIOS)), 1 / FEW)  # until they are measured
         self._sums = np.stack([np.full_like(self.shares, FEW), FEW * self.shares], axis=-1)
         self.shares[: len(site.fabric)][site.fabric.erspan == 0] = 1
+        self.in_view = np.ones((site.nodes, 2))  # by size: the share of probes that no policer leaves uncopied
         self.tallies = np.zeros((site.nodes, TALLIES))  # since whoever reads a column last cleared it
         self.copied_at, self.passed_at = np.full((2, site.nodes), -np.inf)  # the latter when a probe was sent that did
 
     def add(self, tallies: np.ndarray, sent_at: float) -> None:
         nodes = tallies["key"] // TALLIES
         self.passed_at[nodes[tallies["key"] % TALLIES < DELIVERED]] = sent_at
-        _add(tallies, self.tallies, self._sums, self.shares)
+        _add(tallies, self.tallies, self._sums, self.shares, self.in_view)
 
     def hear(self, copies: np.ndarray, now: float) -> None:
         self.copied_at[: len(copies)][copies > 0] = now
@@ -35,7 +36,7 @@ class Mirrors:
 
 
 @hot
-def _add(tallies, totals, sums, shares):
+def _add(tallies, totals, sums, shares, in_view):
     """Each share is of the last few copies, or of all in this look. So a whole comes before its part."""
     for is_part in range(2):
         for tally in tallies:
@@ -51,6 +52,8 @@ def _add(tallies, totals, sums, shares):
                     own[0], own[1] = kept * own[0], kept * own[1]
                     own[is_part] += tally["probes"]
                     shares[node, size, ratio] = own[1] / own[0]
+                    by_policer = shares[node, size, ANY_COPY] - shares[node, size, LONE_COPY]
+                    in_view[node, size] = 1 - by_policer * (1 / FEW < by_policer < 1 - 1 / FEW**2)
 
 
 @inner

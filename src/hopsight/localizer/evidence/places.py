@@ -109,7 +109,7 @@ def place_of(places, node, way, port, slot):
 
 
 @inner
-def _add(places, place, cell, crossing, is_tried, now):
+def _add(places, place, cell, probes, runs, kept, now):
     if place == NONE:
         return
     if places.updated_at[place] < now - RECENT_S / 16:
@@ -117,15 +117,27 @@ def _add(places, place, cell, crossing, is_tried, now):
         for each in range(places.recent.shape[1]):
             places.recent[place, each, PROBES] *= fade * (places.recent[place, each, PROBES] > 1e-6)
             places.recent[place, each, RUNS] *= fade * (places.recent[place, each, RUNS] > 1e-6)
-    places.recent[place, cell, PROBES] += crossing["probes"]
-    places.recent[place, cell, RUNS] += crossing["runs"]
-    if is_tried:
-        places.total[place, cell, PROBES] += crossing["probes"]
-        places.total[place, cell, RUNS] += crossing["runs"]
+    places.recent[place, cell, PROBES] += probes
+    places.recent[place, cell, RUNS] += runs
+    if kept:
+        places.total[place, cell, PROBES] += kept * probes
+        places.total[place, cell, RUNS] += kept * runs
+
+
+@inner
+def add_at(places, node, way, stage, port, cell, probes, runs, kept, now):
+    """To each place by which they entered, or left. `kept` is the share of them that counts for the node's trial."""
+    for slot in range(SLOTS):
+        if stage == (slot & 1) * (slot >= BY_SIDE):
+            place = place_of(places, node, way, port, slot)
+            if port == NONE and slot == BY_PORT + stage:
+                place = places.first[node] + SPREAD + 2 * stage + side_at(way, stage)
+            _add(places, place, cell, probes, runs, kept * (places.is_tried[node] and slot < BY_LAYER), now)
 
 
 @hot
-def add_crossings(places, crossings, now):
+def add_crossings(places, crossings, in_view, now):
+    """`in_view` is the share of each node's probes, by size, whose loss its mirror would have placed."""
     graph, cells = places.graph, places.total.shape[1]
     for crossing in crossings:
         rest, cell = divmod(signed(crossing["key"]), cells)
@@ -138,15 +150,9 @@ def add_crossings(places, crossings, now):
         else:
             continue
         for stage in stages:
-            for slot in range(SLOTS):
-                if stage == (slot & 1) * (slot >= BY_SIDE):
-                    place = place_of(places, node, way, port, slot)
-                    if port == NONE and slot == BY_PORT + stage:
-                        place = places.first[node] + SPREAD + 2 * stage + side_at(way, stage)
-                    _add(places, place, cell, crossing, places.is_tried[node] and slot < BY_LAYER, now)
-            if stage == ENTERING:
-                places.by_way[node, way, cell, PROBES] += crossing["probes"]
-                places.by_way[node, way, cell, RUNS] += crossing["runs"]
+            add_at(places, node, way, stage, port, cell, crossing["probes"], crossing["runs"], in_view[node, cell & LARGE], now)
+            places.by_way[node, way, cell, PROBES] += crossing["probes"] * (stage == ENTERING)
+            places.by_way[node, way, cell, RUNS] += crossing["runs"] * (stage == ENTERING)
 
 
 @inner

@@ -37,6 +37,7 @@ class Policers:
         self._site, self._baselines, self._mirrors, self._places, self._reviewed_at = site, baselines, mirrors, places, now
         self.limits, self.policed_at = np.full((3, site.nodes), np.inf), np.full((3, site.nodes), -np.inf)
         self._lost, self._growth = np.zeros((3, site.nodes, 3)), np.ones((3, site.nodes))
+        self._most = np.zeros((3, site.nodes))  # that has been seen to pass, fading
         self._least = np.array(LEAST_LIMITS, float)[:, None].repeat(site.nodes, axis=1)
         self._least[REPLIES, site.fabric.first_tor : len(site.fabric)] *= np.diff(site.fabric.rack_start)
         self._copies: dict[str, np.ndarray] = {}  # in each analyzer's last report
@@ -50,7 +51,7 @@ class Policers:
     def note_refusing(self, switches: list[int], now: float) -> None:
         """They let so few loopbacks through that no run shows a tail."""
         self.limits[LOOPBACKS, switches], self.policed_at[LOOPBACKS, switches] = LEAST_LIMITS[LOOPBACKS], now
-        self._growth[LOOPBACKS, switches] = LIMIT_GROWTH[0]
+        self._growth[LOOPBACKS, switches], self._most[LOOPBACKS, switches] = LIMIT_GROWTH[0], 0
 
     def review(self, now: float) -> None:
         """It clears the mirrors' tallies that it reads."""
@@ -59,18 +60,25 @@ class Policers:
         for column, what, share in ((TAILS, CUT_SHORT, 1), (OTHERS, ENDINGS, by_chance)):
             lost[COPIES, :, column] += share * (tallies[:, what] + tallies[:, FOR_LARGE + what])
             tallies[:, [what, FOR_LARGE + what]] = 0
-        self.limits *= self._growth**seconds
         self.limits[now - self.policed_at > LIMIT_S] = np.inf
         is_policing = (lost[..., TAILS] > FEW - 1 + 2 * lost[..., OTHERS]) & (now - self.policed_at > RECENT_S)
-        if is_policing.any():
-            before, passing = self.limits[is_policing], self._passing(now)[is_policing]
-            is_again = np.isfinite(before) & (passing > LIMIT_SHARE**2 * before)
-            limits = LIMIT_SHARE * np.where(np.isfinite(before), np.maximum(passing, LIMIT_SHARE * before), passing)
-            self.limits[is_policing] = np.maximum(np.minimum(limits, before), self._least[is_policing])
-            self._growth[is_policing], self.policed_at[is_policing] = np.array(LIMIT_GROWTH)[is_again * 1], now
+        if is_policing.any() or np.isfinite(self.limits).any():
+            self._adjust(is_policing, seconds, now)
             lost[is_policing, TAILS] = 0
         lost[..., :DROPPED] *= math.exp(-seconds / SILENT_S)
         lost[..., DROPPED] *= math.exp(-seconds / RECENT_S)
+
+    def _adjust(self, is_policing: np.ndarray, seconds: float, now: float) -> None:
+        """The most that has passed is a bound from below. A limit grows only as far as a little over that."""
+        passing, before = self._passing(now), self.limits[is_policing]
+        self._most = np.maximum(self._most * math.exp(-seconds / LIMIT_S), passing)
+        ceiling = np.maximum(np.maximum(LIMIT_GROWTH[0] * self._most, self._least), self.limits)
+        self.limits[:] = np.minimum(self.limits * self._growth**seconds, ceiling)
+        most = self._most[is_policing]
+        self.limits[is_policing] = np.maximum(np.minimum(most, before), passing[is_policing]) * LIMIT_SHARE
+        self.limits[:] = np.maximum(self.limits, self._least)
+        is_again = np.isfinite(before) & (passing[is_policing] > LIMIT_SHARE**2 * before)
+        self._growth[is_policing], self.policed_at[is_policing] = np.array(LIMIT_GROWTH)[is_again * 1], now
 
     def _passing(self, now: float) -> np.ndarray:
         site, places, passing = self._site, self._places, np.zeros_like(self.limits)

@@ -7,7 +7,8 @@ import numpy as np
 
 from hopsight.jit import hot, kernel
 
-MOST_CAUSES, STEPS = 24, 8
+MOST_CAUSES, MOST_STEPS = 24, 40
+SETTLED = 0.02  # about what one more step would add to the log likelihood
 
 
 class Mixture(NamedTuple):
@@ -26,18 +27,21 @@ class Mixture(NamedTuple):
 def settle(mixture, counts, used, rates):
     """Fits the counts of the causes in use by expectation-maximization. Returns the log likelihood less their costs,
     and leaves each row's rate in `rates`."""
-    score = 0.0
-    for step in range(STEPS + 1):
+    score, moved = 0.0, np.inf
+    for step in range(MOST_STEPS + 1):
         for row in range(len(rates)):
             rates[row] = mixture.floors[row]
         for cause in used:
             for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
                 rates[mixture.rows[at]] += counts[cause] * mixture.chances[at]
-        for cause in used[: len(used) * (step < STEPS)]:
+        if step == MOST_STEPS or moved < SETTLED:
+            break
+        moved = 0.0
+        for cause in used:
             owned = 0.0
             for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
                 owned += mixture.weights[mixture.rows[at]] * mixture.chances[at] / rates[mixture.rows[at]]
-            counts[cause] = max(counts[cause] * owned, 1e-9)
+            moved, counts[cause] = moved + counts[cause] * (owned - 1) ** 2, max(counts[cause] * owned, 1e-9)
     for row in range(len(rates)):
         score += mixture.weights[row] * math.log(rates[row])
     for cause in used:
@@ -112,14 +116,16 @@ def compare(mixture):
     without, with_it = np.zeros(len(mixture.costs)), np.zeros(len(mixture.costs))
     with_it[0] = gain_of(mixture, 0, mixture.floors)[1] + 1e-9
     best_without, best_with = grow(mixture, without, 1), grow(mixture, with_it, 1)
-    added = without.copy()
-    added[0] = gain_of(mixture, 0, mixture.floors)[1] + 1e-9
-    score = prune(mixture, added, 0)[0]
-    if score > best_with:
+    for _ in range(2):
+        taken_out = with_it.copy()
+        taken_out[0] = 0
+        score = grow(mixture, taken_out, 1)
+        if score > best_without:
+            best_without, without = score, taken_out
+        added = without.copy()
+        added[0] = gain_of(mixture, 0, mixture.floors)[1] + 1e-9
+        score = prune(mixture, added, 0)[0]
+        if score < best_with + 1:
+            break
         best_with, with_it = score, added
-    taken_out = with_it.copy()
-    taken_out[0] = 0
-    score = grow(mixture, taken_out, 1)
-    if score > best_without:
-        best_without, without = score, taken_out
     return best_with - best_without, with_it, without, prune(mixture, with_it, 0)[1]

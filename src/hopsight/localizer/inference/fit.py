@@ -10,7 +10,7 @@ from hopsight.localizer.evidence.losses import EATEN, NEGLIGIBLE, SHOWN, near_ho
 from hopsight.localizer.evidence.places import BY_CHIP, BY_LAYER, BY_PORT, BY_SIDE, LEAVING, PROBES, total_at
 from hopsight.localizer.inference.patterns import QUEUE, RANDOM, unit_of
 from hopsight.localizer.tuning import ENOUGH, NARROW_COST
-from hopsight.messages import LARGE, PINNED, SORTS
+from hopsight.messages import CORRUPTED, LARGE, PINNED, SORTS
 from hopsight.topology.graph import NONE
 
 WIDE, CHIP, LINK = range(3)
@@ -18,15 +18,23 @@ WIDE, CHIP, LINK = range(3)
 
 @inner
 def hop_hit(places, fault, row):
-    """The hop at which the fault is likeliest to have lost it, or NONE. No hop counts beyond one that is not known."""
-    best, weight = NONE, NEGLIGIBLE
+    """The hop at which the fault is likeliest to have lost it, or NONE. A hop counts if it is next to the last copy, or
+    if all between are known and their mirrors were working."""
+    best, weight, mode = NONE, NEGLIGIBLE, fault["mode"]
     for at in near_hops(row):
         hop = row["path"][at]
         if hop["node"] == NONE:
             break
-        if hop["weights"][fault["mode"]] > weight and acts_at(places, fault, hop):
-            best, weight = at, hop["weights"][fault["mode"]]
+        is_told = hop["weights"][mode] < 0.5 or is_next_to_copy(row, at, mode)
+        if is_told and hop["weights"][mode] > weight and acts_at(places, fault, hop):
+            best, weight = at, hop["weights"][mode]
     return best
+
+
+@inner
+def is_next_to_copy(row, at, mode):
+    """A damaged probe's copies show where it was still whole, and where no longer."""
+    return at == row["seen_at"] + (mode == EATEN) or row["loss"]["flags"] & CORRUPTED != 0
 
 
 @inner

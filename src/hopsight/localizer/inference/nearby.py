@@ -7,7 +7,7 @@ from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.links import may_be_shut_out
 from hopsight.localizer.evidence.losses import heaviest, layer_ahead, near_hops, place_at, take, weight_of
 from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
-from hopsight.localizer.tuning import ENOUGH, STRAY_SHAPE
+from hopsight.localizer.tuning import ENOUGH, FEW, STRAY_SHAPE
 from hopsight.messages import SCATTERED
 from hopsight.topology.graph import NONE
 
@@ -37,6 +37,8 @@ def _widest(places, row, at):
         return signed(NONE), signed(NONE), signed(NONE)
     if hop["node"] == NONE:
         return signed(layer_ahead(places, row["path"][at - 1])), signed(NONE), signed(NONE)
+    if weight_of(hop) < 1 / FEW:
+        return signed(places.first[hop["node"]]), signed(NONE), signed(NONE)
     layers = place_at(places, hop, BY_LAYER + ENTERING), place_at(places, hop, BY_LAYER + LEAVING)
     return signed(places.first[hop["node"]]), signed(layers[0]), signed(layers[1])
 

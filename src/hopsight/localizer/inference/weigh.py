@@ -106,6 +106,11 @@ def _read_runs(places, fault, rows):
             weight = row["path"][at]["weights"][fault["mode"]] * row["loss"]["events"]
             fits += weight * np.log(chances[number, : FLOWS + 1])
     fault["pattern"] = QUEUE if fault["pattern"] == QUEUE else fits.argmax()
+    for number in np.flatnonzero(hops != NONE) if fault["pattern"] == RANDOM else hops[:0]:
+        # A row counts once for each probe that it lost, but its run is only one sample of the pattern.
+        loss = rows[number]["loss"]
+        usual = fault["rate"] * loss["arrived"] / (1 - (1 - min(fault["rate"], 1.0)) ** loss["arrived"] + 1e-12)
+        chances[number] **= min(max(usual / loss["together"], 0.5), 2.0)
     return hops, chances
 
 
