@@ -12,7 +12,7 @@ from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, PROBES
 from hopsight.localizer.inference.patterns import FLOWS, QUEUE
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
-from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S
+from hopsight.localizer.tuning import ENOUGH, FEW, PRECISE_ODDS, RECENT_S
 from hopsight.messages import CORRUPTED, LARGE
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
@@ -76,10 +76,13 @@ class Events:
             passed_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
             if passed_at < proof.rows["at"].max() - RECENT_S / 2 and evidence.mirrors.passed_at[node] < proof.rows["at"].max():
                 return "down"
-        repeated, died = self._repeats[node]
-        by_chance = min(2 * FEW * fault["rate"], (1 + fault["rate"]) / 2)  # that a flow which is sent again dies again
-        is_by_flow = died > 1 + repeated * by_chance and fault["rate"] < NEARLY_ALL
-        return "blackhole" if is_by_flow or (fault["pattern"] == FLOWS and died) else "loss"
+        return "blackhole" if self.is_by_flow(fault) else "loss"
+
+    def is_by_flow(self, fault: np.void) -> bool:
+        """Whether lost flows die there again when they are repeated, more often than its rate would have it."""
+        (repeated, died), rate = self._repeats[fault["node"]], fault["rate"]
+        by_chance = 2 * (1 - (1 - rate) ** 3) ** 2 + 1 / ENOUGH  # it may cross three times; a repeat is of two probes
+        return bool(died > 1.5 + repeated * by_chance or (fault["pattern"] == FLOWS and died > 1 and rate < NEARLY_ALL))
 
     def _lost_probe(self, row: np.void, at: int) -> LostProbe:
         """`at` counts the prober as 0."""

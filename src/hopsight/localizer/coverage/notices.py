@@ -13,13 +13,14 @@ from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import PROBES, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
+from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, QUIET_SHARE, SILENT_S
 from hopsight.messages import DELIVERED, SLOW_HOST, UNDELIVERED, UNMARKED
 from hopsight.records import Reason
 from hopsight.topology.fabric import EGRESS_NONE
-from hopsight.topology.graph import DOWN, NONE
+from hopsight.topology.graph import DOWN, NONE, ports_of
 
 Found = Iterator[tuple[str, int, str]]  # the kind, node and text of each
 
@@ -58,12 +59,15 @@ class Notices:
     def _of_gear(self, now: float) -> Found:
         evidence, graph, switches = self._evidence, self._site.graph, len(self._site.fabric)
         is_heard, is_policed = evidence.mirrors.is_heard(now), now - evidence.policers.policed_at[LOOPBACKS] < 2 * ACTIVE_S
-        for node in np.flatnonzero(is_policed & is_heard).tolist():
-            is_refusing = node in evidence.refusing
-            what = "does not end IP-in-IP, so its east-west traffic is untested" if is_refusing else "polices IP-in-IP"
-            yield "decap_limited", node, f"it {what}"
         table, shut = evidence.links.table, evidence.links.having(State.shut)
-        shut = shut[(now - table["died_at"][shut] > SILENT_S) & (table["state"][graph.far_port[shut]] != State.dead)]
+        for node in evidence.refusing:
+            own = table[ports_of(graph, node)]
+            if is_heard[node] and max(own["passed_at"].max(), own["dead_at"].max() + SILENT_S) < now - SILENT_S:
+                yield "decap_limited", node, "it does not end IP-in-IP, so its east-west traffic is untested"
+        for node in np.flatnonzero(is_policed & evidence.policers.is_confirmed(LOOPBACKS)).tolist():
+            yield "decap_limited", node, "it polices IP-in-IP, so loopbacks spare it"
+        shut = shut[(now - table["died_at"][shut] > SILENT_S) & (table["dead_at"][shut] < now - 2 * ACTIVE_S)]
+        shut = shut[table["dead_at"][graph.far_port[shut]] < now - 2 * ACTIVE_S]
         shut = shut[table["passed_at"][graph.far_port[shut]] < now - SILENT_S]  # a shut link passes nothing either way
         away = {*evidence.unreachable, *evidence.refusing}
         for ends in sorted({tuple(sorted(ends)) for ends in zip(graph.owner[shut].tolist(), graph.peer[shut].tolist(), strict=True)}):
@@ -82,8 +86,9 @@ class Notices:
                 by_hosts = is_slow[node] or np.isfinite(evidence.policers.limits[REPLIES, node])
                 if trial.is_active(now) or (is_stuck and trial.rival == node and not by_hosts):
                     yield "unobserved_loss", node, "probes are being lost here, but no mirror shows by which switch"
-            elif is_stuck and trial.rival == NONE and trial.lead is not None and trial.lead["events"] > ENOUGH / 2:
-                yield "ambiguous_loss", node, "probes are lost on its links, and its neighbours could all be the cause"
+            elif is_stuck and trial.rival == NONE and trial.aim.side != NONE and trial.lead is not None:
+                if trial.lead["events"] > ENOUGH / 2 and trial.lead["pattern"] == RANDOM:
+                    yield "ambiguous_loss", node, "probes are lost on its links, and its neighbours could all be the cause"
 
     def _of_hosts(self) -> Found:
         fabric = self._site.fabric

@@ -41,7 +41,7 @@ class Surveyor:
         baselines = self._evidence.baselines.fresh(now).values()
         if baselines and all(baseline.deaf for baseline in baselines):
             return "no reply reaches any prober"
-        if baselines and now - max(self._started_at, self._evidence.mirrors.copied_at.max()) > SILENT_S / 2:
+        if baselines and now - max(self._started_at, self._evidence.mirrors.copied_at.max()) > SILENT_S:
             return "no mirror copy reaches any analyzer"
         return None
 

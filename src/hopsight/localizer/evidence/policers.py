@@ -11,7 +11,7 @@ import numpy as np
 from hopsight.jit import hot
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.losses import HOST
-from hopsight.localizer.evidence.mirrors import LONE_COPY, Mirrors
+from hopsight.localizer.evidence.mirrors import LONE_COPY, RUN_END, Mirrors
 from hopsight.localizer.evidence.places import PROBES, WAY, Places
 from hopsight.localizer.tuning import (
     FEW,
@@ -43,10 +43,14 @@ class Policers:
         self._copies: dict[str, np.ndarray] = {}  # in each analyzer's last report
 
     def add(self, rows: np.ndarray) -> None:
-        _count(self._lost, rows)
+        _count(self._lost, self._mirrors.shares, rows)
 
     def hear(self, analyzer: str, copies: np.ndarray) -> None:
         self._copies[analyzer] = copies
+
+    def is_confirmed(self, what: int) -> np.ndarray:
+        """For each node: whether it has twice been met at about the same rate."""
+        return self._growth[what] == LIMIT_GROWTH[1]
 
     def note_refusing(self, switches: list[int], now: float) -> None:
         """They let so few loopbacks through that no run shows a tail."""
@@ -93,12 +97,15 @@ class Policers:
 
 
 @hot
-def _count(lost, rows):
+def _count(lost, shares, rows):
     for row in rows:
         loss, last = row["loss"], row["path"][row["seen_at"]]
         if loss["flags"] & UNMARKED or loss["flags"] >= SLOW_HOST or not (loss["nic"] < 0 or last["weights"][HOST] == 1):
             continue
         counts = lost[LOOPBACKS if loss["nic"] < 0 else REPLIES, last["node"]]
-        counts[TAILS] += loss["flags"] & TAIL != 0
+        is_told = True  # or a mirror's policer may have cut its copies short, before it was lost elsewhere
+        for hop in row["path"][row["seen_at"] + 1 : row["hops"] - 1 if loss["nic"] < 0 else 0]:
+            is_told &= hop["node"] == last["node"] or shares[hop["node"], 0, RUN_END] < 1 / FEW**2
+        counts[TAILS] += loss["flags"] & TAIL != 0 and is_told
         counts[OTHERS] += loss["flags"] & SCATTERED != 0
         counts[DROPPED] += loss["probes"]

@@ -81,7 +81,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     if weighing.margin < RIVAL_ODDS or not len(best := _surest(weighing)):
         return Wait.rival
     is_dead = _has_dead_link(evidence, int(fault["node"]))
-    if times[-1] - times[0] < (SHUT_S if fault["pattern"] in (OUTAGE, QUEUE) and not is_dead else RECENT_S / 2):
+    least_s = SILENT_S / 2 if is_congestion else SHUT_S if fault["pattern"] == OUTAGE and not is_dead else RECENT_S / 2
+    if times[-1] - times[0] < least_s:
         return Wait.losses  # one burst, or a link in the moment of being shut
     if wait := _doubt_about_link(evidence, weighing):
         return wait

@@ -8,12 +8,12 @@ import numpy as np
 from hopsight.jit import kernel
 from hopsight.localizer.evidence.known import Known, known_rate, unnamed_rate
 from hopsight.localizer.evidence.losses import SHOWN, near_hops, take
-from hopsight.localizer.evidence.places import PROBES
+from hopsight.localizer.evidence.places import BY_PORT, PROBES
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import list_rivals, probed_at
-from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, NARROW_COST, RECENT_S
+from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S
 from hopsight.messages import PINNED
 from hopsight.topology.graph import NONE
 
@@ -31,13 +31,15 @@ class Weighing(NamedTuple):
     others: np.ndarray  # each one's rate by other causes, on the fault's own scale
 
 
-def best_weighing(known: Known, node: int, rows: np.ndarray, is_congestion: bool = False) -> Weighing | None:
-    """Of the fault that fits best, once other causes have had their share. `rows` are from `nearby.rows_near`."""
+def best_weighing(known: Known, node: int, rows: np.ndarray, is_congestion: bool = False, least: float = 0) -> Weighing | None:
+    """Of the fault that fits best, once other causes have had their share. `rows` are from `nearby.rows_near`.
+    `least` is the rate of the likeliest fault, where congestion is supposed instead."""
     others, weighing = _floors(known, node, rows), None
     for _ in range(MOST_TRIES):
         [supposed] = best_fault(known.places, node, rows, others, is_congestion)
         if supposed["odds"] == -np.inf or (weighing and supposed["events"] < weighing.fault["events"] + 1):
             break
+        supposed["rate"] = max(supposed["rate"], least)
         if not (found := weigh(known, supposed, rows)):
             break
         weighing = found if not weighing or found.fault["events"] > weighing.fault["events"] else weighing
@@ -83,6 +85,20 @@ def floor_of(known, row, but):
 
 
 @kernel
+def _local_rate(fault, rows, hops, number, slot):
+    """The share that was being lost just then, at that row's place in the slot."""
+    row, lost = rows[number], 0.0
+    port = row["path"][hops[number]]["ports"][slot & 1]
+    for other in np.flatnonzero(hops != NONE):
+        earlier, age_s = rows[other], row["at"] - rows[other]["at"]
+        hop = earlier["path"][hops[other]]
+        if other != number and age_s >= 0 and (slot < BY_PORT or hop["ports"][slot & 1] == port):
+            lost += hop["weights"][fault["mode"]] * earlier["loss"]["probes"] * math.exp(-age_s / RECENT_S)
+    routed, pinned = row["probed"][hops[number] - row["seen_at"], slot, :, PROBES]
+    return max(lost / (pinned + routed * (fault["sort"] < PINNED) + ENOUGH), fault["rate"])
+
+
+@kernel
 def _read_runs(places, fault, rows):
     """Where it could have lost each row, and the row's chance by each pattern. Sets its pattern to the likeliest."""
     hops, chances, fits = np.full(len(rows), NONE), np.zeros((len(rows), PATTERNS)), np.zeros(FLOWS + 1)
@@ -90,17 +106,13 @@ def _read_runs(places, fault, rows):
     for number, row in enumerate(rows):
         hops[number] = hop_hit(places, fault, row)
     for number, row in enumerate(rows):
-        rate, at = 0.0, hops[number]
-        for other in range(len(rows) * (at != NONE)):  # the fading count of probes has its like in a count of losses
-            earlier, age_s = rows[other], row["at"] - rows[other]["at"]
-            if other != number and hops[other] != NONE and age_s >= 0:
-                weight = earlier["path"][hops[other]]["weights"][fault["mode"]]
-                rate += weight * earlier["loss"]["probes"] * math.exp(-age_s / RECENT_S)
-        if at != NONE:
-            routed, pinned = row["probed"][at - row["seen_at"], fault["slot"], :, PROBES]
-            rate = max(rate / (pinned + routed * (fault["sort"] < PINNED) + ENOUGH), fault["rate"])
-        else:  # it is another place's, and may be loud
+        if hops[number] == NONE:  # it is another place's, and may be loud
             rate = (row["loss"]["together"] - 1) / row["loss"]["arrived"] / FEW
+        elif fault["pattern"] == QUEUE:  # a fault on either of its ports would do as well, if it is as loud
+            rate = max(_local_rate(fault, rows, hops, number, BY_PORT), _local_rate(fault, rows, hops, number, BY_PORT + 1))
+        else:
+            rate = _local_rate(fault, rows, hops, number, fault["slot"])
+        at = hops[number]
         chances_of(row["loss"], rate, chances[number])
         if at != NONE and fault["pattern"] != QUEUE:
             weight = row["path"][at]["weights"][fault["mode"]] * row["loss"]["events"]
@@ -121,7 +133,7 @@ def _mix(known, fault, rows, hops, chances, entries):
     for number, row in enumerate(rows):
         background, by_faults = floor_of(known, row, fault["node"])
         weights[number] = size_of(row["loss"], fault["pattern"])
-        floors[number] = background * chances[number, RANDOM] + by_faults * chances[number, ANY_FAULT]
+        floors[number] = background * chances[number, RANDOM] + by_faults * (1 if by_faults > LOUD else chances[number, ANY_FAULT])
     own_chances, events, size, lately = np.zeros(len(own)), 1e-9, 1e-9, 1e-9
     for at, number in enumerate(own):
         row, probed = rows[number], probed_at(rows[number], hops[number], fault["slot"], fault)

@@ -104,7 +104,7 @@ class Trials(dict[int, Trial]):
         if is_long:
             trial.aim, trial.promising_since = aim, math.inf
             self.count_afresh(trial, now)
-        self._screen.tables.suspected[node], self._screen.tables.repeats[node] = 2 * SOUGHT[LOUDER], 0
+        self._screen.tables.suspected[node] = 2 * SOUGHT[LOUDER]
         return True
 
     # Weighing
@@ -116,7 +116,7 @@ class Trials(dict[int, Trial]):
         weighing = best_weighing(evidence.known, node, rows) if len(rows) else None
         may_be_congested = trial.fault is None or trial.fault["pattern"] == QUEUE
         if weighing and may_be_congested and weighing.margin < 0 and (rows["loss"]["together"] > 1).any():
-            queue = best_weighing(evidence.known, node, rows, is_congestion=True)
+            queue = best_weighing(evidence.known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW))
             is_heavy = queue and queue.fault["rate"] > self._site.alerting.congestion / 2
             weighing = queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
         trial.lead = weighing.fault if weighing else None
