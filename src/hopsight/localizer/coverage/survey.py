@@ -111,4 +111,4 @@ class Surveyor:
             "the ports of hosts that are off, and links that are shut",
             f"classes of traffic other than {', '.join(self._site.probing.classes)}",
         ]
-        return untested + ["east-west traffic at and beside switches that end no IP-in-IP"] * bool(self._evidence.refusing)
+        return untested + ["east-west traffic at and beside switches that loopbacks cannot visit"] * (not self._evidence.can_loop.all())

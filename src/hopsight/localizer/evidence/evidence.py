@@ -10,11 +10,13 @@ from hopsight.localizer.evidence.links import Links, State, worst_link
 from hopsight.localizer.evidence.losses import HOST, LossLog, near_hops, observe, take, weight_of
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import add_crossings, build_places
-from hopsight.localizer.evidence.policers import Policers
+from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
+from hopsight.localizer.tuning import TEST_RATE
 from hopsight.messages import SILENT_HOST, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER
+from hopsight.topology.routes import open_ports
 
 ROWS_KEPT = 1 << 15
 
@@ -28,6 +30,7 @@ class Evidence:
         self.known = Known.of(site, self.places, self.links.table)
         self.news = np.zeros(site.nodes)  # the logged losses that each node may have had, since it was last cleared
         self._background = np.zeros(2)  # unmarked losses that no known fault explains, and their probes' crossings
+        self.can_loop = np.ones(site.nodes, bool)  # whether loopbacks can get to each node and back
         self.unreachable: list[int] = []  # switches whose links from above are all shut
         self.refusing: list[int] = []  # switches that loopbacks reach, and never leave upwards
 
@@ -63,6 +66,10 @@ class Evidence:
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
         self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)
         self.policers.review(now)
+        self.can_loop[:] = self.policers.limits[LOOPBACKS] > TEST_RATE
+        self.can_loop[self.unreachable + self.refusing] = False
+        if not self.can_loop[: self.site.fabric.first_tor].all():
+            self.can_loop = open_ports(self.site.graph, np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))[1]
 
 
 @kernel

@@ -6,7 +6,7 @@ from hopsight import messages
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.mirrors import chance_missing
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, SLOTS, place_of
-from hopsight.messages import CORRUPTED, DEAD_FLOW, LARGE, UNMARKED, cell_of
+from hopsight.messages import CORRUPTED, DEAD_FLOW, LARGE, SLOW_HOST, TAIL, UNMARKED, cell_of
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, port_towards
 from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop
@@ -113,6 +113,8 @@ def _weigh_hops(egress, shares, row):
             if is_named and last <= 2 * h and mirrors_egress(egress[hop["node"]], h, outward, hops):
                 chance *= chance_missing(own, loss, 2 * h + 1)
         weights[HOST] = chance * (is_last_hop and is_whole and 2 * outward <= limit)
+        if is_last_hop and loss["flags"] & (SLOW_HOST | TAIL) and last < 2 * outward:
+            return  # its host is by far likelier than anything beyond
     row["path"][hops + 1]["weights"][SHOWN] = chance * (limit == 2 * hops and is_whole)
 
 

@@ -61,7 +61,7 @@ def chance_missing(shares, loss, point):
     """That a probe which passed the point left no copy there. `shares` are its switch's, for its size."""
     if loss["due"][point]:  # the rest of its run measures the mirror at that very moment
         share = (loss["missed"][point] + RUN / 2 * shares[LONE_COPY]) / (loss["due"][point] + RUN / 2)
-        return min(1.0, COPY_MARGIN * share + 1 / COPIES_KEPT)
+        return min(1.0, COPY_MARGIN * max(share, shares[LONE_COPY]) + 1 / COPIES_KEPT)
     is_fragile = loss["flags"] & TAIL or (loss["flags"] & SLOW_HOST and not point & 1)
     if is_fragile or (loss["flags"] & SLOW_HOST and point > loss["last"] + 1):  # then a policer alone would do it
         return 1.0

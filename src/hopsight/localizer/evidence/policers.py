@@ -52,6 +52,10 @@ class Policers:
         """For each node: whether it has twice been met at about the same rate."""
         return self._growth[what] == LIMIT_GROWTH[1]
 
+    def note_policing(self, switch: int) -> None:
+        """It takes whole runs, as one does that is far overrun."""
+        self._lost[LOOPBACKS, switch, TAILS] = FEW + 2 * self._lost[LOOPBACKS, switch, OTHERS]
+
     def note_refusing(self, switches: list[int], now: float) -> None:
         """They let so few loopbacks through that no run shows a tail."""
         self.limits[LOOPBACKS, switches], self.policed_at[LOOPBACKS, switches] = LEAST_LIMITS[LOOPBACKS], now

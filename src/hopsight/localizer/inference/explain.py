@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.jit import hot, kernel
 
-MOST_CAUSES, MOST_STEPS = 24, 40
+MOST_CAUSES, MOST_STEPS, FIRST_TRIES = 24, 40, 3
 SETTLED = 0.02  # about what one more step would add to the log likelihood
 
 
@@ -66,32 +66,32 @@ def gain_of(mixture, cause, rates):
 
 
 @kernel
-def prune(mixture, counts, kept):
-    """Drops each cause, but `kept`, that is not worth its cost. Returns the score and the rates."""
+def prune(mixture, counts):
+    """Drops each cause, but 0, that is not worth its cost. Returns the score and the rates."""
     rates, spare = np.zeros(len(mixture.floors)), np.zeros(len(mixture.floors))
     used = np.flatnonzero(counts)
     score = settle(mixture, counts, used, rates)
     for cause in used[np.argsort(counts[used])]:
         fewer = counts.copy()
         fewer[cause] = 0
-        other = -np.inf if cause == kept else settle(mixture, fewer, np.flatnonzero(fewer), spare)
+        other = -np.inf if cause == 0 else settle(mixture, fewer, np.flatnonzero(fewer), spare)
         if other > score:
             score, counts[:], rates[:] = other, fewer, spare
     return score, rates
 
 
 @kernel
-def grow(mixture, counts, first):
-    """Adds causes from `first` on, the most promising first, for as long as that explains more. Returns the score."""
+def grow(mixture, counts, most):
+    """Adds causes other than 0, the most promising first, for as long as that explains more. Returns the score."""
     rates, spare, failures = np.zeros(len(mixture.floors)), np.zeros(len(mixture.floors)), 0
     score = settle(mixture, counts, np.flatnonzero(counts), rates)
     # A gain only falls as others are added, so the last one worked out is a bound.
     bounds, is_fresh = np.where(counts > 0, -np.inf, np.inf), np.zeros(len(counts), np.bool_)
-    bounds[:first], guesses = -np.inf, np.zeros(len(counts))
+    bounds[0], guesses = -np.inf, np.zeros(len(counts))
     for cause in np.flatnonzero(bounds > 0):
         gain, guesses[cause] = gain_of(mixture, cause, rates)
         bounds[cause], is_fresh[cause] = gain - mixture.costs[cause], True
-    while failures < 3 and np.count_nonzero(counts) < MOST_CAUSES:
+    while failures < 3 and np.count_nonzero(counts) < most:
         cause = bounds.argmax()
         if bounds[cause] < -mixture.costs[cause] / 2:
             break
@@ -106,26 +106,40 @@ def grow(mixture, counts, first):
             score, counts[:], rates[:], is_fresh[:] = other, more, spare, False
         else:
             failures += 1
-    return prune(mixture, counts, first - 1)[0]
+    return prune(mixture, counts)[0]
+
+
+@kernel
+def _replace(mixture, with_it):
+    """The best that can be had by putting other causes in the place of cause 0, and its counts. Each of the few that
+    fit its losses best is tried first, before the causes in use can spread over them."""
+    rates, gains, guesses = prune(mixture, with_it)[1], np.full(len(with_it), -np.inf), np.zeros(len(with_it))
+    for at in range(mixture.starts[1]):
+        row = mixture.rows[at]
+        rates[row] = max(rates[row] - with_it[0] * mixture.chances[at], mixture.floors[row])
+    for cause in range(1, len(with_it)):
+        gain, guesses[cause] = gain_of(mixture, cause, rates)
+        gains[cause] = gain - mixture.costs[cause] * (with_it[cause] == 0)
+    best, without = -np.inf, with_it
+    for cause in np.argsort(-gains)[:FIRST_TRIES]:
+        counts = with_it.copy()
+        counts[cause], counts[0] = counts[cause] + guesses[cause], 0
+        score = grow(mixture, counts, MOST_CAUSES + FIRST_TRIES**2)
+        if score > best:
+            best, without = score, counts
+    return best, without
 
 
 @kernel
 def compare(mixture):
     """By how much the best explanation with cause 0 beats the best without it; the counts of the two; and each row's
-    rate in the first. Each explanation is also tried as a start for the other, so that neither is missed by bad luck."""
-    without, with_it = np.zeros(len(mixture.costs)), np.zeros(len(mixture.costs))
-    with_it[0] = gain_of(mixture, 0, mixture.floors)[1] + 1e-9
-    best_without, best_with = grow(mixture, without, 1), grow(mixture, with_it, 1)
-    for _ in range(2):
-        taken_out = with_it.copy()
-        taken_out[0] = 0
-        score = grow(mixture, taken_out, 1)
-        if score > best_without:
-            best_without, without = score, taken_out
-        added = without.copy()
-        added[0] = gain_of(mixture, 0, mixture.floors)[1] + 1e-9
-        score = prune(mixture, added, 0)[0]
-        if score < best_with + 1:
-            break
-        best_with, with_it = score, added
-    return best_with - best_without, with_it, without, prune(mixture, with_it, 0)[1]
+    rate in the first. Each is a start for the other, so that they differ only where cause 0 matters."""
+    with_it, own = np.zeros(len(mixture.costs)), gain_of(mixture, 0, mixture.floors)[1] + 1e-9
+    best_without, without = grow(mixture, with_it, MOST_CAUSES), with_it.copy()
+    with_it[0] = own
+    prune(mixture, with_it)
+    best_with = grow(mixture, with_it, MOST_CAUSES)
+    score, counts = _replace(mixture, with_it)
+    if score > best_without:
+        best_without, without = score, counts
+    return best_with - best_without, with_it, without, prune(mixture, with_it)[1]

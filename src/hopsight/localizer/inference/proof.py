@@ -33,6 +33,7 @@ from hopsight.localizer.tuning import (
     SHUT_S,
     SILENT_S,
     STRAY_SHAPE,
+    SURE,
 )
 from hopsight.messages import CORRUPTED
 from hopsight.topology.graph import NONE, ports_of
@@ -78,7 +79,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.losses
     if is_congestion and (odds_against(rate, quiet, events) < CRITICAL_ODDS or rate < site.alerting.congestion / 2):
         return Wait.losses
-    if weighing.margin < RIVAL_ODDS or not len(best := _surest(weighing)):
+    sure_events = rows["loss"]["events"][weighing.shares > SURE].sum()  # the rest could be an error in another's rate
+    if weighing.margin < RIVAL_ODDS or sure_events < max(FEW, events / FEW) or not len(best := _surest(weighing)):
         return Wait.rival
     is_dead = _has_dead_link(evidence, int(fault["node"]))
     least_s = SILENT_S / 2 if is_congestion else SHUT_S if fault["pattern"] == OUTAGE and not is_dead else RECENT_S / 2
@@ -100,7 +102,7 @@ def _surest(weighing: Weighing) -> np.ndarray:
     doubts = 1 - weighing.shares * own + STRAY_SHAPE / FEW * (weights.sum(axis=(1, 2)) - own)
     order = np.argsort(doubts, kind="stable")[: 2 * FEW]
     count = max(FEW - 1, np.count_nonzero(np.cumsum(doubts[order]) < STRAY_SHAPE / 2))
-    return np.sort(order[:count]) if len(order) >= count and doubts[order[count - 1]] < 0.2 else order[:0]
+    return np.sort(order[:count]) if len(order) >= count and doubts[order[count - 1]] < 2 * (1 - SURE) else order[:0]
 
 
 def _has_dead_link(evidence: Evidence, node: int) -> bool:

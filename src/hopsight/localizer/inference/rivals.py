@@ -71,7 +71,7 @@ def _put(entries, filled, place, kind, parent, number, node, chance, cost):
 @kernel
 def _put_faults(places, fault, row, number, at, chances, entries, filled):
     """Of other switches; and of the fault's own, if congestion is what is supposed. The far end of the fault's own link
-    is no rival, since an alert on either end names the link."""
+    is no rival, since an alert on either end names the link. Another switch is not held to any pattern of loss."""
     hop, behind, graph = row["path"][at], row["path"][at - 1], places.graph
     far_port = graph.far_port[fault["port"]] if is_on_link(graph, fault) else NONE
     for slot in range(SLOTS):
@@ -83,7 +83,7 @@ def _put_faults(places, fault, row, number, at, chances, entries, filled):
         if at > row["seen_at"] and behind["node"] != NONE and stage == ENTERING and slot < BY_LAYER:
             link, layer = place_at(places, behind, BY_SIDE + LEAVING), layer_ahead(places, behind)
             parent = link * KINDS + SOME_LINK if is_port else layer * KINDS + EATEN
-        share = chances[ANYTHING if slot >= BY_LAYER else ANY_FAULT] / probed_at(row, at, slot, fault)
+        share = chances[ANY_FAULT if hop["node"] == fault["node"] else ANYTHING] / probed_at(row, at, slot, fault)
         for mode in (SHOWN, EATEN):
             weight = hop["weights"][mode] * (hop["weights"][mode] > NEGLIGIBLE)
             node = NONE if slot >= BY_LAYER else signed(hop["node"])

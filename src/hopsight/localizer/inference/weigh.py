@@ -12,7 +12,7 @@ from hopsight.localizer.evidence.places import BY_PORT, PROBES
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
-from hopsight.localizer.inference.rivals import list_rivals, probed_at
+from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, list_rivals, probed_at
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S
 from hopsight.messages import PINNED
 from hopsight.topology.graph import NONE
@@ -24,6 +24,7 @@ class Weighing(NamedTuple):
     fault: np.void  # with the pattern, rate and events of the losses that are its own
     margin: float  # the odds by which it beats the best explanation without its switch
     rival: int  # the node that would take most of its losses in that; NONE for several alike
+    is_policer: bool  # whether that is by policing IP-in-IP
     numbers: np.ndarray  # of the rows that it could have lost, among those given
     rows: np.ndarray
     hops: np.ndarray  # at which it would have
@@ -57,14 +58,15 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     hops, chances = _read_runs(known.places, fault, rows)
     if not len(own := np.flatnonzero(hops != NONE)):
         return None
-    mixture, nodes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
+    mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
     margin, with_it, without, rates = compare(mixture)
     own_rates = with_it[0] * mixture.chances[: len(own)]
     shares = own_rates / rates[own]
     _count_own(fault, rows, own, shares)
     others = (rates[own] - own_rates).clip(1e-12) / chances[own, fault["pattern"]]
-    rival = int(nodes[(without - with_it)[1:].argmax()]) if len(nodes) else NONE
-    return Weighing(fault, margin, rival, numbers[own], take(rows, own), hops[own], shares, others)
+    rival = causes[(without - with_it)[1:].argmax()] if len(causes) else {"node": NONE, "key": 0}
+    is_policer = bool(rival["key"] % KINDS == DECAP_POLICER)
+    return Weighing(fault, margin, int(rival["node"]), is_policer, numbers[own], take(rows, own), hops[own], shares, others)
 
 
 @kernel
@@ -107,7 +109,7 @@ def _read_runs(places, fault, rows):
         hops[number] = hop_hit(places, fault, row)
     for number, row in enumerate(rows):
         if hops[number] == NONE:  # it is another place's, and may be loud
-            rate = (row["loss"]["together"] - 1) / row["loss"]["arrived"] / FEW
+            rate = max((row["loss"]["together"] - 1) / row["loss"]["arrived"] / FEW, fault["rate"])
         elif fault["pattern"] == QUEUE:  # a fault on either of its ports would do as well, if it is as loud
             rate = max(_local_rate(fault, rows, hops, number, BY_PORT), _local_rate(fault, rows, hops, number, BY_PORT + 1))
         else:
@@ -128,7 +130,7 @@ def _read_runs(places, fault, rows):
 
 @kernel
 def _mix(known, fault, rows, hops, chances, entries):
-    """The fault is cause 0. Also returns each other cause's node."""
+    """The fault is cause 0. Also returns an entry of each other cause."""
     own, weights, floors = np.flatnonzero(hops != NONE), np.zeros(len(rows)), np.zeros(len(rows))
     for number, row in enumerate(rows):
         background, by_faults = floor_of(known, row, fault["node"])
@@ -154,7 +156,7 @@ def _mix(known, fault, rows, hops, chances, entries):
         scale * weights,
         floors,
     )
-    return mixture, entries["node"][starts]
+    return mixture, entries[starts]
 
 
 @kernel

@@ -8,7 +8,6 @@ import numpy as np
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Aim, Stage, Trial
@@ -89,14 +88,13 @@ class Streams:
         return self._site.fabric.first_tor <= node < len(self._site.fabric)
 
     def _can_loop(self, node: int) -> bool:
-        evidence = self._evidence
-        is_cut_off = node in evidence.unreachable or node in evidence.refusing
-        return not is_cut_off and evidence.policers.limits[LOOPBACKS, node] > TEST_RATE
+        return bool(self._evidence.can_loop[node])
 
     def _aimed(self, node: int, aim: Aim, rate: float, run: int) -> Stream:
         graph = self._site.graph
         if node >= len(self._site.fabric):
-            return Stream(BOUNCED, node, rate, aim.cell, run)
+            is_looped = self._evidence.can_loop[: self._site.fabric.first_tor].any()
+            return Stream(BOUNCED, node, rate, aim.cell, run) if is_looped else Stream(ROUTED, self._tor_below(0), rate, aim.cell, run)
         if not self._can_loop(node) or (self._is_tor(node) and aim.way != BOUNCE):
             is_at_host = aim.port != NONE and graph.far_port[aim.port] == NONE
             is_pinned = aim.port != NONE and not is_at_host and self._can_loop(node)

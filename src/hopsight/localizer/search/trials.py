@@ -119,6 +119,8 @@ class Trials(dict[int, Trial]):
             queue = best_weighing(evidence.known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW))
             is_heavy = queue and queue.fault["rate"] > self._site.alerting.congestion / 2
             weighing = queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
+        if weighing and weighing.is_policer and weighing.margin < 0 and weighing.fault["events"] > ENOUGH / 2:
+            evidence.policers.note_policing(weighing.rival)
         trial.lead = weighing.fault if weighing else None
         if not weighing or not trial.is_promising:
             trial.promising_since = math.inf
