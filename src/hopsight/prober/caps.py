@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.jit import hot, inner, kernel, signed
-from hopsight.plan import NICS, RACKS, REPEAT, SEGMENT, SWITCHES, key_of, nic_of
+from hopsight.plan import NICS, RACKS, REPEAT, SEGMENT, SWITCHES, key_of, nic_of, rack_turn
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import (
     FOLLOW_UP_SLICES,
@@ -153,7 +153,7 @@ def _admit(segments, rack_start, rack_of, rooms, accounts, now, pieces, charges,
         patience = 2 * (rack_start[first + 1] - rack_start[first]) if is_rack else 1
         while kept[number] < row["runs"] and refused < patience:
             key, run = key_of(row, run), run + 1
-            lap, item = divmod(key, signed(row["span"]))
+            lap, item = rack_turn(key, signed(row["span"])) if is_rack else divmod(key, signed(row["span"]))
             nic = nic_of(rack_start, first + item, lap + item) if is_rack else first + item
             if not _charge(accounts[nic], rooms[rack_of[nic]], signed(row["run"]), now, row["purpose"] == REPEAT):
                 refused, is_cut = refused + 1, True

@@ -27,7 +27,7 @@ from hopsight.lab_socket import LabError
 from hopsight.topology.load import build_fabric
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 
-NICS_PER_WORKER = 12_500  # at the rates that the promise needs, these keep one core about half busy
+NICS_PER_WORKER = 20_000  # each counts once, and again for each class; these keep one core about half busy
 SPARE_WORKERS = (
     4  # for each prober, where there are cores for them: a marked probe is far more work than an unmarked one
 )
@@ -40,7 +40,7 @@ class Director:
     def __init__(self, scenario: Scenario, config: Config, folder: Path, workers_per_prober: int | None) -> None:
         fabric = build_fabric(topology_of(scenario))
         probers = [name for name in fabric.prober_names if name in config.probers]
-        nics_each = len(fabric.nic_host) / len(fabric.prober_names)
+        nics_each = len(fabric.nic_host) * (1 + len(config.probing.classes)) / len(fabric.prober_names)
         spare = min(SPARE_WORKERS, len(os.sched_getaffinity(0)) // (2 * len(probers)))
         each = workers_per_prober or max(spare, math.ceil(nics_each / NICS_PER_WORKER))
         self._scenario, self._nics = scenario, len(fabric.nic_host)
