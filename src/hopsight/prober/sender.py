@@ -96,6 +96,7 @@ class Sender:
         rounds = [sent for sent in rounds if sent.ended_at == math.inf]
         if rounds and len(self._unanswered) >= WINDOW_SLICES and not self.is_deaf():
             self._held_at = now
+            self._counters["sends_held"] += 1
             return now + HOLD_S
         if self._would_pass_max_rate(rounds, now):
             return now + HOLD_S
