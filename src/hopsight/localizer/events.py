@@ -13,7 +13,7 @@ from hopsight.localizer.inference.patterns import FLOWS, QUEUE
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import ENOUGH, FEW, PRECISE_ODDS, RECENT_S
-from hopsight.messages import CORRUPTED, LARGE
+from hopsight.messages import CORRUPTED, LARGE, SCATTERED, WHOLE_RUN
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, WAYS, ports_of, side_of
@@ -76,13 +76,15 @@ class Events:
             passed_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
             if passed_at < proof.rows["at"].max() - RECENT_S / 2 and evidence.mirrors.passed_at[node] < proof.rows["at"].max():
                 return "down"
-        return "blackhole" if self.is_by_flow(fault) else "loss"
+        is_pinned, flags = proof.rows["loss"]["nic"] < 0, proof.rows["loss"]["flags"]
+        is_unlike = flags & np.where(is_pinned, WHOLE_RUN, SCATTERED)  # only loopbacks have a flow for each probe
+        return "blackhole" if self.is_by_flow(fault) and not is_unlike.any() else "loss"
 
     def is_by_flow(self, fault: np.void) -> bool:
         """Whether lost flows die there again when they are repeated, more often than its rate would have it."""
         (repeated, died), rate = self._repeats[fault["node"]], fault["rate"]
         by_chance = 2 * (1 - (1 - rate) ** 3) ** 2 + 1 / ENOUGH  # it may cross three times; a repeat is of two probes
-        return bool(died > 1.5 + repeated * by_chance or (fault["pattern"] == FLOWS and died > 1 and rate < NEARLY_ALL))
+        return bool(died > 1.5 + repeated * max(by_chance, 1 / FEW**2) or (fault["pattern"] == FLOWS and died > 1 and rate < NEARLY_ALL))
 
     def _lost_probe(self, row: np.void, at: int) -> LostProbe:
         """`at` counts the prober as 0."""

@@ -64,8 +64,6 @@ class Notices:
             own = table[ports_of(graph, node)]
             if is_heard[node] and max(own["passed_at"].max(), own["dead_at"].max() + SILENT_S) < now - SILENT_S:
                 yield "decap_limited", node, "it does not end IP-in-IP, so its east-west traffic is untested"
-        for node in np.flatnonzero(is_policed & evidence.policers.is_confirmed(LOOPBACKS)).tolist():
-            yield "decap_limited", node, "it polices IP-in-IP, so loopbacks spare it"
         shut = shut[(now - table["died_at"][shut] > SILENT_S) & (table["dead_at"][shut] < now - 2 * ACTIVE_S)]
         shut = shut[table["dead_at"][graph.far_port[shut]] < now - 2 * ACTIVE_S]
         shut = shut[table["passed_at"][graph.far_port[shut]] < now - SILENT_S]  # a shut link passes nothing either way

@@ -1,5 +1,7 @@
 """Gives each switch its coverage, and says which need marked probes to earn it."""
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded
@@ -11,10 +13,11 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, HEALTHY_ODDS, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.localizer.tuning import ACTIVE_S, HEALTHY_ODDS, LOUD, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.messages import MirrorHealth
+from hopsight.plan import Avoided
 from hopsight.records import Coverage, Notice, Reason, Suspect, Tally
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, ports_of
 
 LOSSY_SHARE = 0.6  # chosen: a mirror that loses more of its copies is not relied on
 BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
@@ -27,6 +30,7 @@ class Surveyor:
     def __init__(self, evidence: Evidence, bounds: LossBounds, trials: Trials, now: float) -> None:
         self._site, self._evidence, self._bounds, self._trials = evidence.site, evidence, bounds, trials
         self._started_at, self._swamped_at, self._silent_at = now, -np.inf, np.full(self._site.nodes, -np.inf)
+        self._has_chips = np.bincount(self._site.graph.owner, self._site.graph.chip)[: len(self._site.fabric)] > 0
         self._overflows: dict[str, float] = {}
         self.notices = Notices(evidence, trials)
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
@@ -45,8 +49,9 @@ class Surveyor:
             return "no mirror copy reaches any analyzer"
         return None
 
-    def report(self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], now: float) -> Coverage:
+    def report(self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], avoided: Avoided, now: float) -> Coverage:
         site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
+        odds[0, self._with_chips_beside(avoided.spared)] = np.inf  # the baseline may not reach all of their chips
         reasons = self._reasons(odds, clean, alerted, maintenance, now)
         self._choose_watched(odds, reasons, now)
         found = [("blind", -1, BLIND.format(why))] if (why := self.blindness(now)) else self.notices.of(reasons, now)
@@ -62,6 +67,11 @@ class Surveyor:
             untested=self._untested(),
         )
 
+    def _with_chips_beside(self, switches: Iterable[int]) -> list[int]:
+        graph = self._site.graph
+        peers = {peer for node in switches for peer in graph.peer[ports_of(graph, node)].tolist()}
+        return [peer for peer in peers if peer < len(self._has_chips) and self._has_chips[peer]]
+
     def _reasons(
         self, odds: np.ndarray, clean: np.ndarray, alerted: list[int], maintenance: list[int], now: float
     ) -> np.ndarray:
@@ -72,6 +82,8 @@ class Surveyor:
         is_lossy |= (shares[:, 0, LONE_COPY] > LOSSY_SHARE) | (now - self._swamped_at < SILENT_S)
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
         proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}
+        faults = evidence.known.faults
+        loud = np.flatnonzero((faults["rate"] > LOUD) & (faults["port"] == NONE) & (faults["pattern"] != QUEUE)).tolist()
         is_short = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies())
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
@@ -79,6 +91,7 @@ class Surveyor:
             (Reason.too_few_probes, np.flatnonzero(~is_bounded(clean) | (now - self._started_at < SILENT_S))),
             (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
             (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
+            (Reason.masked, self._with_chips_beside(loud)),
             (Reason.congested, [node for node, fault in proved.items() if fault["pattern"] == QUEUE]),
             (Reason.last_hop_loss, np.flatnonzero(unbounded & self.notices.has_last_hop_loss(now))),
             (Reason.hosts_not_answering, np.flatnonzero(is_short & unbounded)),

@@ -15,10 +15,11 @@ from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 ANY = -1
 # What a fault may be like. It acts at a `place` of its `node`, which is the one in that `slot` of any hop that it hits,
 # and is its `port`'s if it has one. `mode` is SHOWN or EATEN. It hits the cells of its `traffic` that have all the bits
-# of its `sort`. `pattern` is as in inference/patterns.py. The rest is its fit to a trial's losses.
+# of its `sort`. `pattern` is as in inference/patterns.py. The rest is its fit to a trial's losses;
+# `clustering` is how many times likelier a probe is to be lost if another of its run was.
 FAULT = np.dtype(
     [(name, "i8") for name in ("node", "place", "slot", "port", "mode", "traffic", "sort", "pattern")]
-    + [(name, "f8") for name in ("rate", "events", "probed", "odds", "precise")]
+    + [(name, "f8") for name in ("rate", "events", "probed", "odds", "precise", "clustering")]
 )
 
 

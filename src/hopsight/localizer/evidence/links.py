@@ -46,7 +46,7 @@ class Links:
     def add(self, looped: np.ndarray, rows: np.ndarray, sent_at: float) -> None:
         _note_passed(self.table, looped, sent_at)
         hits = np.zeros(len(rows) * rows["path"].shape[1] + 1, np.int32)
-        found = _note_deaths(self._site.graph, self.table, self._lost, self.ancestors, rows, hits)
+        found = _note_deaths(self._site.graph, self.table, self._lost, self.ancestors, rows, sent_at, hits)
         self._fresh.update(hits[:found].tolist())
 
     def having(self, *states: State) -> np.ndarray:
@@ -91,12 +91,26 @@ class Links:
         on_these = np.bincount(2 * owner + side, links["lost"], len(self._lost))[2 * owner + side]
         elsewhere = (self._lost[2 * owner + side] - on_these) / np.maximum(looped - on_these, FEW)
         share = np.minimum(DEAD_SHARE + elsewhere.clip(0) * widths[2 * lower + UPPER], 1)
-        return -links["dying"] * np.log(share) - (1 - share) * expected
+        # A link is not shut if routed probes get over it. Then only its switch, by ending no IP-in-IP, could be sound.
+        routed = places.rates(places.of_port[graph.far_port[ports], 0], now)[:, ~is_pinned, RUNS].sum(axis=1)
+        is_proved = (RECENT_S * routed > FEW) & (links["state"] >= State.blocked) & (links["dying"] == 0)
+        for at in np.flatnonzero(is_proved).tolist():
+            is_proved[at] = self.table["passed_at"][ports_of(graph, owner[at])].max() > now - RECENT_S
+            is_proved[at] &= self.table["passed_at"][ports[at]] < now - SILENT_S / 2
+        return np.where(is_proved, DEAD_ODDS / 2, -links["dying"] * np.log(share) - (1 - share) * expected)
+
+    def worst_loss(self, node: int, side: int, now: float) -> float:
+        """The share of the marked loopbacks leaving by that side that were lately lost; 1 if a link there may be dead."""
+        states = self.table["state"][ports_of(self._site.graph, node, side)]
+        is_pinned = np.arange(SORTS * self._site.classes) & PINNED > 0
+        looped = self._places.rates(self._places.first[node] + SIDE + 2 * LEAVING + side, now)[is_pinned, RUNS].sum()
+        is_failing = np.isin(states, (State.blocked, State.dead)).any()
+        return 1.0 if is_failing else float(self._lost[2 * node + side] / (RECENT_S * looped + 1))
 
     def is_unsettled(self, node: int) -> bool:
         """Whether a link to or from it may yet turn out to be dead."""
         ports, graph = self.having(State.doubted, State.blocked), self._site.graph
-        ports = ports[self.table["deaths"][ports] >= FEW]
+        ports = ports[(self.table["deaths"][ports] >= FEW) & (self.table["passed_at"][ports] < self._reviewed_at - RECENT_S / 2)]
         return bool((graph.owner[ports] == node).any() or (graph.peer[ports] == node).any())
 
     def cut_off(self, side: int) -> list[int]:
@@ -176,7 +190,7 @@ def _note_dying(graph, links, ancestors, row):
 
 
 @hot
-def _note_deaths(graph, links, lost, ancestors, rows, hits):
+def _note_deaths(graph, links, lost, ancestors, rows, sent_at, hits):
     found = 0
     for row in rows:
         loss, last = row["loss"], row["path"][row["seen_at"]]
@@ -185,7 +199,7 @@ def _note_deaths(graph, links, lost, ancestors, rows, hits):
         for at in near_hops(row) if _is_run_of_loopbacks(row) else range(0):
             port, onward = row["path"][at]["ports"][LEAVING], row["path"][min(at + 1, row["hops"] - 2)]["ports"][LEAVING]
             link = links[port]
-            if not _may_end_on_link(row, at) or link["passed_at"] > row["sent_by"]:
+            if not _may_end_on_link(row, at) or link["passed_at"] >= sent_at:
                 continue
             if not link["deaths"] and onward != port and links[onward]["state"] == State.shut:
                 continue  # it would have died there, and only a copy is missing

@@ -28,6 +28,7 @@ ROW = np.dtype(
         ("sent_by", "f8"),
         ("beyond", "f4"),
         ("explained", "f4"),
+        ("is_deniable", "i4"),  # a shut link may have lost it, so it is evidence only for the switch's rivals
         ("hops", "i4"),
         ("seen_at", "i4"),
         ("path", HOP, MAX_HOPS + 2),

@@ -48,10 +48,6 @@ class Policers:
     def hear(self, analyzer: str, copies: np.ndarray) -> None:
         self._copies[analyzer] = copies
 
-    def is_confirmed(self, what: int) -> np.ndarray:
-        """For each node: whether it has twice been met at about the same rate."""
-        return self._growth[what] == LIMIT_GROWTH[1]
-
     def note_policing(self, switch: int) -> None:
         """It takes whole runs, as one does that is far overrun."""
         self._lost[LOOPBACKS, switch, TAILS] = FEW + 2 * self._lost[LOOPBACKS, switch, OTHERS]

@@ -6,6 +6,7 @@ from hopsight.jit import hot, inner, signed
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import ANY_SIZE, NEAR_HOPS, NEGLIGIBLE, heaviest, layer_ahead, near_hops, place_at
 from hopsight.localizer.evidence.places import BY_LAYER, BY_PORT, BY_WAY, LEAVING, PROBES, RUNS, SLOTS, add_at, note_recent
+from hopsight.localizer.tuning import SILENT_S
 from hopsight.messages import LARGE
 from hopsight.topology.graph import NONE, width
 
@@ -20,6 +21,8 @@ def _note_any_link(places, links, hop, probed, now):
         if links[port]["state"] != State.shut:
             counts[1, PROBES] = counts[1, RUNS] = 0
             note_recent(places, places.of_port[port, 0] + LEAVING, signed(hop["cell"]), counts, now)
+            if links[port]["deaths"] or links[port]["blocked_at"] > now - SILENT_S:
+                counts[1, PROBES] = counts[1, RUNS] = 0
             least_probes, least_runs = min(least_probes, counts[1, PROBES]), min(least_runs, counts[1, RUNS])
     for unit, least in ((PROBES, least_probes), (RUNS, least_runs)):
         counts[0, unit], counts[1, unit] = probed[BY_WAY, 0, unit], ports * least if least < np.inf else 0

@@ -142,4 +142,9 @@ def compare(mixture):
     score, counts = _replace(mixture, with_it)
     if score > best_without:
         best_without, without = score, counts
+    counts = without.copy()
+    counts[0] = own
+    score = prune(mixture, counts)[0]
+    if score > best_with:
+        best_with, with_it = score, counts
     return best_with - best_without, with_it, without, prune(mixture, with_it)[1]

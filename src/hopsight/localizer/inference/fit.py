@@ -23,7 +23,7 @@ def hop_hit(places, fault, row):
     best, weight, mode = NONE, NEGLIGIBLE, fault["mode"]
     for at in near_hops(row):
         hop = row["path"][at]
-        if hop["node"] == NONE:
+        if hop["node"] == NONE or row["is_deniable"]:
             break
         is_told = hop["weights"][mode] < 0.5 or is_next_to_copy(row, at, mode)
         if is_told and hop["weights"][mode] > weight and acts_at(places, fault, hop):
@@ -89,7 +89,7 @@ def best_fault(places, node, rows, others, is_congestion):
     telling, events, probes = np.zeros(len(rows)), 0.0, 1e-9
     for number, row in enumerate(rows):
         for hop in row["path"][row["seen_at"] : min(row["seen_at"] + 2, row["hops"])]:
-            telling[number] += (hop["node"] == node and weight_of(hop) == 1) / others[number]
+            telling[number] += (hop["node"] == node and weight_of(hop) == 1 and not row["is_deniable"]) / others[number]
     telling = np.flatnonzero(telling > telling.max() / ENOUGH)
     for number in telling:
         events, probes = events + rows[number]["loss"]["events"], probes + rows[number]["loss"]["probes"]

@@ -1,20 +1,23 @@
-"""Picks out the losses that bear on one switch: those that it could have had, and those of its rivals."""
+"""Picks out the losses that bear on one switch: those that it could have had, and those of its rivals.
+
+What a loud fault that is already known could have lost says nothing of any other.
+"""
 
 import numpy as np
 
 from hopsight.jit import inner, kernel, signed
-from hopsight.localizer.evidence.known import Known
-from hopsight.localizer.evidence.links import may_be_shut_out
+from hopsight.localizer.evidence.known import Known, known_rate
+from hopsight.localizer.evidence.links import may_be_shut_out, worst_link
 from hopsight.localizer.evidence.losses import heaviest, layer_ahead, near_hops, place_at, take, weight_of
 from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
-from hopsight.localizer.tuning import ENOUGH, FEW, STRAY_SHAPE
+from hopsight.localizer.tuning import ENOUGH, FEW, LOUD, STRAY_SHAPE
 from hopsight.messages import SCATTERED
 from hopsight.topology.graph import NONE
 
 
 def rows_near(known: Known, node: int, logged: np.ndarray) -> np.ndarray:
     """At most ENOUGH of each kind from each switch; each then stands for several."""
-    numbers, stands_for = _sample(*_pick(known.places, known.links, node, logged))
+    numbers, stands_for = _sample(*_pick(known, node, logged))
     rows = take(logged, numbers)
     for field in ("probes", "runs", "events"):
         rows["loss"][field] *= stands_for
@@ -44,8 +47,8 @@ def _widest(places, row, at):
 
 
 @kernel
-def _pick(places, links, node, rows):
-    near, numbers, kinds = {signed(NONE)}, [0][:0], [0][:0]
+def _pick(known, node, rows):
+    places, near, numbers, kinds = known.places, {signed(NONE)}, [0][:0], [0][:0]
     for row in rows:
         for at in near_hops(row) if may_be_at(row, node) else range(0):
             near.update(_widest(places, row, at))
@@ -55,10 +58,13 @@ def _pick(places, links, node, rows):
         for at in near_hops(row):
             for place in _widest(places, row, at):
                 is_wanted |= place in near
-        if is_wanted and not may_be_shut_out(links, row):
+        if not is_wanted or known_rate(known, row, node) > LOUD:
+            continue
+        row["is_deniable"] = may_be_shut_out(known.links, row)
+        if not row["is_deniable"] or worst_link(known.links, row):
             kind = (loss["flags"] & ~SCATTERED) * 8 + (loss["last"] & 1) * 4 + (loss["limit"] < 2 * loss["hops"]) * 2
             numbers.append(number)
-            kinds.append((signed(last["node"]) * 4 + last["way"]) * 16384 + kind + may_be_at(row, node))
+            kinds.append((signed(last["node"]) * 4 + last["way"]) * 32768 + 2 * (kind + may_be_at(row, node)) + row["is_deniable"])
     return np.array(numbers), np.array(kinds)
 
 

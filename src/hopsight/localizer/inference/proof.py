@@ -16,7 +16,7 @@ import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.losses import take
+from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_CHIP
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
@@ -35,7 +35,7 @@ from hopsight.localizer.tuning import (
     STRAY_SHAPE,
     SURE,
 )
-from hopsight.messages import CORRUPTED
+from hopsight.messages import CORRUPTED, SCATTERED
 from hopsight.topology.graph import NONE, ports_of
 
 
@@ -69,6 +69,14 @@ def odds_against(rate: float, other: float, events: float) -> float:
     return events * (math.log(ratio) - 1 + 1 / ratio)
 
 
+def _critical_odds(critical: float, rate: float, events: float) -> float:
+    """For the critical loss or half of it, against what never pages. It is a true likelihood ratio, so it may be looked
+    at as often as one likes."""
+    quiet = QUIET_SHARE * critical
+    odds = [events * (math.log(loud / quiet) - (loud - quiet) / rate) for loud in (critical, critical / 2)]
+    return float(np.logaddexp(*odds)) - math.log(2)
+
+
 def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     site, fault, rows = evidence.site, weighing.fault, weighing.rows
     rate, events, is_congestion = float(fault["rate"]), float(fault["events"]), fault["pattern"] == QUEUE
@@ -77,29 +85,54 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.losses
     if odds_against(rate, BACKGROUND, events) < ALERT_ODDS + math.log(site.nodes) or rate < site.alerting.warning / 2:
         return Wait.losses
-    if is_congestion and (odds_against(rate, quiet, events) < CRITICAL_ODDS or rate < site.alerting.congestion / 2):
+    if is_congestion and (odds_against(rate, quiet, events) < CRITICAL_ODDS or rate < site.alerting.congestion / 2 or fault["clustering"] < FEW):
         return Wait.losses
-    sure_events = rows["loss"]["events"][weighing.shares > SURE].sum()  # the rest could be an error in another's rate
-    if weighing.margin < RIVAL_ODDS or sure_events < max(FEW, events / FEW) or not len(best := _surest(weighing)):
-        return Wait.rival
     is_dead = _has_dead_link(evidence, int(fault["node"]))
+    is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing, now)  # the rest may be errors in others' rates
+    if weighing.margin < RIVAL_ODDS or rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
+        return Wait.rival
+    if not len(best := _surest(weighing, is_sure)) or not (is_dead or _is_unlike_a_policer(weighing, is_sure)):
+        return Wait.rival
     least_s = SILENT_S / 2 if is_congestion else SHUT_S if fault["pattern"] == OUTAGE and not is_dead else RECENT_S / 2
     if times[-1] - times[0] < least_s:
         return Wait.losses  # one burst, or a link in the moment of being shut
-    if wait := _doubt_about_link(evidence, weighing):
+    if wait := _doubt_about_link(evidence, weighing, now):
         return wait
-    # Exactly the likelihood ratio of the two rates, so that it may be looked at as often as one likes.
-    critical_odds = events * (math.log(1 / QUIET_SHARE) - (site.alerting.critical - quiet) / rate)
-    critical_odds = -math.inf if is_congestion else critical_odds
+    critical_odds = -math.inf if is_congestion else _critical_odds(site.alerting.critical, rate, events)
     is_covered = _is_covered(evidence, int(fault["node"]), now)
     return Proof(fault, take(rows, best), weighing.hops[best], critical_odds, is_covered, now)
 
 
-def _surest(weighing: Weighing) -> np.ndarray:
+def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
+    """Which losses one neighbour could not have had instead. Those that lie between two switches count against a whole
+    switch only if they lie on several of its links; or, where no copy shows which link, if loopbacks are crossing all
+    those links unharmed."""
+    fault, rows, every = weighing.fault, weighing.rows, np.arange(len(weighing.rows))
+    step, events = -1 if fault["mode"] == EATEN else 1, rows["loss"]["events"] * (weighing.shares > SURE)
+    own, beside = rows["path"][every, weighing.hops], rows["path"][every, np.minimum(weighing.hops + step, rows["hops"] - 1)]
+    is_shared = (beside["weights"][:, :HOST].max(axis=1) > 0.5) & (beside["node"] != own["node"])
+    if fault["port"] != NONE or not is_shared.any():
+        return ~is_shared | (beside["node"] != NONE)
+    by_neighbour = np.sort(np.bincount(beside["node"] + 1, events * is_shared, 3)[1:])
+    is_spread = by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW)
+    unnamed = is_shared & (beside["node"] == NONE)
+    sides = {*(own["way"][unnamed] & 1).tolist()}
+    is_clear = all(evidence.links.worst_loss(int(fault["node"]), side, now) < fault["rate"] / FEW for side in sides)
+    return ~is_shared | np.where(unnamed, is_clear, is_spread)
+
+
+def _is_unlike_a_policer(weighing: Weighing, is_sure: np.ndarray) -> bool:
+    """One takes only loopbacks, after copying them, and from some probe of their run to its end."""
+    losses = weighing.rows["loss"][is_sure]
+    is_like = (losses["nic"] < 0) & (losses["flags"] & (SCATTERED | CORRUPTED) == 0) & (weighing.fault["mode"] == SHOWN)
+    return weighing.spares_loopbacks or losses["events"][~is_like].sum() > max(FEW - 1, losses["events"].sum() / FEW**2)
+
+
+def _surest(weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
     """As many rows as can be listed with hardly a chance that two are another's; none if three cannot."""
     rows, mode = weighing.rows, weighing.fault["mode"]
     weights, own = rows["path"]["weights"], rows["path"]["weights"][np.arange(len(rows)), weighing.hops, mode]
-    doubts = 1 - weighing.shares * own + STRAY_SHAPE / FEW * (weights.sum(axis=(1, 2)) - own)
+    doubts = 1 - weighing.shares * own + STRAY_SHAPE / FEW * (weights.sum(axis=(1, 2)) - own) + ~is_sure
     order = np.argsort(doubts, kind="stable")[: 2 * FEW]
     count = max(FEW - 1, np.count_nonzero(np.cumsum(doubts[order]) < STRAY_SHAPE / 2))
     return np.sort(order[:count]) if len(order) >= count and doubts[order[count - 1]] < 2 * (1 - SURE) else order[:0]
@@ -110,20 +143,19 @@ def _has_dead_link(evidence: Evidence, node: int) -> bool:
     return node in graph.owner[dead] or node in graph.peer[dead]
 
 
-def _doubt_about_link(evidence: Evidence, weighing: Weighing) -> Wait | None:
+def _doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wait | None:
     """One link of a line chip is not told from the chip, so such a link is named from the end that has chips."""
     graph, fault, node = evidence.site.graph, weighing.fault, int(weighing.fault["node"])
     if fault["slot"] >= BY_CHIP and evidence.links.is_unsettled(node):
         return Wait.link
-    if not is_on_link.py_func(graph, fault) and not (weighing.rows["loss"]["flags"] & CORRUPTED).any():
+    if not is_on_link.py_func(graph, fault) or (weighing.rows["loss"]["flags"] & CORRUPTED).all():
         return None
-    if fault["port"] == NONE or (far_port := graph.far_port[fault["port"]]) == NONE:
-        return None
+    far_port = graph.far_port[fault["port"]]
     peer = int(graph.peer[fault["port"]])
     theirs, has_chips = evidence.known.faults[peer], [graph.chip[ports_of(graph, end)].any() for end in (node, peer)]
     if theirs["rate"] and theirs["port"] not in (NONE, far_port):
         return None
-    if theirs["rate"] > fault["rate"] / FEW**2 or has_chips == [False, True]:
+    if theirs["rate"] > fault["rate"] / FEW**2 or (has_chips == [False, True] and evidence.mirrors.is_heard(now)[peer]):
         return Wait.far_end
     return Wait.link if evidence.links.is_unsettled(peer) else None
 

@@ -6,16 +6,16 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.jit import kernel
-from hopsight.localizer.evidence.known import Known, known_rate, unnamed_rate
+from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
 from hopsight.localizer.evidence.losses import SHOWN, near_hops, take
-from hopsight.localizer.evidence.places import BY_PORT, PROBES
+from hopsight.localizer.evidence.places import BY_PORT, PROBES, RUNS, SIDE, total_at
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, list_rivals, probed_at
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S
-from hopsight.messages import PINNED
-from hopsight.topology.graph import NONE
+from hopsight.messages import PINNED, SCATTERED
+from hopsight.topology.graph import NONE, UPPER
 
 MOST_TRIES = 3
 
@@ -25,6 +25,7 @@ class Weighing(NamedTuple):
     margin: float  # the odds by which it beats the best explanation without its switch
     rival: int  # the node that would take most of its losses in that; NONE for several alike
     is_policer: bool  # whether that is by policing IP-in-IP
+    spares_loopbacks: bool  # others than it hits come down to its switch and are not lost, so no policer is at work
     numbers: np.ndarray  # of the rows that it could have lost, among those given
     rows: np.ndarray
     hops: np.ndarray  # at which it would have
@@ -66,7 +67,25 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     others = (rates[own] - own_rates).clip(1e-12) / chances[own, fault["pattern"]]
     rival = causes[(without - with_it)[1:].argmax()] if len(causes) else {"node": NONE, "key": 0}
     is_policer = bool(rival["key"] % KINDS == DECAP_POLICER)
-    return Weighing(fault, margin, int(rival["node"]), is_policer, numbers[own], take(rows, own), hops[own], shares, others)
+    return Weighing(fault, margin, int(rival["node"]), is_policer, _spares_loopbacks(known.places, fault, rows), numbers[own], take(rows, own), hops[own], shares, others)
+
+
+@kernel
+def _spares_loopbacks(places, fault, rows):
+    """Only a run's first visit counts: a policer leaves the later ones only what it let through."""
+    probed, lost, from_above = 0.0, 0.0, places.first[fault["node"]] + SIDE + UPPER
+    is_inside = False  # whether any first visit is in its place
+    for row in rows:
+        hop = row["path"][row["seen_at"]]
+        is_inside |= hop["way"] >> 1 == UPPER and acts_at(places, fault, hop)
+    for cell in range(places.total.shape[1]):
+        own = total_at(places, fault["place"], cell, RUNS) * (is_inside and is_hit(fault, cell))
+        probed += max(total_at(places, from_above, cell, RUNS) - own, 0.0) * (cell & PINNED != 0)
+    for row in rows:
+        hop = row["path"][row["seen_at"]]
+        if row["loss"]["nic"] < 0 and hop["node"] == fault["node"] and hop["way"] >> 1 == UPPER:
+            lost += row["loss"]["runs"] * (not acts_at(places, fault, hop))
+    return probed * fault["rate"] > FEW * (lost + FEW / 2)
 
 
 @kernel
@@ -104,7 +123,7 @@ def _local_rate(fault, rows, hops, number, slot):
 def _read_runs(places, fault, rows):
     """Where it could have lost each row, and the row's chance by each pattern. Sets its pattern to the likeliest."""
     hops, chances, fits = np.full(len(rows), NONE), np.zeros((len(rows), PATTERNS)), np.zeros(FLOWS + 1)
-    fits[FLOWS] = -NARROW_COST
+    fits[FLOWS], in_run, beside = -NARROW_COST, 0.0, 1.0
     for number, row in enumerate(rows):
         hops[number] = hop_hit(places, fault, row)
     for number, row in enumerate(rows):
@@ -115,10 +134,13 @@ def _read_runs(places, fault, rows):
         else:
             rate = _local_rate(fault, rows, hops, number, fault["slot"])
         at = hops[number]
+        if at != NONE and row["loss"]["flags"] & SCATTERED:
+            in_run, beside = in_run + row["loss"]["together"] - 1, beside + (row["loss"]["arrived"] - 1) * rate
         chances_of(row["loss"], rate, chances[number])
         if at != NONE and fault["pattern"] != QUEUE:
             weight = row["path"][at]["weights"][fault["mode"]] * row["loss"]["events"]
             fits += weight * np.log(chances[number, : FLOWS + 1])
+    fault["clustering"] = in_run / beside
     fault["pattern"] = QUEUE if fault["pattern"] == QUEUE else fits.argmax()
     for number in np.flatnonzero(hops != NONE) if fault["pattern"] == RANDOM else hops[:0]:
         # A row counts once for each probe that it lost, but its run is only one sample of the pattern.

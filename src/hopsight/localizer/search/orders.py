@@ -16,7 +16,7 @@ from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
 from hopsight.localizer.search.trial import Stage
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FULL_RATE, LOUD, QUIET_RATE, WATCH_RATE
+from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, QUIET_RATE, WATCH_RATE
 from hopsight.messages import LARGE, SORTS
 from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
 from hopsight.topology.graph import NONE
@@ -28,19 +28,23 @@ class Dispatcher:
     def __init__(self, evidence: Evidence, screen: Screen, trials: Trials) -> None:
         self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
         self._streams, self._room, self._random = Streams(evidence, trials), Room(evidence), Random(0)
+        self.avoided = Avoided()
         self._levels = np.bincount(self._site.fabric.level)
 
     def orders(self, watched: list[tuple[int, int, int]], now: float) -> messages.Orders:
         """`watched` has the node, way and class of each test that unmarked probes cannot pass, the worst first."""
         site, streams, by_stage = self._site, self._streams, {stage: list[Stream]() for stage in Stage}
+        fresh = list[Stream]()
         for trial in self._trials.values():
-            by_stage[trial.stage] += streams.of_trial(trial, now)
+            is_fresh = trial.stage is Stage.suspect and not trial.is_promising
+            (fresh if is_fresh else by_stage[trial.stage]).extend(streams.of_trial(trial, now))
         urgent = [node for node, trial in self._trials.items() if trial.stage in (Stage.suspect, Stage.proved)]
         self._room.reset([node for node in urgent if self._trials[node].is_promising])
         self._rows, self._left = list[tuple](), site.rates.marked
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / 2)
-        self._give(by_stage[Stage.suspect] + by_stage[Stage.proved], 1, self._left * (1 - STEADY_SHARE / 2))
+        self._give(by_stage[Stage.suspect] + by_stage[Stage.proved], 1 - STEADY_SHARE * bool(fresh), self._left * FOCUS)
+        self._give(fresh, 1, self._left * FOCUS)
         self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, self._left / 2)
         watches = [stream for each in watched[: QUIET_RATE // WATCH_RATE] for stream in streams.of_watch(*each)]
         self._give(watches, 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
@@ -98,4 +102,5 @@ class Dispatcher:
                 ports |= {port} if graph.far_port[port] != NONE and rate > LOUD else set()
             elif rate > BACKGROUND * self._levels[graph.level[node]]:
                 (nodes if rate > LOUD else spared).add(node)
-        return Avoided(*(tuple(sorted(numbers)) for numbers in (ports, nodes, spared - nodes)))
+        self.avoided = Avoided(*(tuple(sorted(numbers)) for numbers in (ports, nodes, spared - nodes)))
+        return self.avoided

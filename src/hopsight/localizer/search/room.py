@@ -12,7 +12,7 @@ from hopsight.localizer.tuning import LIMIT_SHARE
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import LOWER, UPPER, ports_of
 
-ZIGZAG_VISITS = 3
+ZIGZAG_VISITS = 4
 ROUNDS = 3  # in each, what one stream cannot use goes to the others
 
 

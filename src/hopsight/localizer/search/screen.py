@@ -80,6 +80,15 @@ class Screen:
         nodes = nodes[np.argsort(-found["excess"][nodes])]
         return list(zip(nodes.tolist(), found["way"][nodes].tolist(), found["cell"][nodes].tolist(), strict=True))
 
+    def forget_loud(self, node: int) -> np.ndarray:
+        """Until a loud cause at that node is known, all that share a path with it seem to lose. Returns those."""
+        tables, tests = self.tables, self.tables.tests
+        is_loud = tests["lost"] > FEW + SOUGHT[LOUDER] * tests["probed"]
+        nodes = np.setdiff1d(np.flatnonzero(is_loud.reshape(len(tests), -1).any(axis=1)), [node])
+        tests["lost"][is_loud] = tests["noise"][is_loud] = tests["odds"][is_loud] = 0
+        tables.suspicions["excess"][nodes] = tables.repeats[nodes] = 0
+        return nodes
+
     def clear(self, node: int, tier: int) -> None:
         tests = self.tables.tests[node]
         tests["odds"][..., tier], self.tables.suspicions[node, tier]["excess"] = 0, 0
@@ -136,7 +145,7 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
                 tables.repeats[hop["node"], 1] += loss["flags"] & DEAD_FLOW != 0 and weight_of(hop) == 1 and by_host < 0.5
         is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < SOUGHT[LOUDER]
         for tier in range(len(SOUGHT)):
-            noise, best = most if tier == LOUDER else min(max(least, BACKGROUND), SOUGHT[QUIETER] / 2), -np.inf
+            noise, best = most if tier == LOUDER else min(max(least, BACKGROUND), SOUGHT[QUIETER] / 2) + most * (most > SOUGHT[LOUDER] / 2), -np.inf
             for turn in range(2):  # only the likeliest on its path become suspects
                 for hop in path:
                     node, way, traffic, weight = hop["node"], hop["way"], hop["cell"] // SORTS, _weight(row, hop)

@@ -53,6 +53,8 @@ class Streams:
         is_whole = lead is not None and lead["events"] > 0.5 and lead["pattern"] in (OUTAGE, FLOWS)
         is_whole &= lead is not None and (lead["pattern"] == OUTAGE or not aim.cell & PINNED)
         short = 1 if is_whole else FOCUS if trial.stage is Stage.lingering else 0 if trial.is_promising else 1 - FOCUS
+        if lead is not None and lead["events"] > ENOUGH / 2 and trial.wait is Wait.rival:
+            aim = Aim(aim.way, aim.cell, NONE, aim.side)  # more by that port would only outweigh the controls
         if self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:  # its large copies do not arrive
             aim = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side)
         streams = self._through(trial.node, aim, (1 - short) * rate, RUN) + self._through(trial.node, aim, short * rate, SHORT_RUN)
@@ -62,7 +64,7 @@ class Streams:
             other = Aim(BOUNCE if aim.way != BOUNCE and self._is_tor(trial.node) else ACROSS, cell)
             other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
             streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)
-        if trial.is_promising and trial.fault is None:
+        if trial.is_promising and (trial.fault is None or trial.wait is Wait.rival):
             streams += self._controls(trial, rate / 2, run)
         return streams
 
@@ -82,7 +84,8 @@ class Streams:
         rate *= 1 / 2 if trial.clean > 3 * CLEAR_ODDS else 1 if trial.is_active(now) else 2
         run = SHORT_RUN if trial.fault["pattern"] in (OUTAGE, FLOWS) else RUN
         rate = max(rate, ENOUGH * run / FEW) * (run if run == SHORT_RUN else 1)
-        return self._aimed(trial.node, trial.fault_aim or trial.aim, rate, run)
+        aim = trial.fault_aim or trial.aim
+        return self._aimed(trial.node, aim, rate * (1 + (aim.port != NONE) / 2), run)
 
     def _is_tor(self, node: int) -> bool:
         return self._site.fabric.first_tor <= node < len(self._site.fabric)
@@ -114,15 +117,20 @@ class Streams:
         graph, node, aim, switches = self._site.graph, trial.node, trial.aim, len(self._site.fabric)
         if node >= switches:
             return []
-        rival = int(graph.peer[aim.port]) if aim.port != NONE and aim.side != NONE else trial.rival
-        streams = []
-        if rival not in (NONE, node) and rival < switches:
+        streams, rival = [], trial.rival
+        if aim.port != NONE and aim.side != NONE and graph.far_port[aim.port] != NONE:
+            far_port = graph.far_port[aim.port]
+            peer, others = int(graph.owner[far_port]), [*ports_of(graph, graph.owner[far_port], side_of(graph, far_port))]
+            port = self._random.choice([port for port in others if port != far_port] or [NONE])
+            if peer < switches:
+                streams.append(self._aimed(peer, Aim(ACROSS, aim.cell | PINNED, port), rate, run))
+        elif rival not in (NONE, node) and rival < switches:
             is_below = graph.level[rival] > graph.level[node]
             streams += self._through(rival, Aim(BOUNCE if is_below else ACROSS, aim.cell | PINNED), rate / 2, run)
         if aim.side != NONE and aim.port == NONE:
             lower = node if aim.side == UPPER else int(self._random.choice(graph.peer[ports_of(graph, node, LOWER)]))
             if lower < switches and self._can_loop(lower):
-                streams.append(Stream(ZIGZAG, lower, rate / 2, aim.cell, run))
+                streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))
         if run == SHORT_RUN and not self._is_tor(node):  # no policer or shut link takes routed probes
             streams.append(Stream(ROUTED, self._tor_below(node), rate, aim.cell, run))
         elif run == SHORT_RUN and aim.way == BOUNCE:

@@ -45,10 +45,13 @@ class Trials(dict[int, Trial]):
         self._evidence, self._screen, self._site = evidence, screen, evidence.site
         self._cleared_at = np.full((self._site.nodes, len(SOUGHT)), -np.inf)
         self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
+        self._blocked = 0  # links
         self.changes = 0  # of what is known
 
     def advance(self, now: float, is_review: bool) -> None:
         for trial in sorted(self.values(), key=lambda trial: -self._evidence.news[trial.node]):
+            if self.get(trial.node) is not trial:
+                continue
             if trial.first_row < self._evidence.log.first:
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
@@ -57,6 +60,9 @@ class Trials(dict[int, Trial]):
                 self._weigh(trial, now)
             if is_due:
                 self._follow(trial, now) if trial.fault is not None else self._clear(trial, now)
+        if self._blocked < (blocked := len(self._evidence.links.having(State.blocked, State.shut, State.dead))):
+            self._drop_bystanders(NONE)
+        self._blocked = blocked
         self._open_new(now)
 
     def count_afresh(self, trial: Trial, now: float) -> None:
@@ -152,6 +158,8 @@ class Trials(dict[int, Trial]):
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
         trial.fault, trial.fault_aim, trial.shown_at, trial.clean = fault, aim, now, 0
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
+        if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
+            self._drop_bystanders(trial.node)
         self._evidence.known.set(trial.node, fault)
         self._screen.tables.suspected[trial.node], self.changes = 0, self.changes + 1
         trial.move(Stage.followed if is_sure and is_precise and not is_news else Stage.proved, now)
@@ -160,6 +168,12 @@ class Trials(dict[int, Trial]):
             self.count_afresh(trial, now)
 
     # Ending
+
+    def _drop_bystanders(self, node: int) -> None:
+        for other in self._screen.forget_loud(node).tolist():
+            self._cleared_at[other] = -math.inf
+            if other in self and self[other].stage in (Stage.lingering, Stage.quiet) and not self[other].is_promising:
+                self.end(other)
 
     def _clear(self, trial: Trial, now: float) -> None:
         """A sequential test of the sought loss against background."""
