@@ -56,7 +56,7 @@ def test_writers_together_send_each_probe_once_as_it_would_be_written_alone(site
     whole = [alone.packet_as_sent(sent.plan, sent.first + at) for at in range(0, sent.plan.count, 7)]
     packets = Counter(packet for share in shares for packet in share)
     assert len(packets) == packets.total() == sent.plan.count and all(packet in packets for packet in whole)
-    assert not others or (len(shares[0]) == 350 and np.ptp([*map(len, shares[1:])]) < 100)
+    assert not others or (len(shares[0]) == 50 and np.ptp([*map(len, shares[1:])]) < 100)
 
 
 def test_a_lot_is_not_written_again_until_later_probes_have_been_answered():

@@ -13,7 +13,7 @@ from hopsight.wire.probe import MTU, blank_probes
 BUFFER_BYTES, BLANKS = 768 << 10, 2048  # the buffer stays in a core's second cache; the probes in a lot
 BLANKS_AT = BUFFER_BYTES + 2 * MTU
 LENT_FROM = BLANKS_AT + BLANKS * MTU
-LENT_LOTS = 64  # derived: six slices of a sending thread's most
+LENT_LOTS = 48  # derived: six slices of a sending thread's most
 SAFE_SLICES = 3  # chosen: two threads' packets may overtake each other on the way out, but not by this much
 
 

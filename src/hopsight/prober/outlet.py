@@ -1,4 +1,4 @@
-"""A writer and a socket. A busy prober has more than one, so that other cores can send its large probes."""
+"""A writer and a socket. A busy prober has more than one, so that other cores can send its unmarked probes."""
 
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor

@@ -31,6 +31,7 @@ NICS_PER_WORKER = 20_000  # each counts once, and again for each class; these ke
 SPARE_WORKERS = (
     4  # for each prober, where there are cores for them: a marked probe is far more work than an unmarked one
 )
+GATEWAY_BYTES = 512 << 20  # more than the large probes that a prober may have unanswered
 ROWS_AT_ONCE = 1 << 20
 
 
@@ -48,7 +49,9 @@ class Director:
         for elsewhere in set(scenario.cluster.names()) - {*config.probers, *config.analyzers}:
             self._network.set_cut(elsewhere, True)
         self._network.steer(config.analyzers)
-        self._gateways = [TrainReceiver(str(config.probers[name].gateway), slots=TRAINS_AT_ONCE) for name in probers]
+        self._gateways = [
+            TrainReceiver(str(config.probers[name].gateway), GATEWAY_BYTES, TRAINS_AT_ONCE) for name in probers
+        ]
         _load_socket_kernels(self._gateways[0])
         turns = [Turns(each) for _ in probers]
         self.workers = [
