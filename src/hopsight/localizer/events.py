@@ -9,23 +9,21 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, PROBES, WAY
-from hopsight.localizer.inference.patterns import FLOWS, QUEUE
+from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
-from hopsight.localizer.tuning import ENOUGH, FEW, PRECISE_ODDS, RECENT_S
+from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S
 from hopsight.messages import CORRUPTED, LARGE, SCATTERED, WHOLE_RUN
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, WAYS, ports_of, side_of
 
-NEARLY_ALL = 0.9
 SIGNED = ("place", "slot", "port", "mode", "traffic", "sort", "pattern")  # a signature has these, and then its aim
 
 
 class Events:
-    def __init__(self, evidence: Evidence, repeats: np.ndarray) -> None:
-        """`repeats` are the screen's."""
-        self._evidence, self._site, self._repeats = evidence, evidence.site, repeats
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence, self._site = evidence, evidence.site
         self._servers_below = lru_cache(maxsize=None)(self._count_servers)
 
     def of(self, proof: Proof, aim: Aim, now: float) -> AlertEvent:
@@ -72,19 +70,13 @@ class Events:
             return "congestion"
         if 2 * np.count_nonzero(proof.rows["loss"]["flags"] & CORRUPTED) > len(proof.rows):
             return "corruption"
-        if fault["rate"] > NEARLY_ALL / 2 and fault["mode"] == EATEN and fault["port"] == NONE:
+        if fault["rate"] > 0.5 and fault["mode"] == EATEN and fault["port"] == NONE:
             passed_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
             if passed_at < proof.rows["at"].max() - RECENT_S / 2 and evidence.mirrors.passed_at[node] < proof.rows["at"].max():
                 return "down"
         is_pinned, flags = proof.rows["loss"]["nic"] < 0, proof.rows["loss"]["flags"]
         is_unlike = flags & np.where(is_pinned, WHOLE_RUN, SCATTERED)  # only loopbacks have a flow for each probe
-        return "blackhole" if self.is_by_flow(fault) and not is_unlike.any() else "loss"
-
-    def is_by_flow(self, fault: np.void) -> bool:
-        """Whether lost flows die there again when they are repeated, more often than its rate would have it."""
-        (repeated, died), rate = self._repeats[fault["node"]], fault["rate"]
-        by_chance = 2 * (1 - (1 - rate) ** 3) ** 2 + 1 / ENOUGH  # it may cross three times; a repeat is of two probes
-        return bool(died > 1.5 + repeated * max(by_chance, 1 / FEW**2) or (fault["pattern"] == FLOWS and died > 1 and rate < NEARLY_ALL))
+        return "blackhole" if evidence.flows.is_black_hole(fault) and (fault["rate"] > 0.5 or not is_unlike.any()) else "loss"
 
     def _lost_probe(self, row: np.void, at: int) -> LostProbe:
         """`at` counts the prober as 0."""

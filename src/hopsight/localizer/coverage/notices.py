@@ -62,7 +62,7 @@ class Notices:
         table, shut = evidence.links.table, evidence.links.having(State.shut)
         for node in evidence.refusing:
             own = table[ports_of(graph, node)]
-            if is_heard[node] and max(own["passed_at"].max(), own["dead_at"].max() + SILENT_S) < now - SILENT_S:
+            if node < switches and is_heard[node] and max(own["passed_at"].max(), own["dead_at"].max() + SILENT_S) < now - SILENT_S:
                 yield "decap_limited", node, "it does not end IP-in-IP, so its east-west traffic is untested"
         shut = shut[(now - table["died_at"][shut] > SILENT_S) & (table["dead_at"][shut] < now - 2 * ACTIVE_S)]
         shut = shut[table["dead_at"][graph.far_port[shut]] < now - 2 * ACTIVE_S]

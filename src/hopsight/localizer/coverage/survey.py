@@ -23,6 +23,7 @@ LOSSY_SHARE = 0.6  # chosen: a mirror that loses more of its copies is not relie
 BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
 MOST_NOTICES = 1000
 BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
+DOUBTS = "last_hop_loss", "unobserved_loss", "ambiguous_loss"
 UNOBSERVED = np.array([reason.coverage == "unobserved" for reason in Reason])
 
 
@@ -31,6 +32,7 @@ class Surveyor:
         self._site, self._evidence, self._bounds, self._trials = evidence.site, evidence, bounds, trials
         self._started_at, self._swamped_at, self._silent_at = now, -np.inf, np.full(self._site.nodes, -np.inf)
         self._has_chips = np.bincount(self._site.graph.owner, self._site.graph.chip)[: len(self._site.fabric)] > 0
+        self._inherited: list[tuple[str, int, str]] = []
         self._overflows: dict[str, float] = {}
         self.notices = Notices(evidence, trials)
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
@@ -40,6 +42,16 @@ class Surveyor:
         if health.counters.get("capture_behind_seconds", 0) > BEHIND_S or overflows > self._overflows.get(analyzer, np.inf):
             self._swamped_at = now
         self._overflows[analyzer], self.notices.moved[analyzer] = overflows, health.moved
+
+    def take_over(self, view: Coverage, now: float) -> None:
+        """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
+        that had not been located keeps its notice until there has been time to see it again."""
+        if now - self._started_at < SILENT_S and view.topology == self._site.fabric.fingerprint:
+            number = self._site.fabric.number
+            self._inherited = [(n.kind, number[n.switch], n.text) for n in view.notices if n.kind in DOUBTS]
+            for name, seconds in view.clean_s.items():
+                if (trial := self._trials.get(number[name])) and not trial.is_promising:
+                    trial.clean_s = max(trial.clean_s, seconds)
 
     def blindness(self, now: float) -> str | None:
         baselines = self._evidence.baselines.fresh(now).values()
@@ -55,12 +67,14 @@ class Surveyor:
         reasons = self._reasons(odds, clean, alerted, maintenance, now)
         self._choose_watched(odds, reasons, now)
         found = [("blind", -1, BLIND.format(why))] if (why := self.blindness(now)) else self.notices.of(reasons, now)
+        found = [*dict.fromkeys([*found, *self._inherited * (now - self._started_at < WINDOW_S + SILENT_S)])]
         floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
         return Coverage(
             reasons,
             np.where(UNOBSERVED[reasons], 1, floors.clip(max=1)).astype(np.float32),
             [Notice(kind=kind, switch=site.name_of(n) * (n >= 0), text=text) for kind, n, text in found][:MOST_NOTICES],
             rechecks={site.name_of(node): Tally(*trials[node].tally.tolist()) for node in alerted if node in trials},
+            clean_s={site.name_of(node): trials[node].clean_s for node in alerted if node in trials},
             peers=Tally(*self._evidence.take_background(RECENT_S)),
             topology=site.fabric.fingerprint,
             suspects=[Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()],
@@ -100,7 +114,7 @@ class Surveyor:
             (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
             (Reason.not_probed, ~evidence.baselines.is_probed),
             (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
-            (Reason.out_of_service, [node for node in evidence.unreachable if not is_heard[node]]),
+            (Reason.out_of_service, [node for node in evidence.unreachable if not is_heard[node] and evidence.is_away(node, now)]),
             (Reason.maintenance, maintenance),
             (Reason.alert_open, alerted),
         ):

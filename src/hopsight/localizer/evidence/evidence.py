@@ -5,6 +5,7 @@ import numpy as np
 from hopsight import messages
 from hopsight.jit import hot, kernel
 from hopsight.localizer.evidence.baseline import Baselines
+from hopsight.localizer.evidence.flows import Flows
 from hopsight.localizer.evidence.known import Known, explain
 from hopsight.localizer.evidence.links import Links, State, worst_link
 from hopsight.localizer.evidence.losses import HOST, LossLog, near_hops, observe, take, weight_of
@@ -12,10 +13,10 @@ from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import add_crossings, build_places
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
-from hopsight.localizer.tuning import TEST_RATE
+from hopsight.localizer.tuning import SILENT_S, TEST_RATE
 from hopsight.messages import SILENT_HOST, UNMARKED
 from hopsight.site import Site
-from hopsight.topology.graph import LOWER, NONE, UPPER
+from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 from hopsight.topology.routes import open_ports
 
 ROWS_KEPT = 1 << 15
@@ -28,6 +29,7 @@ class Evidence:
         self.links = Links(site, self.baselines.multipath, self.places, now)
         self.policers = Policers(site, self.baselines, self.mirrors, self.places, now)
         self.known = Known.of(site, self.places, self.links.table)
+        self.flows = Flows(self.known)
         self.news = np.zeros(site.nodes)  # the logged losses that each node may have had, since it was last cleared
         self._background = np.zeros(2)  # unmarked losses that no known fault explains, and their probes' crossings
         self.can_loop = np.ones(site.nodes, bool)  # whether loopbacks can get to each node and back
@@ -44,6 +46,7 @@ class Evidence:
         if len(rows):
             self.policers.add(rows)
             explain(self.known, rows)
+            self.flows.add(rows)
             self._background[0] += np.count_nonzero((rows["loss"]["flags"] == UNMARKED) & (rows["explained"] == 0))
             kept = take(rows, _may_be_evidence(self.links.table, rows))
             note_probing(self.places, self.links.table, kept, now)
@@ -54,6 +57,12 @@ class Evidence:
     def hear_mirrors(self, analyzer: str, copies: np.ndarray, now: float) -> None:
         self.mirrors.hear(copies, now)
         self.policers.hear(analyzer, copies)
+
+    def is_away(self, node: int, now: float) -> bool:
+        """Of a switch that loopbacks cannot reach: whether routing goes round it, as far as can be seen."""
+        graph, ports = self.site.graph, ports_of(self.site.graph, node, UPPER)
+        is_shut = (self.links.table["state"][graph.far_port[ports]] == State.shut).all()
+        return bool(is_shut and self.can_loop[graph.peer[ports]].any() and self.mirrors.passed_at[node] < now - SILENT_S)
 
     def take_background(self, seconds: float) -> list[float]:
         """The losses and crossings of the last ten or so calls, each that long after the one before."""

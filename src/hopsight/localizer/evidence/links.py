@@ -61,7 +61,8 @@ class Links:
         links["odds"] = (links["odds"] + self._odds(ports, links, tallies, now)).clip(-DEAD_ODDS, 2 * DEAD_ODDS)
         links["odds"] *= links["deaths"] > 0
         was_dead, was_shut = links["state"] == State.dead, links["state"] == State.shut
-        is_quiet = (links["odds"] <= -DEAD_ODDS) | ((links["odds"] <= 0) & (now - links["died_at"] > ACTIVE_S))
+        is_quiet = (links["odds"] <= -DEAD_ODDS) | ((links["odds"] < -1) & (now - links["died_at"] > ACTIVE_S))
+        is_quiet |= (links["odds"] <= 0) & (self.table["state"][self._site.graph.far_port[ports]] == State.shut)
         is_shut = (is_quiet & (now - links["died_at"] > SILENT_S / 2)) | (was_shut & (links["odds"] < DEAD_ODDS))
         is_dead = (links["odds"] >= DEAD_ODDS * (1 + was_shut)) | (was_dead & (links["odds"] > 0))
         links["state"] = np.select(

@@ -80,12 +80,12 @@ def _critical_odds(critical: float, rate: float, events: float) -> float:
 def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     site, fault, rows = evidence.site, weighing.fault, weighing.rows
     rate, events, is_congestion = float(fault["rate"]), float(fault["events"]), fault["pattern"] == QUEUE
-    quiet, times = QUIET_SHARE * site.alerting.critical, rows["at"][weighing.shares > 0.5]
+    times = rows["at"][weighing.shares > 0.5]
     if events < FEW or len(times) < FEW - 1 or now - times[-1] > SILENT_S:
         return Wait.losses
     if odds_against(rate, BACKGROUND, events) < ALERT_ODDS + math.log(site.nodes) or rate < site.alerting.warning / 2:
         return Wait.losses
-    if is_congestion and (odds_against(rate, quiet, events) < CRITICAL_ODDS or rate < site.alerting.congestion / 2 or fault["clustering"] < FEW):
+    if is_congestion and (odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW):
         return Wait.losses
     is_dead = _has_dead_link(evidence, int(fault["node"]))
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing, now)  # the rest may be errors in others' rates

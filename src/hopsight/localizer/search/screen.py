@@ -11,12 +11,12 @@ import numpy as np
 
 from hopsight.jit import hot, inner
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import known_rate, unnamed_rate
+from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.links import worst_link
-from hopsight.localizer.evidence.losses import HOST, is_placed, weight_of
+from hopsight.localizer.evidence.losses import is_placed, weight_of
 from hopsight.localizer.evidence.places import PROBES
-from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, ENOUGH, FEW, KNOWN_MARGIN, NOISE_PROBES, SOUGHT, SUSPECT_ODDS
-from hopsight.messages import DEAD_FLOW, LARGE, PINNED, SLOW_HOST, SORTS, TAIL, UNMARKED
+from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, KNOWN_MARGIN, NOISE_PROBES, SOUGHT, SUSPECT_ODDS
+from hopsight.messages import LARGE, PINNED, SLOW_HOST, SORTS, TAIL, UNMARKED
 from hopsight.topology.graph import NONE
 
 LOUDER, QUIETER = range(2)
@@ -33,7 +33,6 @@ class Tables(NamedTuple):
     probes: np.ndarray  # ever, up to the last review
     suspicions: np.ndarray  # by node and sought loss
     suspected: np.ndarray  # for each node, the loss that it may turn out to have
-    repeats: np.ndarray  # for each node: lost flows that were sent again, and those that died again just there
     needed: float
 
 
@@ -42,7 +41,7 @@ class Screen:
         nodes, rates, self._evidence, self._reviewed_at = evidence.site.nodes, evidence.baselines.rates, evidence, now
         self.tables = Tables(
             np.zeros(rates.shape, TEST), rates, np.zeros(rates.shape), np.zeros((nodes, len(SOUGHT)), SUSPICION),
-            np.zeros(nodes), np.zeros((nodes, 2)), max(SUSPECT_ODDS + math.log(nodes), FEW),
+            np.zeros(nodes), max(SUSPECT_ODDS + math.log(nodes), FEW),
         )  # fmt: skip
         self.leads: list[tuple[np.void, bool]] = []  # lost loopbacks whose routes are to be boosted; whether marked
         self._boosted: dict[int, int] = {}  # the losses on each route that was lately boosted, by its key
@@ -70,7 +69,6 @@ class Screen:
         """Call it before the baseline's rates change. `marked` is by node, way, class, whether pinned, size and unit."""
         self.tables.probes[:] += self.tables.rates * (now - self._reviewed_at) + marked[..., 0, :, PROBES]
         self.tables.probes[:] += marked[..., 1, :, PROBES]
-        self.tables.repeats[:] *= math.exp((self._reviewed_at - now) / ACTIVE_S)
         self._reviewed_at = now
 
     def suspects(self, tier: int, since: float) -> list[tuple[int, int, int]]:
@@ -86,7 +84,7 @@ class Screen:
         is_loud = tests["lost"] > FEW + SOUGHT[LOUDER] * tests["probed"]
         nodes = np.setdiff1d(np.flatnonzero(is_loud.reshape(len(tests), -1).any(axis=1)), [node])
         tests["lost"][is_loud] = tests["noise"][is_loud] = tests["odds"][is_loud] = 0
-        tables.suspicions["excess"][nodes] = tables.repeats[nodes] = 0
+        tables.suspicions["excess"][nodes] = 0
         return nodes
 
     def clear(self, node: int, tier: int) -> None:
@@ -134,15 +132,11 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
             continue
         causes, suspected = KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row)), 0.0
         least, most, is_unmarked = 1.0, BACKGROUND, loss["flags"] & UNMARKED != 0
-        by_host = path[loss["outward_hops"]]["weights"][HOST]
         for hop in path:
             for size in range(1 + (hop["cell"] & LARGE) if _weight(row, hop) else 0):
                 noise = _advance(known, tables, hop, size, seconds)["noise"] * is_unmarked
                 least, most = min(least, noise), max(most, noise)
             suspected += _weight(row, hop) * tables.suspected[hop["node"]]
-            if is_unmarked and hop["node"] != NONE and known_rate(known, row, hop["node"]) < SOUGHT[LOUDER] * FEW:
-                tables.repeats[hop["node"], 0] += 1
-                tables.repeats[hop["node"], 1] += loss["flags"] & DEAD_FLOW != 0 and weight_of(hop) == 1 and by_host < 0.5
         is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < SOUGHT[LOUDER]
         for tier in range(len(SOUGHT)):
             noise, best = most if tier == LOUDER else min(max(least, BACKGROUND), SOUGHT[QUIETER] / 2) + most * (most > SOUGHT[LOUDER] / 2), -np.inf

@@ -60,7 +60,8 @@ class Trial:
     fault_aim: Aim | None = None
     proof: Proof | None = None  # the latest, until the alert has been compared with it
     lost_at: float = -math.inf  # when it last lost a probe
-    shown_at: float = -math.inf  # when it was last shown to be going on
+    clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
+    probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew
     clean: float = 0.0  # the odds that it has ended
     tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed, in the counts that are over
 
@@ -91,4 +92,4 @@ class Trial:
         return self.fault is not None and now - self.lost_at < min(ACTIVE_S, 1 + 0.01 / self.fault["rate"]) + 1
 
     def is_over(self, now: float) -> bool:
-        return now - self.shown_at > QUIET_S and self.clean >= 3 * CLEAR_ODDS and not self.is_promising
+        return self.clean_s > QUIET_S and self.clean >= 3 * CLEAR_ODDS and now - self.probed[1] < 1 and not self.is_promising

@@ -72,6 +72,7 @@ class Trials(dict[int, Trial]):
         elif trial.fault is not None and node in self:
             trial.tally[1] += probed_by(evidence.places, trial.fault)
         trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
+        trial.probed = 0.0, trial.probed[1]
         self[node], evidence.places.is_tried[node], evidence.places.own(node)[:], evidence.news[node] = trial, True, 0, 0
 
     def end(self, node: int) -> None:
@@ -123,7 +124,7 @@ class Trials(dict[int, Trial]):
         may_be_congested = trial.fault is None or trial.fault["pattern"] == QUEUE
         if weighing and may_be_congested and weighing.margin < 0 and (rows["loss"]["together"] > 1).any():
             queue = best_weighing(evidence.known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW))
-            is_heavy = queue and queue.fault["rate"] > self._site.alerting.congestion / 2
+            is_heavy = queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
             weighing = queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
         if weighing and weighing.is_policer and weighing.margin < 0 and weighing.fault["events"] > ENOUGH / 2:
             evidence.policers.note_policing(weighing.rival)
@@ -153,14 +154,17 @@ class Trials(dict[int, Trial]):
         if not is_precise and (waited_s < RECENT_S or trial.stage is Stage.followed):
             trial.wait = Wait.link
             return
-        if trial.fault is None:
+        is_new = trial.fault is None or not 1 / FEW < fault["rate"] / trial.fault["rate"] < FEW
+        if is_new:
             log.info("proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds)
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
-        trial.fault, trial.fault_aim, trial.shown_at, trial.clean = fault, aim, now, 0
+        trial.fault, trial.fault_aim, trial.clean_s, trial.clean = fault, aim, 0, 0
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
             self._drop_bystanders(trial.node)
         self._evidence.known.set(trial.node, fault)
+        if is_new:
+            self._evidence.flows.count_afresh(trial.node, now)
         self._screen.tables.suspected[trial.node], self.changes = 0, self.changes + 1
         trial.move(Stage.followed if is_sure and is_precise and not is_news else Stage.proved, now)
         if is_sure and is_precise:
@@ -217,11 +221,13 @@ class Trials(dict[int, Trial]):
     def _follow(self, trial: Trial, now: float) -> None:
         """A cumulative-sum test of whether its fault has ended."""
         assert trial.fault is not None
-        known, before = self._evidence.known, trial.odds
-        trial.odds = _odds(trial, probed_by(known.places, trial.fault), self.sought_of(trial.fault))
+        known, before, probed = self._evidence.known, trial.odds, probed_by(self._evidence.places, trial.fault)
+        if probed > trial.probed[0]:
+            trial.clean_s, trial.probed = trial.clean_s + min(now - trial.probed[1], 1), (probed, now)
+        trial.odds = _odds(trial, probed, self.sought_of(trial.fault))
         trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
         if trial.odds > before and trial.clean < CLEAR_ODDS:
-            trial.lost_at, trial.shown_at = now, trial.shown_at if trial.clean else now
+            trial.lost_at, trial.clean_s = now, trial.clean_s * (trial.clean > 0)
         if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
             known.set(trial.node, trial.fault if trial.is_active(now) else None)
             self.changes += trial.is_active(now)
