@@ -13,6 +13,7 @@ from hopsight.messages import (
     DUE,
     ENDINGS,
     FOR_LARGE,
+    LOOPED,
     MISSED,
     STRAYED,
     TALLIES,
@@ -114,6 +115,7 @@ def tally_copies(tallies, row, trace, seen, passed, sprayed):
         size = FOR_LARGE * (row["large"] != 0 and hop < trace["outward_hops"])
         tally(tallies, switch, size + VOUCHED, vouched)
         tally(tallies, switch, size + STRAYED, strayed)
+        tally(tallies, switch, LOOPED, due * (trace["nic"] < 0 and not point & 1))
         if is_planned(trace, hop):  # or else the switch would be known only where one of its copies had come
             tally(tallies, switch, size + DUE, due)
             tally(tallies, switch, size + MISSED, missed)

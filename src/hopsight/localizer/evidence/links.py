@@ -92,13 +92,7 @@ class Links:
         on_these = np.bincount(2 * owner + side, links["lost"], len(self._lost))[2 * owner + side]
         elsewhere = (self._lost[2 * owner + side] - on_these) / np.maximum(looped - on_these, FEW)
         share = np.minimum(DEAD_SHARE + elsewhere.clip(0) * widths[2 * lower + UPPER], 1)
-        # A link is not shut if routed probes get over it. Then only its switch, by ending no IP-in-IP, could be sound.
-        routed = places.rates(places.of_port[graph.far_port[ports], 0], now)[:, ~is_pinned, RUNS].sum(axis=1)
-        is_proved = (RECENT_S * routed > FEW) & (links["state"] >= State.blocked) & (links["dying"] == 0)
-        for at in np.flatnonzero(is_proved).tolist():
-            is_proved[at] = self.table["passed_at"][ports_of(graph, owner[at])].max() > now - RECENT_S
-            is_proved[at] &= self.table["passed_at"][ports[at]] < now - SILENT_S / 2
-        return np.where(is_proved, DEAD_ODDS / 2, -links["dying"] * np.log(share) - (1 - share) * expected)
+        return -links["dying"] * np.log(share) - (1 - share) * expected
 
     def worst_loss(self, node: int, side: int, now: float) -> float:
         """The share of the marked loopbacks leaving by that side that were lately lost; 1 if a link there may be dead."""
@@ -107,6 +101,10 @@ class Links:
         looped = self._places.rates(self._places.first[node] + SIDE + 2 * LEAVING + side, now)[is_pinned, RUNS].sum()
         is_failing = np.isin(states, (State.blocked, State.dead)).any()
         return 1.0 if is_failing else float(self._lost[2 * node + side] / (RECENT_S * looped + 1))
+
+    def has_newly_blocked(self, node: int, now: float) -> bool:
+        ports = self.having(State.blocked, State.shut)
+        return bool(((self._site.graph.owner[ports] == node) & (self.table["died_at"][ports] > now - 2 * ACTIVE_S)).any())
 
     def is_unsettled(self, node: int) -> bool:
         """Whether a link to or from it may yet turn out to be dead."""

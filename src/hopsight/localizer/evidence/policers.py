@@ -23,20 +23,20 @@ from hopsight.localizer.tuning import (
     SILENT_S,
     STRAY_SHAPE,
 )
-from hopsight.messages import CUT_SHORT, ENDINGS, FOR_LARGE, HEALTH_S, PINNED, SCATTERED, SLOW_HOST, SORTS, TAIL, UNMARKED
+from hopsight.messages import CUT_SHORT, ENDINGS, FOR_LARGE, HEALTH_S, LOOPED, PINNED, SCATTERED, SLOW_HOST, SORTS, TAIL, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.graph import UP
 
 # What is policed: the loopbacks through a switch, its copies, and the replies of a ToR's hosts.
 LOOPBACKS, COPIES, REPLIES = range(3)
-TAILS, OTHERS, DROPPED = range(3)  # runs that lost their ends; that lost other probes; all the probes that were lost
+TAILS, OTHERS = range(2)  # runs that lost their ends, and those that lost other probes
 
 
 class Policers:
     def __init__(self, site: Site, baselines: Baselines, mirrors: Mirrors, places: Places, now: float) -> None:
         self._site, self._baselines, self._mirrors, self._places, self._reviewed_at = site, baselines, mirrors, places, now
         self.limits, self.policed_at = np.full((3, site.nodes), np.inf), np.full((3, site.nodes), -np.inf)
-        self._lost, self._growth = np.zeros((3, site.nodes, 3)), np.ones((3, site.nodes))
+        self._lost, self._growth = np.zeros((3, site.nodes, 2)), np.ones((3, site.nodes))
         self._most = np.zeros((3, site.nodes))  # that has been seen to pass, fading
         self._least = np.array(LEAST_LIMITS, float)[:, None].repeat(site.nodes, axis=1)
         self._least[REPLIES, site.fabric.first_tor : len(site.fabric)] *= np.diff(site.fabric.rack_start)
@@ -69,17 +69,18 @@ class Policers:
         if is_policing.any() or np.isfinite(self.limits).any():
             self._adjust(is_policing, seconds, now)
             lost[is_policing, TAILS] = 0
-        lost[..., :DROPPED] *= math.exp(-seconds / SILENT_S)
-        lost[..., DROPPED] *= math.exp(-seconds / RECENT_S)
+        lost *= math.exp(-seconds / SILENT_S)
+        tallies[:, LOOPED] *= math.exp(-seconds / RECENT_S)
 
     def _adjust(self, is_policing: np.ndarray, seconds: float, now: float) -> None:
         """The most that has passed is a bound from below. A limit grows only as far as a little over that."""
         passing, before = self._passing(now), self.limits[is_policing]
+        self._most[is_policing & np.isinf(self.limits)] = 0  # it may have been set since
         self._most = np.maximum(self._most * math.exp(-seconds / LIMIT_S), passing)
         ceiling = np.maximum(np.maximum(LIMIT_GROWTH[0] * self._most, self._least), self.limits)
         self.limits[:] = np.minimum(self.limits * self._growth**seconds, ceiling)
-        most = self._most[is_policing]
-        self.limits[is_policing] = np.maximum(np.minimum(most, before), passing[is_policing]) * LIMIT_SHARE
+        self.limits[is_policing] = np.maximum(np.minimum(self._most[is_policing], before), passing[is_policing]) * LIMIT_SHARE
+        self._most[is_policing] = np.minimum(self._most[is_policing], np.maximum(2 * passing[is_policing], self._least[is_policing]))
         self.limits[:] = np.maximum(self.limits, self._least)
         is_again = np.isfinite(before) & (passing[is_policing] > LIMIT_SHARE**2 * before)
         self._growth[is_policing], self.policed_at[is_policing] = np.array(LIMIT_GROWTH)[is_again * 1], now
@@ -88,7 +89,7 @@ class Policers:
         site, places, passing = self._site, self._places, np.zeros_like(self.limits)
         is_pinned = np.arange(SORTS * site.classes) & PINNED > 0
         looped = places.rates(places.first[:-1], now)[:, is_pinned, PROBES].sum(axis=1)
-        passed = (looped - self._lost[LOOPBACKS, :, DROPPED] / RECENT_S).clip(0)
+        passed = self._mirrors.tallies[:, LOOPED] / RECENT_S
         passing[LOOPBACKS] = passed + self._baselines.looped * passed / (looped + 1)
         passing[COPIES, : len(site.fabric)] = sum(self._copies.values()) / HEALTH_S
         passing[REPLIES] = places.rates(places.first[:-1] + WAY + UP, now)[:, ~is_pinned, PROBES].sum(axis=1)
@@ -108,4 +109,3 @@ def _count(lost, shares, rows):
             is_told &= hop["node"] == last["node"] or shares[hop["node"], 0, RUN_END] < 1 / FEW**2
         counts[TAILS] += loss["flags"] & TAIL != 0 and is_told
         counts[OTHERS] += loss["flags"] & SCATTERED != 0
-        counts[DROPPED] += loss["probes"]

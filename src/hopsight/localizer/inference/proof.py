@@ -19,6 +19,7 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_CHIP
+from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
@@ -91,9 +92,10 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing, now)  # the rest may be errors in others' rates
     if weighing.margin < RIVAL_ODDS or rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
-    if not len(best := _surest(weighing, is_sure)) or not (is_dead or _is_unlike_a_policer(weighing, is_sure)):
+    is_like_gear = not is_dead and _is_like_a_policer(rows["loss"][is_sure])
+    if not len(best := _surest(weighing, is_sure)) or (is_like_gear and _may_be_policed(evidence, weighing, now)):
         return Wait.rival
-    least_s = SILENT_S / 2 if is_congestion else SHUT_S if fault["pattern"] == OUTAGE and not is_dead else RECENT_S / 2
+    least_s = SILENT_S / 2 if is_congestion or is_like_gear else SHUT_S if fault["pattern"] == OUTAGE and not is_dead else RECENT_S / 2
     if times[-1] - times[0] < least_s:
         return Wait.losses  # one burst, or a link in the moment of being shut
     if wait := _doubt_about_link(evidence, weighing, now):
@@ -121,11 +123,19 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     return ~is_shared | np.where(unnamed, is_clear, is_spread)
 
 
-def _is_unlike_a_policer(weighing: Weighing, is_sure: np.ndarray) -> bool:
-    """One takes only loopbacks, after copying them, and from some probe of their run to its end."""
-    losses = weighing.rows["loss"][is_sure]
-    is_like = (losses["nic"] < 0) & (losses["flags"] & (SCATTERED | CORRUPTED) == 0) & (weighing.fault["mode"] == SHOWN)
-    return weighing.spares_loopbacks or losses["events"][~is_like].sum() > max(FEW - 1, losses["events"].sum() / FEW**2)
+def _is_like_a_policer(losses: np.ndarray) -> bool:
+    """One takes only loopbacks, from some probe of their run to its end."""
+    is_like = (losses["nic"] < 0) & (losses["flags"] & (SCATTERED | CORRUPTED) == 0)
+    return bool(losses["events"][~is_like].sum() < max(FEW - 1, losses["events"].sum() / FEW**2))
+
+
+def _may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
+    """At the switches that last copied those losses."""
+    rows = take(weighing.rows, np.flatnonzero(weighing.shares > SURE))
+    nodes = {*rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]].tolist()}
+    is_limited = np.isfinite(evidence.policers.limits[LOOPBACKS])
+    policed = sum(is_limited[node] or evidence.links.has_newly_blocked(node, now) for node in nodes)
+    return policed > len(nodes) / 2 or (weighing.fault["mode"] == SHOWN and not weighing.spares_loopbacks)
 
 
 def _surest(weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
