@@ -35,7 +35,13 @@ from hopsight.supervisor import Supervisor
 
 STORES = ("store-0", "store-1", "store-2")
 FILES = {"log": "wal/*.wal", "database": "snap/db", "snapshot": "snap/*.snap"}
-OWN_KEYS = (keys.COMPARED, keys.EPOCHS_SKIPPED, b"hopsight/leased")  # which a start may change
+OWN_KEYS = (
+    keys.COMPARED,
+    keys.RECOVERED,
+    keys.LOST,
+    keys.EPOCHS_SKIPPED,
+    b"hopsight/leased",
+)  # which a start may change
 PATIENCE_S, REFUSAL_S = 120, 3.0
 Contents = dict[bytes, tuple[bytes, int, int]]
 
@@ -90,8 +96,10 @@ class Trials:
         return self.start_and_judge(), flips
 
     def restore(self) -> str:
+        """Only the fences must be gone, so that the probers take new epochs."""
         shutil.rmtree(self.config.state_dir)
         backup.restore(self.config, STORES[0], self.folder / "backup")
+        self.confirmed = {key: held for key, held in self.confirmed.items() if not key.startswith(keys.FENCE)}
         return self.start_and_judge()
 
     def start_and_judge(self) -> str:

@@ -20,7 +20,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "hopsight has no quorum, no fresh analysis, or no replies or copies, so no switch is watched."
+          summary: "hopsight has no quorum, no fresh analysis, no prober, or no replies or copies, so no switch is watched."
       - alert: HopsightApiCutOff
         expr: hopsight_ledger_up == 0 and on () max(hopsight_ledger_up) == 1
         for: 1m

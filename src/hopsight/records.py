@@ -131,6 +131,14 @@ class Maintenance(BaseModel):
         return self.at + self.for_s
 
 
+class LostWrites(BaseModel):
+    """The ledger has gone on without writes that it may have confirmed."""
+
+    text: str
+    by_operator: bool = False  # who restored a backup, or gave up a store
+    at: float = 0  # the wall clock of whoever noted it
+
+
 class Reason(IntEnum):
     """Why a switch has its coverage."""
 

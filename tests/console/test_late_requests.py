@@ -1,11 +1,14 @@
 """Requests that a paused API node carries out late, and maintenance that nobody ends."""
 
+import socket
 import time
 
+import httpx
 import pytest
 from typer.testing import CliRunner
 
 from hopsight.cli import lab
+from hopsight.config import split_address
 from hopsight.console.client import Refused
 from hopsight.lab.drill.planned_work import work_on
 
@@ -40,6 +43,60 @@ def test_a_node_that_wakes_does_not_start_maintenance_that_has_ended(desk, clien
     client.end_maintenance("tor-0-1")
     desk.supervisor.resume("api-0")
     time.sleep(0.5)
+    assert client.maintenance() == []
+
+
+@pytest.fixture(params=["hangs up", "stays connected"])
+def held_up(request, desk):
+    """Sends a plain request to the first API node, paused. The function that it returns wakes the node."""
+
+    def send(method: str, path: str, body: bytes = b'{"by": "ada"}'):
+        desk.supervisor.pause("api-0")
+        line = socket.create_connection(split_address(desk.addresses[0]))
+        head = f"{method} {path} HTTP/1.1\r\nhost: api\r\ncontent-type: application/json\r\ncontent-length: {len(body)}"
+        line.sendall(f"{head}\r\n\r\n".encode() + body)
+        time.sleep(0.5)  # the client's patience
+        if request.param == "hangs up":
+            line.close()
+
+        def wake() -> None:
+            with line:
+                desk.supervisor.resume("api-0")
+                time.sleep(1)
+
+        return wake
+
+    return send
+
+
+def plain(desk, method: str, path: str, node: int = 1) -> None:
+    httpx.request(method, f"http://{desk.addresses[node]}{path}", json={"by": "ada"}).raise_for_status()
+
+
+@pytest.mark.parametrize(("late", "then"), [("PUT", "DELETE"), ("DELETE", "PUT")])
+def test_a_plain_request_that_was_held_up_undoes_no_later_change(desk, client, held_up, late, then):
+    wake = held_up(late, "/maintenance/tor-0-4")
+    for method in (late, then):
+        plain(desk, method, "/maintenance/tor-0-4")
+    wake()
+    assert [work.switch for work in client.maintenance()] == ["tor-0-4"] * (then == "PUT")
+    client.end_maintenance("tor-0-4")
+
+
+def test_a_plain_acknowledgement_that_was_held_up_takes_no_later_alert(desk, held_up):
+    desk.append("tor-0-5")
+    wake = held_up("POST", "/alerts/tor-0-5/ack")
+    plain(desk, "POST", "/alerts/tor-0-5/ack")
+    desk.append("tor-0-5", "resolved")
+    later = desk.append("tor-0-5")
+    wake()
+    assert desk.ledger.latest_alerts()["tor-0-5"] == later
+
+
+def test_plain_requests_in_quick_succession_at_either_node_all_apply(desk, client):
+    time.sleep(1.5)  # since the last pause
+    for number in range(12):
+        plain(desk, "DELETE" if number % 2 else "PUT", "/maintenance/tor-0-6", node=number % 3 % 2)
     assert client.maintenance() == []
 
 

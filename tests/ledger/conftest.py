@@ -29,17 +29,18 @@ PATIENCE_S = 30
 WITHOUT_GUARD = """
 import pathlib, signal, sys
 from hopsight.config import load_config
-from hopsight.ledger.store.node import Node, peer_urls
+from hopsight.ledger.store.node import Node
 config = load_config(pathlib.Path(sys.argv[1]))
-Node(config, sys.argv[2]).start(peer_urls(config))
+Node(config, sys.argv[2]).start()
 signal.pause()
 """
 
 
 class Stores:
-    names = ("store-0", "store-1", "store-2")
-
-    def __init__(self, folder: Path, stack: ExitStack, cuttable: bool = False, **archive: object) -> None:
+    def __init__(
+        self, folder: Path, stack: ExitStack, cuttable: bool = False, how_many: int = 3, **archive: object
+    ) -> None:
+        self.names = tuple(f"store-{number}" for number in range(how_many))
         port = stack.enter_context(closing(Ports())).take
         routes = []
 
@@ -118,8 +119,8 @@ class Stores:
         command = [sys.executable, "-m", "hopsight", *map(str, arguments), "--config", str(self.config_file)]
         return subprocess.run(command, capture_output=True, text=True)
 
-    def await_complaint(self, words: str) -> None:
-        log = self.config_file.parent / "logs" / "store-0.log"
+    def await_complaint(self, words: str, name: str = "store-0") -> None:
+        log = self.config_file.parent / "logs" / f"{name}.log"
         self.eventually(lambda: words in log.read_text())
 
     def open_batches(self, how_many: int, prober: str = "prober-0", probes: int = 50) -> list[Seal]:
@@ -163,7 +164,7 @@ class Stores:
 
 @pytest.fixture
 def start_stores(tmp_path: Path) -> Iterator[Callable[..., Stores]]:
-    """Takes `cuttable`, and the `archive` section's settings."""
+    """Takes `cuttable`, `how_many`, and the `archive` section's settings."""
     with ExitStack() as stack:
         yield lambda **settings: Stores(tmp_path, stack, **settings)
 

@@ -114,14 +114,14 @@ def test_a_store_that_is_rejoining_keeps_what_two_old_disks_have_lost(stores, ha
     if has_new_copy:
         alerts = acknowledged_alert(stores, "leaf")
     stores.supervisor.start("store-0")
-    mark = stores.config.state_dir / "store-0/etcd/learner"
-    while not (mark.exists() and "as a new learner" in log.read_text()):
+    mark = stores.config.state_dir / "store-0/etcd/new"
+    while not (mark.exists() and "on a new copy" in log.read_text()):
         time.sleep(0.001)
     if has_new_copy:
         stores.await_serving()
     stores.supervisor.kill()
     mark.parent.mkdir(exist_ok=True)
-    mark.touch()  # with a new copy: as if its guard had not yet seen it promoted
+    mark.touch()  # with a new copy: as if its guard had not yet seen it catch up
     for name, old_disk in old_disks.items():
         stores.replace_disk(name, old_disk)
     stores.supervisor.start(*stores.names)
@@ -130,7 +130,7 @@ def test_a_store_that_is_rejoining_keeps_what_two_old_disks_have_lost(stores, ha
     assert stores.ledger.new_epoch("prober-0") > epoch
 
 
-def test_the_newest_disk_goes_on_beside_two_that_are_of_former_members(stores):
+def test_the_newest_disk_goes_on_beside_two_from_before_their_stores_rejoined(stores):
     old_disks = {name: stores.copy_disk(name) for name in stores.names[1:]}
     for name in old_disks:
         stores.supervisor.restart(name)

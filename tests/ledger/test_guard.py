@@ -1,3 +1,4 @@
+import shutil
 import subprocess
 import sys
 import time
@@ -6,6 +7,7 @@ import psutil
 import pytest
 
 from hopsight.ledger.client import LedgerUnavailable
+from hopsight.ledger.store.founding import allow_first_start
 from hopsight.ledger.store.node import Node
 from hopsight.ledger.store.wal import read_log
 
@@ -63,18 +65,20 @@ def test_a_store_left_running_alone_takes_part_in_the_recovery(stores):
 
 
 @pytest.mark.parametrize("disk", ["kept", "empty", "old"])
-def test_a_leader_returns_as_a_new_member_that_holds_everything(stores, disk):
+def test_a_leader_returns_with_a_new_copy_that_holds_everything(stores, disk):
     leader = stores.leader()
-    old_identity, old_disk = stores.status(leader).header.member_id, stores.copy_disk(leader)
+    old_disk = stores.copy_disk(leader)
     confirmed = stores.seal_batches(20)
     stores.supervisor.kill(leader)
     confirmed += stores.seal_batches(20)
     if disk != "kept":
         stores.replace_disk(leader, old_disk if disk == "old" else None)
+    other = next(name for name in stores.names if name != leader)
+    term = stores.status(other).raftTerm
     stores.supervisor.start(leader)
     stores.await_serving()
-    assert stores.status(leader).header.member_id != old_identity
-    stores.supervisor.kill(next(name for name in stores.names if name != leader))
+    assert stores.status(other).raftTerm > term, "what it has forgotten is of terms that are over"
+    stores.supervisor.kill(other)
     assert stores.eventually(stores.feed)[0] == confirmed
 
 
@@ -86,6 +90,45 @@ def test_a_guard_restarts_its_etcd_and_is_not_outlived_by_it(stores):
     stores.await_serving()
     guard.kill()
     stores.eventually(lambda: has_ended(etcd))
+
+
+def test_everything_killed_in_the_first_instant_of_a_first_start_starts_again(stores):
+    """etcd makes its database before its log."""
+    stores.supervisor.kill()
+    shutil.rmtree(stores.config.state_dir)
+    allow_first_start(stores.config, stores.names[:1])
+    stores.supervisor.start(*stores.names)
+    stores.eventually(lambda: list(stores.config.state_dir.glob("*/etcd/member/snap/db")))
+    stores.supervisor.kill()
+    for log in stores.config.state_dir.glob("*/etcd/member/wal"):
+        shutil.rmtree(log)  # as a kill a few milliseconds sooner would have left it
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    assert stores.seal_batches(1)
+
+
+def test_a_hung_etcd_is_stopped_for_a_store_that_waits(stores):
+    confirmed = stores.seal_batches(5)
+    group = next(group for group, name in stores.supervisor.process_groups().items() if name == "store-0")
+    psutil.Process(group).children()[0].suspend()
+    stores.supervisor.restart("store-1")
+    assert stores.eventually(stores.feed)[0] == confirmed
+
+
+@pytest.mark.parametrize("how_many", [1, 5])
+def test_other_numbers_of_stores_recover_and_are_restored(start_stores, tmp_path, how_many):
+    stores = start_stores(how_many=how_many)
+    confirmed = stores.seal_batches(5)
+    assert stores.command("backup-ledger", tmp_path / "backup").returncode == 0
+    for names in (stores.names[:2], stores.names):
+        stores.supervisor.restart(*names)
+        stores.await_serving()
+        assert stores.feed()[0] == confirmed
+    stores.supervisor.kill()
+    assert stores.command("restore-ledger", "store-0", tmp_path / "backup").returncode == 0
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    assert stores.feed()[0] == confirmed
 
 
 @pytest.mark.parametrize("failure", ["pause", "cut"])
@@ -111,11 +154,11 @@ def test_everything_killed_at_once_comes_back_also_during_a_recovery(stores):
     stores.await_serving()
 
 
-def test_everything_killed_with_a_promotion_as_the_last_write_comes_back(stores):
+def test_everything_killed_with_a_join_as_the_last_write_comes_back(stores):
     confirmed = stores.seal_batches(5)
     stores.supervisor.restart("store-2")
     stores.await_serving()
-    time.sleep(0.3)  # for the promotion to reach every log
+    time.sleep(0.3)  # for the join to reach every log
     stores.supervisor.restart()
     assert stores.eventually(stores.feed)[0] == confirmed
 
@@ -124,8 +167,7 @@ def test_everything_killed_with_a_promotion_as_the_last_write_comes_back(stores)
 def test_lost_stores_are_waited_for_until_the_operator_gives_them_up(stores, how_many):
     confirmed = stores.seal_batches(5)
     lost, left = stores.names[:how_many], stores.names[how_many:]
-    time.sleep(0.5)  # a last disk keeps only what it knows to be committed
-    stores.seal_batches(1)
+    time.sleep(0.5)  # for them to reach the disk that is left
     stores.supervisor.kill()
     stores.supervisor.start(*left)
     stores.eventually(lambda: all(stores.state(name) == "waiting" for name in left))
@@ -133,7 +175,12 @@ def test_lost_stores_are_waited_for_until_the_operator_gives_them_up(stores, how
         stores.replace_disk(name, None)
         command = ["-m", "hopsight", "give-up-store", name, "--config", str(stores.config_file)]
         subprocess.run([sys.executable, *command], check=True)
-    assert stores.eventually(stores.feed)[0][:5] == confirmed
+    if how_many == 2:
+        stores.await_complaint("a write needs a majority of the disks", left[0])
+        with pytest.raises(LedgerUnavailable):
+            stores.ledger.new_epoch("prober-0")
+        stores.supervisor.start(lost[0])
+    assert stores.eventually(stores.feed)[0] == confirmed
     stores.supervisor.start(*lost)
     stores.await_serving()
 

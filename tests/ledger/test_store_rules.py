@@ -2,74 +2,107 @@
 
 import itertools
 
-from hopsight.ledger.store.rules import Report, must_stop, next_round
+from hopsight.ledger.store.advice import why_waiting
+from hopsight.ledger.store.rules import Report, is_outvoted, is_void, must_stop, next_round, round_to_start
 
 
 def waiting(log_end, stop="1", **fields) -> Report:
-    return Report(**{"state": "waiting", "stop": stop, "log_end": log_end, "can_vote": True} | fields)
+    generation = 1 if log_end else 0
+    return Report(**{"state": "waiting", "stop": stop, "log_end": log_end, "generation": generation} | fields)
 
 
 def test_every_quorum_of_starters_includes_the_newest_log():
     for size in (3, 5):
         for ends in itertools.product([None, (2, 90), (3, 7), (3, 8)], repeat=size):
             reports = {str(index): waiting(end) for index, end in enumerate(ends)}
-            decided = next_round(reports, "0")
-            if decided and any(ends):
+            decided = next_round(reports)
+            assert bool(decided) == (len(list(filter(None, ends))) > size // 2)
+            if decided:
                 assert len(decided.starters) == size // 2 + 1
                 assert reports[decided.starters[0]].log_end == max(filter(None, ends))
 
 
 def test_nothing_starts_or_stops_while_a_store_is_silent():
     reports = {"a": waiting((2, 5)), "b": waiting((2, 5)), "c": None}
-    assert next_round(reports, "a") is None
-    assert not must_stop(reports | {"a": Report(state="serving")}, None)
-    assert next_round(reports | {"b": waiting((2, 5), gone=["c"])}, "a").kind == "resume"
+    assert next_round(reports) is None
+    assert "`hopsight give-up-store c`" in why_waiting(reports)
+    assert not must_stop(reports | {"a": Report(state="serving")}, is_overdue=True)
+    decided = next_round(reports | {"b": waiting((2, 5), gone=["c"])})
+    assert (decided.starters, decided.generation, decided.loss) == (["b", "a"], 2, None)
 
 
-def test_one_disk_of_three_is_used_only_on_the_operators_word():
-    reports = {"a": waiting((2, 5)), "b": waiting(None), "c": waiting((2, 9), can_vote=False)}
-    assert next_round(reports, "a") is None
-    assert next_round(reports | {"a": waiting((2, 5), gone=["b", "c"])}, "a").starters == ["a"]
-    assert must_stop({"a": Report(state="serving", gone=["b", "c"]), "b": None, "c": None}, None)
+def test_one_disk_of_three_is_used_only_on_the_operators_word_and_never_alone():
+    reports = {"a": waiting((2, 5)), "b": waiting(None), "c": waiting(None)}
+    assert next_round(reports) is None
+    assert "`hopsight give-up-store b` and `hopsight give-up-store c`" in why_waiting(reports)
+    reports["a"] = waiting((2, 5), gone=["b", "c"])
+    decided = next_round(reports)
+    assert (decided.starters, decided.empty, decided.loss.by_operator) == (["a", "b"], ["b"], True)
+    assert next_round(reports | {"b": None, "c": None}) is None
+    assert must_stop({"a": Report(state="serving", gone=["b", "c"]), "b": None, "c": None})
 
 
-def test_a_round_is_void_once_a_store_has_stopped_again():
-    reports = {"a": waiting((2, 5)), "b": waiting((2, 5)), "c": waiting((2, 4))}
-    decided = next_round(reports, "a")
-    reports["a"] = Report(state="starting", round=decided)
-    assert next_round(reports, "b") == decided
-    assert not must_stop(reports, decided)
+def test_a_store_that_was_given_up_and_has_come_to_hold_the_only_copy_is_used():
+    reports = {"a": waiting((3, 5), generation=2), "b": waiting(None), "c": waiting((2, 5), gone=["a", "b"])}
+    assert next_round(reports) is None
+    assert "run `hopsight give-up-store c`" in why_waiting(reports)
+    assert next_round(reports | {"a": waiting((3, 5), generation=2, gone=["c"])}).starters == ["a", "b"]
+
+
+def test_a_round_is_void_once_a_starter_has_stopped_again_or_is_in_another():
+    reports = {"a": waiting((2, 6)), "b": waiting((2, 5)), "c": waiting((2, 4))}
+    decided = round_to_start(reports, "a")
+    assert round_to_start(reports, "b") is None, "only the first starter decides"
+    reports["a"] = Report(state="starting", stop="1", round=decided)
+    assert (round_to_start(reports, "b"), round_to_start(reports, "c")) == (decided, None)
+    assert not is_void(reports, decided)
+    another = decided.model_copy(update={"generation": 2})
+    assert is_void(reports | {"b": Report(state="starting", stop="1", round=another)}, decided)
     reports["b"] = waiting((2, 1), stop="2")
-    assert next_round(reports, "b") is None
-    assert must_stop(reports, decided)
+    assert round_to_start(reports, "b") is None
+    assert is_void(reports, decided) and must_stop(reports)
 
 
 def test_empty_disks_found_a_ledger_only_on_a_first_start():
     reports = {name: waiting(None) for name in "abc"}
-    assert next_round(reports, "a") is None
+    assert next_round(reports) is None
+    assert "`hopsight found-ledger`" in why_waiting(reports)
     reports["b"] = waiting(None, first_start=7)
-    assert next_round(reports, "a").kind == "found"
-    assert next_round(reports | {"c": waiting(None, damage="no header")}, "a") is None
+    assert (next_round(reports).empty, next_round(reports).generation) == (["b", "a"], 7)
+    assert next_round(reports | {"c": waiting(None, damage="no header")}) is None
 
 
 def test_a_damaged_disk_with_the_newest_writes_is_given_up_only_by_the_operator():
     reports = {"a": waiting((2, 9), damage="at byte 8"), "b": waiting((2, 5)), "c": waiting((2, 4))}
-    assert next_round(reports, "b") is None
-    assert next_round(reports | {"c": waiting((2, 4), gone=["a"])}, "b").starters == ["b", "c"]
-    assert next_round(reports | {"c": waiting((2, 9))}, "b").starters == ["c", "b"]
+    assert next_round(reports) is None
+    decided = next_round(reports | {"c": waiting((2, 4), gone=["a"])})
+    assert decided.starters == ["b", "c"] and decided.loss
+    assert next_round(reports | {"c": waiting((2, 9))}).starters == ["c", "b"]
 
 
 def test_stores_whose_contents_differ_are_not_started_together_again():
     reports = {"a": waiting((3, 9), differs_from=["b"]), "b": waiting((3, 8)), "c": waiting((2, 4))}
-    assert next_round(reports, "a").starters == ["a", "c"]
+    assert next_round(reports).starters == ["a", "c"]
     reports["c"] = waiting((2, 4), differs_from=["a"])
-    assert next_round(reports, "a").starters == ["b", "c"]
+    assert next_round(reports).starters == ["b", "c"]
     reports["c"] = waiting((2, 4), differs_from=["a", "b"])
-    assert next_round(reports, "a") is None
+    assert next_round(reports) is None
 
 
-def test_the_newest_log_starts_alone_if_no_majority_can_form_around_it():
-    reports = {"a": waiting((2, 9), can_vote=False), "b": waiting((2, 5)), "c": waiting((2, 4))}
-    for change in ({}, {"a": waiting((2, 9), elected_nobody=True)}):
-        decided = next_round(reports | change, "a")
-        assert (decided.kind, decided.starters) == ("salvage", ["a"])
+def test_the_newest_log_has_a_majority_around_it_however_old_the_others_are():
+    reports = {"a": waiting((9, 900)), "b": waiting((2, 5)), "c": waiting(None, generation=1)}
+    assert next_round(reports).starters == ["a", "b"]
+    assert next_round(reports | {"b": waiting(None)}).starters == ["a", "c"], "c was emptied, but has joined since"
+
+
+def test_a_loss_is_said_if_any_guard_heard_of_more_than_the_newest_log_holds():
+    reports = {"a": waiting((2, 9), committed=(1, 9)), "b": waiting((2, 5)), "c": waiting((2, 4))}
+    assert next_round(reports).loss is None
+    decided = next_round(reports | {"c": waiting((2, 4), committed=(1, 76))})
+    assert "at least 67" in decided.loss.text and decided.generation == 2
+
+
+def test_a_store_that_was_given_up_while_it_ran_gives_way_to_the_later_generation():
+    reports = {name: Report(state="serving", generation=2) for name in "ab"}
+    reports["c"] = Report(state="serving", generation=1)
+    assert [is_outvoted(reports, name) for name in "abc"] == [False, False, True]

@@ -2,9 +2,6 @@
 
 import gc
 import importlib
-import logging
-import signal
-import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -12,6 +9,7 @@ import typer
 
 from hopsight.config import load_config
 from hopsight.inputs import BadInput
+from hopsight.logs import prepare_process
 
 app = typer.Typer()
 
@@ -23,26 +21,6 @@ ROLES = {
     "store": ("stores", "hopsight.ledger.store.guard", "Run and guard one etcd node."),
     "api": ("apis", "hopsight.console.process", "Serve the HTTP API and archive the ledger."),
 }
-
-
-def prepare_process(node: str) -> None:
-    """Logs go to stderr, one line each. SIGTERM and SIGINT raise SystemExit, so that `finally` blocks run."""
-    import structlog
-
-    structlog.configure(
-        processors=[
-            lambda _logger, _level, event: {"node": node, **event},
-            structlog.processors.add_log_level,
-            structlog.processors.TimeStamper(fmt="iso"),
-            structlog.processors.format_exc_info,
-            structlog.processors.LogfmtRenderer(key_order=["timestamp", "level", "node", "event"]),
-        ],
-        wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
-        cache_logger_on_first_use=True,
-    )
-    for stop in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(stop, lambda *_: sys.exit(0))
 
 
 def _add_command(role: str, section: str, module: str, summary: str) -> None:

@@ -49,7 +49,7 @@ def restore_ledger(
 ) -> None:
     """Start the ledger again from a backup. Run it on one store's machine; the other stores copy from that one.
 
-    What the stores' disks still hold is kept, in folders named `former-*`. Restart the other nodes afterwards.
+    What the stores' disks still hold is kept, in folders named `former-*`.
     """
     from hopsight.ledger.store.backup import last_archived_probe, restore
 
@@ -67,8 +67,8 @@ def give_up_store(
 ) -> None:
     """Let the other stores form a quorum without waiting for this one. Run it on one of their machines.
 
-    A new machine under the same name joins by itself. If only one store is left, the last writes may be
-    lost, so restart the other nodes afterwards.
+    A new machine under the same name joins by itself. If only one disk is left, the last writes may be
+    lost, and a second store must be running to take a copy.
     """
     from hopsight.ledger.store.gone import give_up
 

@@ -19,6 +19,7 @@ from starlette.types import ASGIApp
 from hopsight.config import Config
 from hopsight.console import arrow, metrics
 from hopsight.console.gate import DOCUMENTED, Caller, Gate
+from hopsight.console.late_requests import LateRequests
 from hopsight.console.notify.courier import Courier
 from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.console.readers.followers import MAX_WAIT_S, MOST_EVENTS, Followers
@@ -72,10 +73,12 @@ class ApiNode:
     couriers: list[Courier]
     alert_feed: AlertFeed
     outcome_feed: OutcomeFeed
+    late_requests: LateRequests
 
     def status(self) -> Status:
         reported = [
             self.tracker.trouble,
+            self.tracker.loss and self.tracker.loss.text,
             self.archiver.trouble,
             self.archiver.loss,
             *(courier.trouble for courier in self.couriers),
@@ -121,9 +124,11 @@ def served(app: FastAPI, node: ApiNode) -> ASGIApp:
 
 @asynccontextmanager
 async def _lifespan(app: FastAPI) -> AsyncIterator[None]:
-    following = asyncio.create_task(app.state.node.alert_feed.follow())
+    node = app.state.node
+    tasks = [asyncio.create_task(task) for task in (node.alert_feed.follow(), node.late_requests.tick())]
     yield
-    following.cancel()
+    for task in tasks:
+        task.cancel()
 
 
 async def _explain(_: Request, error: Exception) -> Response:
@@ -195,17 +200,26 @@ def open_alerts(node: Node) -> AlertPage:
 
 
 @router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 503))
-def acknowledge(node: Node, switch: str, ack: Acknowledgement, caller: Caller) -> AlertEvent:
+async def acknowledge(node: Node, request: Request, switch: str, ack: Acknowledgement, caller: Caller) -> AlertEvent:
     """Answers once the acknowledgement is durable. A repeat returns the first, unless the severity has risen."""
     number_of(switch, node.fabric)
     by = caller.name if caller else ack.by
-    return node.history.acknowledge(switch, by, ack.note or None, ack.seq, node.tracker.alerts)
+    seq = (await node.late_requests.known_before(request)).last_seq(switch) if ack.seq is None else ack.seq
+    return await run_sync(node.history.acknowledge, switch, by, ack.note or None, seq, node.tracker.alerts)
 
 
-AsOf = Annotated[
-    int | None,
-    Query(ge=0, lt=2**62, description="from `GET /maintenance`; a request that is held up then undoes no later one"),
-]
+async def _as_of(
+    node: Node,
+    request: Request,
+    as_of: Annotated[
+        int | None,
+        Query(ge=0, lt=2**62, description="from `GET /maintenance`; by default, when the request reached this node"),
+    ] = None,
+) -> int:
+    return (await node.late_requests.known_before(request)).revision if as_of is None else as_of
+
+
+AsOf = Annotated[int, Depends(_as_of)]
 
 
 @router.get("/maintenance", responses=problems(503), dependencies=LISTS.for_route)
@@ -216,9 +230,7 @@ def maintenance(node: Node, response: Response) -> list[Maintenance]:
 
 
 @router.put("/maintenance/{switch:path}", responses=problems(404, 409, 503))
-def start_maintenance(
-    node: Node, switch: str, asked: MaintenanceRequest, caller: Caller, as_of: AsOf = None
-) -> Maintenance:
+def start_maintenance(node: Node, switch: str, asked: MaintenanceRequest, caller: Caller, as_of: AsOf) -> Maintenance:
     """From this answer until it expires, the switch raises no new alert. An open one stays until it is clean."""
     number_of(switch, node.fabric)
     by = caller.name if caller else asked.by
@@ -227,7 +239,7 @@ def start_maintenance(
 
 
 @router.delete("/maintenance/{switch:path}", status_code=204, responses=problems(404, 409, 503))
-def end_maintenance(node: Node, switch: str, as_of: AsOf = None) -> None:
+def end_maintenance(node: Node, switch: str, as_of: AsOf) -> None:
     """If the switch still drops packets, an alert follows."""
     if all(work.switch != switch for work in node.ledger.maintenance()):  # it may have left the topology
         number_of(switch, node.fabric)

@@ -1,7 +1,7 @@
 """What may be said about each switch right now. No I/O: it is handed the ledger's readings and the time."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import cast, get_args
 
@@ -36,17 +36,35 @@ class Reading:
         return Reading(view, made_after, (*self.reads, (asked_at, found.revision))[-READS_KEPT:])
 
 
+def _blindness(view: Coverage, probers: Collection[str]) -> list[str]:
+    """Why a fresh view watches nothing. A localizer that hears no prober has nothing from which to tell."""
+    if said := [notice.text for notice in view.notices if notice.kind == "blind"]:
+        return said
+    if probers and view.nodes.keys().isdisjoint(probers):
+        return [f"no prober is reporting; start {', '.join(probers)}"]
+    is_observed = np.isin(_STATE_OF_REASON[view.reasons], [STATES.index("healthy"), STATES.index("partial")])
+    return ["no switch is being probed"] if Reason.not_probed in view.reasons and not is_observed.any() else []
+
+
 class Picture:
     """A reading with the open alerts laid over it. While blind, the alerts last known to be open stay faulty."""
 
-    def __init__(self, fabric: Fabric, reading: Reading, alerting: Iterable[str], now: float) -> None:
+    def __init__(
+        self,
+        fabric: Fabric,
+        reading: Reading,
+        alerting: Iterable[str],
+        now: float,
+        probers: Collection[str] = (),
+        advice: str | None = None,
+    ) -> None:
+        """`advice` is what a person should do if there is no fresh view."""
         view = reading.coverage
         fits = view is not None and len(view.reasons) == len(fabric) and view.topology in (0, fabric.fingerprint)
         if view is None or not fits or now - reading.made_after > STALE_AFTER_S:
             view = Coverage(np.full(len(fabric), Reason.blind, np.uint8), np.ones(len(fabric), np.float32))
         self.stale = view is not reading.coverage
-        said_blind = [notice.text for notice in view.notices if notice.kind == "blind"]
-        self.blindness = [NO_FRESH_VIEW] if self.stale else said_blind  # why it is blind
+        self.blindness = [NO_FRESH_VIEW, *filter(None, [advice])] if self.stale else _blindness(view, probers)
         self.blind = bool(self.blindness)
         self.notices, self.suspects, self.untested = view.notices, view.suspects, view.untested
         self._fabric, self._view = fabric, view

@@ -52,7 +52,7 @@ class Scrape:
         yield _gauge(
             "ready", "Whether every prober and analyzer reports and every switch is probed.", self.status.ready
         )
-        yield _gauge("blind", "Whether this api node is stale, or no reply or no copy is arriving.", self.status.blind)
+        yield _gauge("blind", "Whether this api node is stale, or no probe, reply or copy is seen.", self.status.blind)
         yield _gauge("stale", "Whether this api node has no quorum or no fresh analysis.", self.status.stale)
         reasons = {(reason.coverage, reason.name): count for reason, count in self.picture.reason_counts().items()}
         yield _gauges("switches", "Switches by coverage and its reason.", ("coverage", "reason"), reasons)

@@ -11,6 +11,7 @@ import uvicorn
 
 from hopsight.config import Config, split_address
 from hopsight.console.api import ApiNode, create_app, served
+from hopsight.console.late_requests import LateRequests
 from hopsight.console.notify.couriers import couriers_for
 from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.console.readers.protocol import BoundedProtocol
@@ -62,11 +63,11 @@ def run(config: Config, name: str) -> None:
     with ExitStack() as stack:
         ledger = stack.enter_context(closing(Ledger(config)))
         history = stack.enter_context(closing(History(config, ledger)))
-        tracker = Tracker(fabric, ledger, history)
+        tracker = Tracker(config, fabric, ledger, history)
         couriers = couriers_for(config.notify, ledger, history, tracker)
-        feeds = AlertFeed(history), OutcomeFeed(history)
+        in_loop = AlertFeed(history), OutcomeFeed(history), LateRequests(ledger, tracker)
         node = ApiNode(
-            name, config, fabric, history, tracker, archiver.start(config, ledger, name), ledger, couriers, *feeds
+            name, config, fabric, history, tracker, archiver.start(config, ledger, name), ledger, couriers, *in_loop
         )
         stack.callback(node.alert_feed.close)
         stack.callback(node.archiver.stop)

@@ -1,6 +1,7 @@
 """The whole archive as one table, for SQL. Each file is checked as the scan comes to it."""
 
 import contextlib
+import itertools
 import threading
 import time
 import weakref
@@ -17,7 +18,6 @@ from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive_format import SCHEMA
 from hopsight.ledger.archive_index import ArchiveIndex, Expired
 from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.records import epoch_of
 
 LET_GO_S = 5.0
 NO_LEDGER = (
@@ -30,7 +30,7 @@ class Scan:
     """`table` leaves out what is lost. Once it has been read, `holes` says what that was.
 
     A ledger that was restored from a backup does not list the files written after that, and archives some of their
-    batches again. Those files are read too, but for such batches.
+    batches again. Those files are read too, but for the batches that a listed or a later file really holds.
     """
 
     def __init__(self, config: Config, stack: contextlib.ExitStack) -> None:
@@ -48,10 +48,15 @@ class Scan:
         except (LedgerUnavailable, BadInput, OSError):  # it is down, or this machine has no certificate for it
             self.caveat = NO_LEDGER
         self._segments = {segment.file: segment for segment in (*present, *listed)}
-        self._highest_listed = {epoch_of(high): high for high in sorted(high for s in listed for _, high in s.spans)}
-        # The file that follows the last one listed may just not be trimmed yet.
-        unlisted = (s for s in self._segments.values() if listed and not s.spans and s.first != listed[-1].last + 1)
-        self._before_restore = {segment.file for segment in unlisted}
+        # The newest file may be here too, if it is not trimmed yet. It repeats nothing, so nothing is left out of it.
+        unlisted = (s for s in self._segments.values() if not s.spans and not self.caveat)
+        self._listed, self._unlisted = (
+            listed,
+            sorted(unlisted, key=lambda segment: (segment.archived_at, segment.first)),
+        )
+        by_position = itertools.pairwise(sorted((segment.first, segment.last) for segment in self._unlisted))
+        self._restored_twice = any(later[0] <= earlier[1] for earlier, later in by_position)
+        self._batches: dict[str, list[int]] = {}  # by file
         ordered = sorted(self._segments.values(), key=lambda segment: segment.first)
         self._find_gaps([s for s in ordered if not s.is_older_than(config.archive.retention_days, time.time())])
         opener, self._let_go = _Opener(self._open), threading.Event()
@@ -82,13 +87,28 @@ class Scan:
         data = self._read_or_note(self._segments[file])
         if data is None:
             pq.write_table(SCHEMA.empty_table(), content)
-        elif file in self._before_restore:
+        elif not self._segments[file].spans and (repeated := self._repeated(self._segments[file], _batches_in(data))):
             rows = pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False)
-            only_here = [batch > self._highest_listed.get(epoch_of(batch), -1) for batch in rows["batch"].to_pylist()]
-            pq.write_table(rows.filter(only_here), content)
+            pq.write_table(rows.filter([batch not in repeated for batch in rows["batch"].to_pylist()]), content)
         else:
             content.write(data)
         return pa.BufferReader(content.getvalue())
+
+    def _repeated(self, unlisted: Segment, batches: list[int]) -> set[int]:
+        """Those of its batches that are counted in another file."""
+        spans = Segment.of(unlisted.first, batches).spans
+        others = [
+            other
+            for other in self._listed
+            if any(low <= highest and lowest <= high for low, high in other.spans for lowest, highest in spans)
+        ]
+        if self._restored_twice:
+            others += self._unlisted[self._unlisted.index(unlisted) + 1 :]
+        for other in others:
+            if other.file not in self._batches:
+                data = self._read_or_note(other)
+                self._batches[other.file] = _batches_in(data) if data else []
+        return set(batches).intersection(itertools.chain(*(self._batches[other.file] for other in others)))
 
     def _read_or_note(self, segment: Segment) -> bytes | None:
         try:
@@ -98,6 +118,10 @@ class Scan:
         except Expired:
             pass
         return None
+
+
+def _batches_in(data: bytes) -> list[int]:
+    return pq.ParquetFile(pa.BufferReader(data)).read(["batch"], use_threads=False)["batch"].to_pylist()
 
 
 def _its_second(segment: Segment) -> ds.Expression:

@@ -22,6 +22,7 @@ class Order:
     trimmed: int = 0
     entries: tuple[bytes, ...] = ()
     revision: int = 0
+    recovery: bytes = b""  # the stores' last: see `rollback`
 
     @property
     def last(self) -> int:
@@ -47,18 +48,22 @@ class Backlog:
     def order(self) -> Order:
         known = self._order
         lowest_hint = keys.numbered(keys.SEAL_ORDER, max(0, known.last - keys.HINT_SLACK))
-        new, counter, floor = self._etcd.read(
+        new, counter, floor, recovered = self._etcd.read(
             get_under(keys.SEAL_ORDER, lowest_hint, min_mod_revision=known.revision + 1),
             get(keys.SEAL_COUNTER),
             get(keys.TRIMMED),
+            get(keys.RECOVERED),
         )
+        if (recovery := keys.value_held(recovered)) != known.recovery:
+            self._order = Order(recovery=recovery)
+            return self.order()
         trimmed = keys.number_held(floor)
         entries = known.entries[trimmed - known.trimmed :] + tuple(
             entry.key for entry in sorted(new, key=lambda entry: entry.mod_revision)
         )
-        order = Order(trimmed, entries, counter[0].mod_revision if counter else 0)
+        order = Order(trimmed, entries, counter[0].mod_revision if counter else 0, recovery)
         if order.last != times_written(counter):
-            self._order = Order()  # it was restored from a backup, or salvaged: read it afresh next time
+            self._order = Order()  # an etcd that has no guards was restored: read it afresh next time
             raise LedgerUnavailable(f"the ledger counts {times_written(counter)} seals, but lists {order.last}")
         with self._lock:
             self._order = max(self._order, order, key=lambda candidate: (candidate.last, candidate.trimmed))

@@ -6,9 +6,9 @@ true: an intent allows probes but does not claim them, and a view carries its ag
 """
 
 import math
-import threading
 import time
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 
 import structlog
 
@@ -47,6 +47,15 @@ class Overtaken(Exception):
     """A switch's maintenance was changed after the request was made, and that change stands."""
 
 
+@dataclass(frozen=True)
+class _Latest:
+    """Each switch's last event, up to a position in the alert feed."""
+
+    events: dict[str, AlertEvent] = field(default_factory=dict)
+    position: int = 0
+    recovery: bytes | None = None  # the stores' last: see `rollback`
+
+
 class Ledger:
     """Blocking and thread-safe. Any method may raise LedgerUnavailable."""
 
@@ -55,9 +64,7 @@ class Ledger:
         self._archive = config.archive
         self._was_full = False
         self._room_checked_at = -math.inf
-        self._alerts_lock = threading.Lock()  # never held during a call
-        self._latest: dict[str, AlertEvent] = {}
-        self._latest_position: int | None = None  # how far into the alert feed `_latest` reaches
+        self._latest = _Latest()  # replaced whole, so any thread's is good
         self._last_alert_position = 0  # only a guess: a wrong one costs a retry
         self._seals_seen = 0  # likewise
 
@@ -147,23 +154,24 @@ class Ledger:
 
     def alerts_after(self, position: int, limit: int = ALERTS_PER_READ) -> list[AlertEvent]:
         """The events at the next positions, in the order of their commits. The first ever is at 1."""
-        first, end = keys.numbered(keys.ALERT, position + 1), keys.numbered(keys.ALERT, position + 1 + limit)
-        (events,) = self.etcd.read(get(first, range_end=end))
+        (events,) = self.etcd.read(_events_after(position, limit))
         return [codec.decode_alert(event.value) for event in events]
 
     def latest_alerts(self) -> dict[str, AlertEvent]:
-        """The last event of each switch. After the first call, only what is new is read."""
-        known = self._latest_position
-        if known is None or len(events := self.alerts_after(known)) == ALERTS_PER_READ:
-            latest, counter = self.etcd.read(get_under(keys.LATEST_ALERT), get(keys.ALERT_COUNTER))
-            events, position = [codec.decode_alert(event.value) for event in latest], times_written(counter)
-        else:
-            position = known + len(events)
-        with self._alerts_lock:
-            if self._latest_position is None or position > self._latest_position:
-                self._latest.update((event.switch, event) for event in events)
-                self._latest_position = self._last_alert_position = position
-            return dict(self._latest)
+        """The last event of each switch. Only what is new is read, unless the ledger may have gone back."""
+        known = self._latest
+        new, counter, recovered = self.etcd.read(
+            _events_after(known.position, ALERTS_PER_READ), get(keys.ALERT_COUNTER), get(keys.RECOVERED)
+        )
+        if (known.position + len(new), known.recovery) != (times_written(counter), keys.value_held(recovered)):
+            known = _Latest()
+            new, counter, recovered = self.etcd.read(
+                get_under(keys.LATEST_ALERT), get(keys.ALERT_COUNTER), get(keys.RECOVERED)
+            )
+        events = known.events | {event.switch: event for event in (codec.decode_alert(kv.value) for kv in new)}
+        self._last_alert_position = times_written(counter)
+        self._latest = _Latest(events, times_written(counter), keys.value_held(recovered))
+        return dict(events)
 
     def start_maintenance(self, work: Maintenance, as_of: int | None = None) -> Maintenance:
         """Returns what is in force: after a repeat, the first. Raises Overtaken; see `_change_maintenance`."""
@@ -222,6 +230,10 @@ class Ledger:
                 log.warning(refusal or "the ledger has room again, so probing resumes")
             self._was_full, self._room_checked_at = bool(refusal), time.monotonic()
         return self._was_full
+
+
+def _events_after(position: int, limit: int) -> Message:
+    return get(keys.numbered(keys.ALERT, position + 1), range_end=keys.numbered(keys.ALERT, position + 1 + limit))
 
 
 def _in_force(stored: Sequence[Message]) -> list[Maintenance]:

@@ -151,6 +151,10 @@ def delete(key: bytes) -> Message:
     return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key))
 
 
+def delete_under(prefix: bytes) -> Message:
+    return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=prefix, range_end=end_of(prefix)))
+
+
 def written(key: bytes, times: int) -> Message:
     """True if the key was put just so many times since it was created; 0 if it does not exist."""
     return rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.EQUAL, version=times)

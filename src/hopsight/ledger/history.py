@@ -84,9 +84,10 @@ class History:
         events = [codec.decode_alert(heard[key]) for key in takewhile(heard.__contains__, wanted)]
         return events if events or not heard else self._ledger.alerts_after(cursor, limit)
 
-    def alerts_end(self) -> int:
-        """The position of the last alert event."""
-        return times_written(self._etcd.read(get(keys.ALERT_COUNTER))[0])
+    def alerts_end(self) -> tuple[int, bytes]:
+        """The position of the last alert event, and the stores' last recovery: see `rollback`."""
+        counter, recovered = self._etcd.read(get(keys.ALERT_COUNTER), get(keys.RECOVERED))
+        return times_written(counter), keys.value_held(recovered)
 
     def alert_state(self, known: AlertState = NO_ALERTS) -> AlertState:
         """Has every event confirmed before the call. Only those after `known` are read."""

@@ -37,7 +37,9 @@ COVERAGE = b"hopsight/coverage"  # the newest Coverage
 DISK_FULL = b"hopsight/disk-full"  # a sentence, while a store is short of disk
 DISK_CHECKED = b"hopsight/disk-checked"  # put whenever DISK_FULL is set or cleared
 COMPARED = b"hopsight/compared"  # its revision is the one at which the stores compare their contents
-NOTHING = b"hopsight/nothing"  # never put: deleting it adds an entry to the log and changes no data
+RECOVERED = b"hopsight/recovered"  # a new value whenever the stores start again without a quorum: see rollback.py
+LOST = b"hopsight/lost"  # the last LostWrites, as JSON
+NOTHING = b"hopsight/nothing"  # never put
 
 
 def digits(number: int) -> bytes:
@@ -68,3 +70,8 @@ def name_in(prefix: bytes, key: bytes) -> str:
 def number_held(key_values: Sequence[Message]) -> int:
     """The value of a key that holds `digits`; 0 if it does not exist."""
     return int(key_values[0].value) if key_values else 0
+
+
+def value_held(key_values: Sequence[Message]) -> bytes:
+    """Empty if the key does not exist."""
+    return key_values[0].value if key_values else b""

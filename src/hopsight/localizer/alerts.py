@@ -105,8 +105,17 @@ class AlertWriter:
             return
         self._read_at, self._refresh_at = asked_at, asked_at + REFRESH_S
         self._in_doubt.clear()
+        for known in [known for known in self.latest.values() if not _leads_to(known, latest.get(known.switch))]:
+            self._forget(known)
         for event in latest.values():
             self._learn(event)
+
+    def _forget(self, lost: AlertEvent) -> None:
+        """The ledger has gone back, as after a restore. It would refuse any event that followed this one."""
+        self._counters["alerts_forgotten"] += 1
+        del self.latest[lost.switch]
+        if self._claims.pop(lost.switch, None):
+            self._changed(lost.model_copy(update={"state": "resolved"}))
 
     def _learn(self, event: AlertEvent) -> None:
         last = self.latest.get(event.switch)
@@ -118,3 +127,7 @@ class AlertWriter:
         elif not (event.state == "acknowledged" and last and last.seq == event.seq - 1 and self.open(event.switch)):
             self._claims[event.switch] = event
         self._changed(event)
+
+
+def _leads_to(known: AlertEvent, last: AlertEvent | None) -> bool:
+    return last is not None and (last.seq > known.seq or (last.seq, last.at) == (known.seq, known.at))

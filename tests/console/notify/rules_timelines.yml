@@ -13,7 +13,7 @@ tests:
         alertname: HopsightBlind
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "hopsight has no quorum, no fresh analysis, or no replies or copies, so no switch is watched."}
+            exp_annotations: {summary: "hopsight has no quorum, no fresh analysis, no prober, or no replies or copies, so no switch is watched."}
 
   - name: a dead prober that two api nodes report is one alert
     interval: 1m

@@ -26,7 +26,7 @@ HEARTBEAT_LIFE_S = 60.0
 BLIND_FOR_S = 2 * REPEAT_S + 2  # two heartbeats missed; longer than a store's or a localizer's failover
 BLIND_REPEAT_S = 1.0
 PROBES_LISTED = 10
-FAULT, BLIND, HEARTBEAT = "SwitchFault", "HopsightBlind", "HopsightHeartbeat"
+FAULT, BLIND, HEARTBEAT, LOST = "SwitchFault", "HopsightBlind", "HopsightHeartbeat", "HopsightLostWrites"
 
 Posted = dict[str, Any]  # an alert as Alertmanager's API has it
 
@@ -52,7 +52,7 @@ class AlertmanagerCourier(Courier):
         except LedgerUnavailable:
             self._send(self._own_health(held, peer_now))
             raise
-        self._send([*self._faults(alerts, held, peer_now), *self._own_health(held, peer_now)])
+        self._send([*self._faults(alerts, held, peer_now), *self._own_health(held, peer_now), *self._loss(peer_now)])
         self._history.alerts(alerts.cursor, BLIND_REPEAT_S if self._tracker.picture().blind else REPEAT_S, limit=1)
 
     def _send(self, alerts: list[Posted]) -> None:
@@ -108,6 +108,13 @@ class AlertmanagerCourier(Courier):
             return []
         summary = f"hopsight is blind, so no switch is watched: {'; '.join(blindness)}"
         return [self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S)]
+
+    def _loss(self, peer_now: float) -> list[Posted]:
+        """It lapses by itself. An operator who restored a backup need not be woken to hear of it."""
+        if not (loss := self._tracker.loss):
+            return []
+        severity = "warning" if loss.by_operator else "critical"
+        return [self._health_alert(LOST, severity, loss.text, peer_now, HEARTBEAT_LIFE_S)]
 
     def _health_alert(self, alertname: str, severity: str, summary: str, peer_now: float, life_s: float) -> Posted:
         return {

@@ -25,7 +25,7 @@ class AlertFeed:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._end = 0
+        self._end, self._recovery = 0, b""
         self._newest: list[bytes] = []  # the events up to `_end`
         self._waiting: dict[asyncio.Future[None], None] = {}  # in the order in which they came
         self._to_wake: deque[asyncio.Future[None]] = deque()
@@ -98,12 +98,14 @@ class AlertFeed:
 
     async def _catch_up(self) -> int:
         known = self._end
-        end = await run_sync(self._history.alerts_end)
-        if end < known:  # the ledger was restored from a backup
+        end, recovery = await run_sync(self._history.alerts_end)
+        if end < known or (recovery != self._recovery and known):  # what is in memory may be gone from the ledger
             self._end, self._newest = end, []
+            self._wake_all()
         elif end > self._end:
             after = max(self._end, end - ALERTS_PER_READ)
             self._add(after, (await run_sync(self._history.alerts, after)).events)
+        self._recovery = recovery
         return end
 
     def _add(self, after: int, events: list[AlertEvent]) -> None:

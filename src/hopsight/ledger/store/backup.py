@@ -8,19 +8,19 @@ import subprocess
 import time
 from pathlib import Path
 
-from hopsight.config import Config
+from hopsight.config import Config, Service
 from hopsight.inputs import BadInput
 from hopsight.ledger import archive_format, keys
 from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole
 from hopsight.ledger.disk import sync
 from hopsight.ledger.etcd import LedgerUnavailable, Member, rpc
-from hopsight.ledger.store import contents
+from hopsight.ledger.rollback import note_loss
 from hopsight.ledger.store.disks import Copy, new_generation
 from hopsight.ledger.store.founding import disks_of
-from hopsight.ledger.store.node import Node, find_program, peer_urls
+from hopsight.ledger.store.node import Node, find_program, initial_cluster, peer_url, unused_port_beside
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.transport import CallFailed, credentials
-from hopsight.records import epoch_of
+from hopsight.records import LostWrites, epoch_of
 from hopsight.security import tls
 
 READ_S, SNAPSHOT_S, START_S, POLL_S = 2.0, 600.0, 60.0, 0.05
@@ -29,6 +29,7 @@ READ_S, SNAPSHOT_S, START_S, POLL_S = 2.0, 600.0, 60.0, 0.05
 EPOCHS_PER_DAY, FIRST_DAY = 16, 20_454  # 1 January 2026
 RESTORE_SKIPS_EPOCHS = 1024
 NEWEST_FILES = 4  # of the archive: each has a batch of every prober that was running
+RESTORED = "the ledger was restored from a backup, without what was written after that"
 RESTORES_FILE = "hopsight-restores"  # beside the backups: the last epoch that each restore skipped
 
 
@@ -76,48 +77,71 @@ def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
     for other, store in config.stores.items():
         if (report := ask(store.guard.reach, context)) and report.state != "waiting":
             raise BadInput(f"{other} is running a ledger, and a restore would lose what came after the backup")
-    unfinished, restores = disks.folder / "restoring", file.with_name(RESTORES_FILE)
-    disks.folder.mkdir(parents=True, exist_ok=True)
-    shutil.rmtree(unfinished, ignore_errors=True)
-    generation = new_generation()
-    _unpack(config, name, file, unfinished, generation)
+    work, restores = disks.folder / "restoring", file.with_name(RESTORES_FILE)
+    shutil.rmtree(work, ignore_errors=True)
+    work.mkdir(parents=True)
+    generation, local = new_generation(), _with_majority_here(config, name)
+    nodes = {store: Node(local, store, work / store) for store in _majority(config, name)}
+    for member, node in nodes.items():
+        _unpack(local, member, file, node.data_dir, generation)
+    unfinished = nodes[name].data_dir
     try:
         with restores.open("a+") as earlier:
             earlier.seek(0)
             by_calendar = int((time.time() / 86_400 - FIRST_DAY) * EPOCHS_PER_DAY)
             known = max(by_calendar, epoch_of(after_probe), *map(int, earlier))
-            last = _skip_epochs(Node(config, name, unfinished), config, known)
+            last = _amend(nodes, name, {peer_url(local, store): peer_url(config, store) for store in nodes}, known)
             earlier.write(f"{last}\n")
         sync(restores)
     except OSError as error:
         raise BadInput(f"{restores}: {error.strerror}; a restore is noted there, for the next one") from error
-    Copy(unfinished).mark_generation(generation)
+    Copy(unfinished).begin_generation(generation)
     shutil.rmtree(disks.restored, ignore_errors=True)
     unfinished.rename(disks.restored)
     sync(disks.folder)
+    shutil.rmtree(work)
     return last + 1
 
 
+def _majority(config: Config, name: str) -> list[str]:
+    return [name, *(other for other in config.stores if other != name)][: len(config.stores) // 2 + 1]
+
+
+def _with_majority_here(config: Config, name: str) -> Config:
+    """Empty stores cannot join a ledger that has never had a leader. So the backup first runs on this machine."""
+    own = config.stores[name]
+    moved = {
+        other: own.model_copy(update={"peer": Service.model_validate(unused_port_beside(own.peer.local))})
+        for other in _majority(config, name)[1:]
+    }
+    return config.model_copy(update={"stores": config.stores | moved})
+
+
 def _unpack(config: Config, name: str, file: Path, data_dir: Path, generation: int) -> None:
-    url = peer_urls(config)[name]
-    flags = {"data-dir": data_dir, "name": name, "initial-cluster": f"{name}={url}"}
-    flags |= {"initial-advertise-peer-urls": url, "initial-cluster-token": generation}
+    flags = {"data-dir": data_dir, "name": name, "initial-cluster": initial_cluster(config)}
+    flags |= {"initial-advertise-peer-urls": peer_url(config, name), "initial-cluster-token": generation}
     command = [find_program("etcdctl"), "snapshot", "restore", str(file), *(f"--{k}={v}" for k, v in flags.items())]
     result = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"ETCDCTL_API": "3"})
     if result.returncode:
         raise BadInput(f"{file}: is not a sound backup: {result.stderr.strip().splitlines()[-1]}")
 
 
-def _skip_epochs(node: Node, config: Config, last_at_least: int) -> int:
-    give_up_at = time.monotonic() + START_S
-    node.start(peer_urls(config), hidden=True)
-    try:
-        while node.is_running and time.monotonic() < give_up_at:
-            with contextlib.suppress(CallFailed):
-                # The last view of coverage is as old as the backup, and must not pass for the present.
-                node.member.call("KV/DeleteRange", rpc.DeleteRangeRequest(key=keys.COVERAGE), READ_S)
-                return contents.skip_epochs(node.member, RESTORE_SKIPS_EPOCHS, last_at_least)
-            time.sleep(POLL_S)
-    finally:
-        node.stop()
+def _amend(nodes: dict[str, Node], name: str, true_urls: dict[str, str], last_epoch_at_least: int) -> int:
+    """Gives the members their true addresses, and notes the loss. Returns the last epoch that will never be given."""
+    give_up_at, loss = time.monotonic() + START_S, LostWrites(text=RESTORED, by_operator=True)
+    with contextlib.ExitStack() as stack:
+        for node in nodes.values():
+            stack.callback(node.stop)
+            node.start(hidden=True)
+        etcd = stack.enter_context(nodes[name].client())
+        while all(node.is_running for node in nodes.values()) and time.monotonic() < give_up_at:
+            if not nodes[name].can_be_joined():
+                time.sleep(POLL_S)
+                continue
+            with contextlib.suppress(LedgerUnavailable):
+                for member in etcd.call("Cluster/MemberList", rpc.MemberListRequest()).members:
+                    if url := true_urls.get(member.peerURLs[0]):
+                        etcd.call("Cluster/MemberUpdate", rpc.MemberUpdateRequest(ID=member.ID, peerURLs=[url]))
+                # Last, since etcd saves that an entry is committed only along with a later one.
+                return note_loss(etcd, loss, RESTORE_SKIPS_EPOCHS, last_epoch_at_least)
     raise BadInput("etcd does not start on the backup")

@@ -1,9 +1,9 @@
 """The copies of the ledger in one store's folder. None is deleted before a quorum has given the store a newer one.
 
     etcd/       the one that etcd runs on
-    aside/      the one that it ran on before, until the store has caught up as a new member
+    aside/      the one that it ran on before, until the store has caught up on a new copy
     restored/   made from a backup, until the store starts on it
-    former-*/   of a ledger that a restore or a first start has replaced; the operator deletes these
+    former-*/   of an earlier generation of the ledger; the operator deletes these
 
 What we know of a copy is in the names of empty files, where no flipped bit can change it.
 """
@@ -15,9 +15,9 @@ from functools import cached_property
 from pathlib import Path
 
 from hopsight.ledger.disk import sync
-from hopsight.ledger.store.wal import Log, LogEnd, read_log
+from hopsight.ledger.store.wal import FOUNDING_TERM, NO_LOG, Log, LogEnd, read_log
 
-_LEARNER, _GENERATION, _FIRST_START = "learner", "generation.", "first-start."
+_NEW, _UNSERVED, _GENERATION, _FIRST_START = "new", "unserved", "generation.", "first-start."
 
 
 def new_generation() -> int:
@@ -44,7 +44,11 @@ class Copy:
 
     @cached_property
     def log(self) -> Log:
-        return read_log(self.path)
+        """A new copy holds nothing until it belongs to a generation, and a leader has written to it."""
+        if not (self.path / _NEW).exists():
+            return read_log(self.path)
+        log = read_log(self.path) if self.generation and (self.path / "member/wal").exists() else NO_LOG
+        return log if log.damage or (log.end or (0, 0))[0] > FOUNDING_TERM else NO_LOG
 
     @property
     def is_blank(self) -> bool:
@@ -55,13 +59,13 @@ class Copy:
         return _marked(self.path, _GENERATION)
 
     @property
-    def rank(self) -> tuple[bool, int, LogEnd]:
-        return not self.is_blank, self.generation, self.log.end or (0, 0)
+    def rank(self) -> tuple[int, bool, LogEnd]:
+        return self.generation, not self.is_blank, self.log.end or (0, 0)
 
     @property
-    def is_learner(self) -> bool:
-        """Whether it is that of a member which is not known to have a vote: not yet, or no longer."""
-        return (self.path / _LEARNER).exists()
+    def is_unserved(self) -> bool:
+        """Whether no client has written to its generation yet."""
+        return (self.path / _UNSERVED).exists()
 
     @property
     def has_snapshot(self) -> bool:
@@ -78,8 +82,14 @@ class Copy:
     def mark_generation(self, generation: int) -> None:
         _mark(self.path, f"{_GENERATION}{generation}")
 
-    def mark_voter(self) -> None:
-        (self.path / _LEARNER).unlink(missing_ok=True)
+    def begin_generation(self, generation: int) -> None:
+        """For a copy of the whole ledger, which may be the first to get there."""
+        _mark(self.path, _UNSERVED)
+        self.mark_generation(generation)
+
+    def mark_served(self) -> None:
+        for name in (_UNSERVED, _NEW):
+            (self.path / name).unlink(missing_ok=True)
         sync(self.path)
 
 
@@ -91,8 +101,8 @@ class Disks:
         self.in_use, self.aside, self.restored = (folder / name for name in ("etcd", "aside", "restored"))
 
     def newest(self) -> Copy:
-        paths = [self.in_use, *(path for path in (self.aside, self.restored) if path.exists())]
-        return max(map(Copy, paths), key=lambda copy: copy.rank)
+        copies = [Copy(self.in_use), *(Copy(path) for path in (self.aside, self.restored) if path.exists())]
+        return max(copies, key=lambda copy: copy.rank) if len(copies) > 1 else copies[0]  # which spares reading a log
 
     @property
     def first_start(self) -> int:
@@ -102,36 +112,34 @@ class Disks:
     def allow_first_start(self) -> None:
         _mark(self.folder, f"{_FIRST_START}{new_generation()}")
 
-    def make_room(self, generation: int, voter: bool) -> None:
-        """Leaves an empty copy in use, for a member of that generation's ledger."""
-        for path in (self.in_use, self.aside, self.restored):
-            self._retire_unless(Copy(path), generation)
-        if self.aside.exists() and Copy(self.aside).rank >= Copy(self.in_use).rank:
-            self._delete(self.in_use)
-        elif (self.in_use / "member").exists():
-            self._set_aside()
-        if not voter:
-            _mark(self.in_use, _LEARNER)
-        Copy(self.in_use).mark_generation(generation)
+    def forbid_first_start(self) -> None:
+        for mark in self.folder.glob(f"{_FIRST_START}*"):
+            mark.unlink()
+        sync(self.folder)
+
+    def make_room(self) -> None:
+        """Sets the newest copy aside, whatever its generation, and leaves an empty one in use."""
+        kept = self.newest()
+        for path in {self.in_use, self.aside, self.restored} - {kept.path}:
+            self._retire_unless(Copy(path), kept.generation)
+            self._delete(path)
+        if kept.path.exists() and kept.path != self.aside:
+            self._move(kept.path, self.aside)
+        _mark(self.in_use, _NEW)
 
     def take_into_use(self, copy: Copy) -> None:
         if copy.path != self.in_use:
             self._retire_unless(Copy(self.in_use), copy.generation)
             self._delete(self.in_use)  # it is of the same ledger, and older
             self._move(copy.path, self.in_use)
+        if copy.is_blank:  # etcd cannot go on from a log that does not yet list the members
+            self._delete(self.in_use / "member")
 
     def note_serving(self) -> None:
-        """The copy in use has a vote and has caught up."""
+        """The copy in use has caught up."""
+        Copy(self.in_use).mark_served()
         self._retire_unless(Copy(self.aside), Copy(self.in_use).generation)
         self._delete(self.aside)
-        for mark in self.folder.glob(f"{_FIRST_START}*"):
-            mark.unlink()
-        sync(self.folder)
-
-    def _set_aside(self) -> None:
-        _mark(self.in_use, _LEARNER)
-        self._delete(self.aside)
-        self._move(self.in_use, self.aside)
 
     def _retire_unless(self, copy: Copy, generation: int) -> None:
         if copy.generation == generation:

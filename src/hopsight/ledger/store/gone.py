@@ -1,5 +1,6 @@
 """An operator's word that a store's disk is gone for good, kept on the disks of the stores that are left."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
 from hopsight.config import Config
@@ -26,7 +27,8 @@ def given_up_in(folder: Path) -> list[str]:
     return sorted(mark.name.removeprefix(_PREFIX) for mark in folder.glob(f"{_PREFIX}*"))
 
 
-def take_back(folder: Path, name: str) -> None:
-    """For a store that serves again: its new disk matters."""
-    (folder / f"{_PREFIX}{name}").unlink(missing_ok=True)
-    sync(folder)
+def take_back(folder: Path, names: Iterable[str]) -> None:
+    """For stores that hold the ledger again: their new disks matter."""
+    for name in set(names).intersection(given_up_in(folder)):
+        (folder / f"{_PREFIX}{name}").unlink(missing_ok=True)
+        sync(folder)

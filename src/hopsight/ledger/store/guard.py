@@ -1,6 +1,7 @@
 """The guard's life: wait until it is safe to start etcd, start it, watch it, and begin again when it stops.
 
-With a quorum elsewhere, a store comes back as a new member. Without one, `rules` decides.
+There are two ways to start. With a quorum elsewhere, the others begin a new term, and this store copies from them.
+Without one, `rules` picks a bare majority, which compares its contents before any client can reach it.
 """
 
 import contextlib
@@ -12,25 +13,23 @@ import structlog
 
 from hopsight.config import Config
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Message, rpc
-from hopsight.ledger.store import contents, gone, rules, upkeep
+from hopsight.ledger.etcd import LedgerUnavailable, Message
+from hopsight.ledger.rollback import note_loss
+from hopsight.ledger.store import advice, contents, gone, rules, upkeep
 from hopsight.ledger.store.disks import Copy, Disks
-from hopsight.ledger.store.membership import Membership
-from hopsight.ledger.store.node import Node, peer_urls
+from hopsight.ledger.store.node import Node
+from hopsight.ledger.store.quorum import Others
 from hopsight.ledger.store.reports import ask, serve_reports
 from hopsight.ledger.store.rules import Report, Reports, Round
-from hopsight.ledger.store.wal import commit_whole_log
 from hopsight.ledger.transport import CallFailed
 from hopsight.security import tls
 
 CHECK_POLL_S, BUSY_POLL_S, CALM_POLL_S = 0.025, 0.1, 1.0
-WRITE_S = 1.0
-LEADERLESS_S = 1.5  # longer than an election takes
-NO_ANSWER_S = 15.0  # longer than etcd takes to load a full ledger, or to announce itself a second time
+NO_ANSWER_S = 15.0  # longer than etcd takes to load a usual ledger, or to announce itself a second time
 UPKEEP_S = 5.0
 COMPLAIN_AFTER_S = 3.0
+LONGEST_REST_S = 30.0  # between joins that fail, since each makes the others change their leader
 FAILED_STARTS = 3  # in a row, after which the disk is taken to be damaged
-SALVAGE_SKIPS_EPOCHS = 256  # a lone disk may have missed the last ones; each prober takes one when it starts
 
 log = structlog.get_logger()
 
@@ -45,10 +44,10 @@ class Guard:
         self._config, self._name = config, name
         self._node, self._disks = Node(config, name), Disks(config.state_dir / name)
         self._disks.folder.mkdir(parents=True, exist_ok=True)
-        self._tls = tls.calling(config.security.tls)
-        self._membership = Membership(config, name)
+        self._tls, self._others = tls.calling(config.security.tls), Others(config, name)
         self._report, self._comparisons = Report(state="starting"), upkeep.Comparisons()
-        self._forget_troubles()
+        self._committed, self._joins, self._join_at, self._patience_s = (0, 0), 0, 0.0, NO_ANSWER_S
+        self._forget_damage()
 
     def run(self) -> None:
         address = str(self._config.stores[self._name].guard.listen)
@@ -60,8 +59,8 @@ class Guard:
             finally:
                 self._node.stop()
 
-    def _forget_troubles(self) -> None:
-        self._failed_starts, self._differs_from, self._elected_nobody = 0, set[str](), False
+    def _forget_damage(self) -> None:
+        self._failed_starts, self._differs_from = 0, set[str]()
 
     @property
     def _in_use(self) -> Copy:
@@ -70,20 +69,28 @@ class Guard:
     def _current_report(self) -> Report:
         folder = self._disks.folder
         now = {"gone": gone.given_up_in(folder), "free_mb": shutil.disk_usage(folder).free >> 20}
-        return self._report.model_copy(update=now | {"first_start": self._disks.first_start})
+        now |= {"first_start": self._disks.first_start, "committed": self._committed}
+        return self._report.model_copy(update=now)
+
+    def _update_report(self, **fields: object) -> None:
+        self._report = self._report.model_copy(update=fields)
 
     def _gather(self) -> Reports:
-        return {
+        reports = {
             name: self._current_report() if name == self._name else ask(store.guard.reach, self._tls)
             for name, store in self._config.stores.items()
         }
+        self._committed = max(report.committed for report in reports.values() if report)
+        return reports
 
     def _report_stopped(self) -> Copy:
         copy = self._disks.newest()
-        if restored := copy.path == self._disks.restored:
-            self._forget_troubles()
+        if copy.path == self._disks.restored:
+            self._forget_damage()
         if not self._failed_starts:  # a start that fails adds to the log, but nothing that a client wrote
             self._end_before_failures = copy.log.end
+        if not copy.is_unserved:
+            self._committed = max(self._committed, (copy.generation, copy.log.committed))
         wont_start = self._failed_starts >= FAILED_STARTS
         self._report = Report(
             state="waiting",
@@ -91,10 +98,8 @@ class Guard:
             generation=copy.generation,
             log_end=self._end_before_failures if wont_start else copy.log.end,
             damage=copy.log.damage or (f"etcd does not work on {copy.path}" if wont_start else None),
-            can_vote=not copy.is_learner,
-            restored=restored,
+            unserved=copy.is_unserved,
             differs_from=sorted(self._differs_from),
-            elected_nobody=self._elected_nobody,
         )
         if self._report.damage:
             log.error(self._report.damage)
@@ -103,163 +108,185 @@ class Guard:
     def _start_when_safe(self) -> bool:
         """Whether etcd was left running."""
         self._report = Report(state="starting")
-        if self._join():  # which spares reading the log
-            return True
+        if self._may_join():  # which spares reading the log
+            return self._join()
         copy, had_backup = self._report_stopped(), self._disks.restored.exists()
         complain_at, complaint = time.monotonic() + COMPLAIN_AFTER_S, ""
         while self._disks.restored.exists() == had_backup:
             reports = self._gather()
-            decided = rules.next_round(reports, self._name)
-            if decided and self._name in decided.starters:
-                return self._start_on(decided, copy)
-            if self._join():
-                return True
-            if time.monotonic() > complain_at and complaint != (complaint := rules.why_waiting(reports)):
+            if decided := rules.round_to_start(reports, self._name):
+                return self._still_stands(decided) and self._start_on(decided, copy)
+            if any(r.state != "waiting" for r in rules.heard(reports).values()) and self._may_join():
+                return self._join()
+            if time.monotonic() > complain_at and complaint != (complaint := advice.why_waiting(reports)):
                 log.warning(complaint)
             time.sleep(BUSY_POLL_S)
         return False
 
+    def _may_join(self) -> bool:
+        """Whether the others have begun a new term without us."""
+        if time.monotonic() < self._join_at or not (other := self._others.find_quorum()):
+            return False
+        report = ask(self._config.stores[other].guard.reach, self._tls)
+        if not report or report.state != "serving":
+            return False
+        # Said first: a round that took us for stopped would not be a bare majority once we had started.
+        before, self._report = self._report, Report(state="starting", generation=report.generation)
+        self._committed = max(self._committed, report.committed)
+        try:
+            self._others.begin_new_term(other)
+        except CallFailed as error:
+            log.info("could not join yet", reason=str(error))
+            self._report = before
+            return False
+        return True
+
+    def _join(self) -> bool:
+        log.info("starting etcd", how="on a new copy from the others")
+        self._join_at = time.monotonic() + min(BUSY_POLL_S * 2**self._joins, LONGEST_REST_S)
+        self._joins = min(self._joins + 1, 10)
+        self._disks.make_room()
+        self._in_use.mark_generation(self._report.generation)
+        self._disks.forbid_first_start()
+        self._forget_damage()
+        return self._node.start()
+
+    def _still_stands(self, decided: Round) -> bool:
+        """Says that we start, and then looks again. So of two guards that decide differently, one sees the other."""
+        waiting = self._current_report()
+        self._update_report(state="starting", generation=decided.generation)
+        return rules.round_to_start({**self._gather(), self._name: waiting}, self._name) == decided
+
     def _start_on(self, decided: Round, copy: Copy) -> bool:
-        log.info("starting etcd", how=decided.kind, starters=decided.starters, log_end=self._report.log_end)
-        self._report = Report(state="starting", round=decided, generation=decided.generation)
-        self._elected_nobody, members = False, peer_urls(self._config)
-        if decided.kind == "found":
-            self._disks.make_room(decided.generation, voter=True)
+        log.info("starting etcd", how="with a bare majority", starters=decided.starters, log_end=copy.log.end)
+        if self._name in decided.empty:
+            self._disks.make_room()
+            self._forget_damage()
         else:
             self._disks.take_into_use(copy)
-        if decided.kind == "salvage":
-            log.warning("going on from this disk alone: a write that only lost disks held is gone")
-            commit_whole_log(self._disks.in_use)
-        if decided.kind == "salvage" or (decided.kind == "resume" and len(decided.starters) > 1):
-            database = self._in_use.database_id
-            self._node.start(members, alone=decided.kind == "salvage", hidden=True)
-            if not self._passes_checks(decided, database):
-                return False
-            self._node.stop(patience_s=0)
-            self._in_use.mark_voter()
-        self._node.start(members)
-        return True
+        founds = decided.generation if decided.empty == decided.starters else None
+        database, had_log = self._in_use.database_id, not (self._name in decided.empty or copy.is_blank)
+        if not (self._node.start(founds=founds, hidden=True) and self._passes_checks(decided, database)):
+            if had_log and not self._node.is_running:
+                self._note_exit()
+            return False
+        self._node.stop(patience_s=0)
+        self._disks.forbid_first_start()
+        self._in_use.mark_served()
+        gone.take_back(self._disks.folder, decided.starters)
+        return self._node.start()
 
     def _passes_checks(self, decided: Round, database: int) -> bool:
         """While no client can reach etcd."""
-        give_up_at = time.monotonic() + NO_ANSWER_S
+        self._update_report(round=decided)
+        waited_s = 0.0
         while self._node.is_running:
-            if not self._report.digest and self._node.status():
-                with contextlib.suppress(CallFailed):
-                    if decided.is_alone:
-                        contents.skip_epochs(self._node.member, SALVAGE_SKIPS_EPOCHS)
-                    if self._membership.is_only_voter(self._node.member):
-                        return True
-                    contents.call_comparison(self._node.member, "".join(decided.stops.values()))
-                    digest = contents.digest(self._node.member, contents.revision_to_compare(self._node.member))
-                    if decided.settles_dispute and self._in_use.database_id != database:
-                        digest += " copied"  # from the leader, so agreeing with it would prove nothing
-                    self._report = self._report.model_copy(update={"digest": digest})
+            began_at = time.monotonic()
+            if not self._report.digest and self._node.status() and self._node.can_be_joined():
+                with contextlib.suppress(CallFailed, LedgerUnavailable):
+                    self._update_report(digest=self._make_digest(decided, database))
             reports = self._gather()
             digests = rules.digests(reports, decided)
             if len(digests) == len(decided.starters):
                 return self._agrees(digests)
-            if rules.has_left(reports, decided) or (not self._report.digest and self._outside_quorum(digests)):
+            if rules.is_void(reports, decided):
                 return False
-            if not self._report.digest and time.monotonic() > give_up_at:
+            if waited_s > self._patience_s:
                 log.error("etcd does not answer", starters=decided.starters)
-                self._failed_starts, self._elected_nobody = (FAILED_STARTS, False) if digests else (0, True)
+                self._failed_starts += FAILED_STARTS * bool(digests)
+                self._patience_s *= 2  # a large copy may simply need longer
                 return False
             time.sleep(CHECK_POLL_S)
-        if self._node.was_expelled:  # the disk is sound, only old
-            self._elected_nobody = True
-        else:
-            self._note_exit()
+            # Time in which another starter was paused or cut off says nothing about a disk.
+            if not self._report.digest and all(reports[name] for name in decided.starters):
+                waited_s += _awake_since(began_at)
         return False
 
-    def _outside_quorum(self, digests: dict[str, str]) -> bool:
-        """Whether the others serve without having compared themselves with us."""
-        return not digests and self._membership.find_quorum() is not None
+    def _make_digest(self, decided: Round, database: int) -> str:
+        """Whoever has made one holds the whole ledger."""
+        member = self._node.member
+        if decided.loss:
+            log.error(decided.loss.text)
+            with self._node.client() as etcd:
+                note_loss(etcd, decided.loss)
+        contents.call_comparison(member, keys.RECOVERED, "".join(decided.stops.values()))
+        digest = contents.digest(member, contents.revision_to_compare(member, keys.RECOVERED))
+        if self._in_use.generation != decided.generation:
+            self._in_use.begin_generation(decided.generation)
+        # Agreeing with the store that it was just copied from would prove nothing.
+        return f"{digest} copied" if decided.settles_dispute and self._in_use.database_id != database else digest
 
     def _agrees(self, digests: dict[str, str]) -> bool:
         differing = {name for name, digest in digests.items() if digest != self._report.digest}
         if differing:
             log.error("the stores' contents differ, so a disk is damaged", others=sorted(differing))
             self._differs_from |= differing
-            time.sleep(LEADERLESS_S)  # for the others to read our digest
+            time.sleep(CALM_POLL_S)  # for the others to read our digest
         return not differing
-
-    def _join(self) -> bool:
-        other = self._membership.find_quorum()
-        report = ask(self._config.stores[other].guard.reach, self._tls) if other else None
-        if not other or not report or report.state == "waiting" or not (report.round or report.state == "serving"):
-            return False
-        before, self._report = self._report, Report(state="starting", generation=report.generation)
-        try:
-            members = self._membership.replace_self(other)
-        except CallFailed as error:
-            log.info("could not join yet", reason=str(error))
-            self._report = before.model_copy(update={"stop": secrets.token_hex(8)})
-            return False
-        log.info("starting etcd", how="as a new learner")
-        self._disks.make_room(report.generation, voter=False)
-        self._forget_troubles()
-        self._node.start(members, joining=True)
-        return True
 
     def _watch(self) -> None:
         """Returns when etcd has died, or must stop."""
-        led_at = upkept_at = time.monotonic()
-        may_restart = self._in_use.is_learner
+        upkept_at, may_restart, leaderless_s = time.monotonic(), not self._report.round, 0.0
         while self._node.is_running:
+            began_at = time.monotonic()
             if status := self._node.status():
-                led_at, may_restart = time.monotonic(), False
+                self._committed = max(self._committed, (self._report.generation, status.raftIndex))
+                may_restart, leaderless_s = False, 0.0
                 if self._report.state != "serving":
-                    self._take_up_service(status)
-                elif led_at - upkept_at > UPKEEP_S:
-                    upkept_at, reports = led_at, self._gather()
-                    if rules.is_outvoted(reports, self._name):
-                        log.error("the other stores agree on contents that differ from ours, so this disk is damaged")
-                        self._differs_from = set(self._config.stores) - {self._name}
+                    self._take_up_service()
+                elif began_at - upkept_at > UPKEEP_S or gone.given_up_in(self._disks.folder):
+                    upkept_at = began_at
+                    if not self._upkeep(status):
                         return
-                    self._upkeep(status, reports)
+                time.sleep(CALM_POLL_S)
             elif may_restart and self._in_use.has_snapshot:
                 # etcd answers once it sees its own announcement applied. If that came inside a snapshot, it
                 # misses it and announces itself again only 6 s later, or when it is restarted.
                 self._node.stop()
-                self._node.start(peer_urls(self._config), joining=True)
+                self._node.start()
                 may_restart = False
-            elif time.monotonic() - led_at > LEADERLESS_S and rules.must_stop(self._gather(), self._report.round):
+            elif self._must_stop(is_overdue=leaderless_s > self._patience_s):
                 log.warning("no quorum: stopping etcd so that the stores can compare their logs")
                 return
-            time.sleep(CALM_POLL_S if status and self._report.state == "serving" else BUSY_POLL_S)
+            else:
+                time.sleep(BUSY_POLL_S)
+                leaderless_s += _awake_since(began_at)
         self._note_exit()
+
+    def _must_stop(self, is_overdue: bool) -> bool:
+        """An etcd that is overdue may be hung, or may be taking a large copy from a leader that has a quorum."""
+        return rules.must_stop(self._gather(), is_overdue and not self._others.find_quorum())
 
     def _note_exit(self) -> None:
         self._failed_starts += self._report.state != "serving"
         log.error("etcd has exited")
         time.sleep(min(self._failed_starts * BUSY_POLL_S, CALM_POLL_S))
 
-    def _take_up_service(self, status: Message) -> None:
-        """One step. Its announcement follows all that it had missed, so an etcd that answers has caught up."""
-        if status.isLearner:
-            self._membership.promote(status.header.member_id)
-            return
-        if self._in_use.is_learner:
-            # etcd saves how much of its log is committed only along with a later entry. Without one, it would
-            # restart as a learner, and a bare majority that counted on its vote would never elect a leader.
-            try:
-                self._node.member.call("KV/DeleteRange", rpc.DeleteRangeRequest(key=keys.NOTHING), WRITE_S)
-            except CallFailed:
-                return
-            self._in_use.mark_voter()
+    def _take_up_service(self) -> None:
+        """Its announcement follows all that it had missed, so an etcd that answers has caught up."""
         self._disks.note_serving()
-        self._forget_troubles()
-        self._report = self._report.model_copy(update={"state": "serving"})
+        self._forget_damage()
+        self._joins, self._join_at, self._patience_s = 0, 0.0, NO_ANSWER_S
+        self._update_report(state="serving")
         log.info("serving")
 
-    def _upkeep(self, status: Message, reports: Reports) -> None:
-        for name in gone.given_up_in(self._disks.folder):
-            if (report := reports.get(name)) and report.state == "serving":
-                gone.take_back(self._disks.folder, name)
+    def _upkeep(self, status: Message) -> bool:
+        """Whether this copy may go on serving."""
+        reports = self._gather()
+        if rules.is_outvoted(reports, self._name):
+            log.error("the other stores agree on contents that differ from ours, so this copy is replaced")
+            self._differs_from = set(self._config.stores) - {self._name}
+            return False
+        gone.take_back(self._disks.folder, (name for name, r in rules.heard(reports).items() if r.state == "serving"))
         with contextlib.suppress(CallFailed):
             if status.leader == status.header.member_id:
                 upkeep.flag_full_disks(self._node.member, reports, self._config.archive.min_free_mb)
             upkeep.shrink(self._node.member, status)
             if digest := self._comparisons.take_part(self._node.member, status):
-                self._report = self._report.model_copy(update={"recent_digest": digest})
+                self._update_report(recent_digest=digest)
+        return True
+
+
+def _awake_since(began_at: float) -> float:
+    """A pause of this process says nothing about its etcd, so it hardly counts."""
+    return min(time.monotonic() - began_at, CALM_POLL_S)

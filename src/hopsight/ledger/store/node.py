@@ -1,27 +1,32 @@
 """The etcd process of one store."""
 
+import contextlib
 import ctypes
+import http.client
+import json
 import os
+import random
 import shutil
 import socket
 import subprocess
-from collections.abc import Mapping
+import time
 from pathlib import Path
 
 from hopsight.config import Config, Tls, split_address
 from hopsight.inputs import BadInput
-from hopsight.ledger.etcd import Member, Message, rpc
+from hopsight.ledger.etcd import Etcd, Member, Message, rpc
 from hopsight.ledger.store.disks import Disks
 from hopsight.ledger.transport import CallFailed, credentials
+from hopsight.security import tls
 
 STATUS_S = 0.25
+START_S, START_POLL_S = 3.0, 0.01
 STOP_S = 1.0  # in which a leader can hand over
 PR_SET_TIMERSLACK, TIMER_SLACK_NS = 29, 3_000_000
 FLAGS = {
     "pre-vote": "true",
     "heartbeat-interval": 100,
     "election-timeout": 500,
-    "strict-reconfig-check": "false",  # it makes a returning store wait 5 s; the guard adds only learners
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "10s",  # nothing reads old revisions
     "snapshot-count": 5000,  # bounds the log in memory, and the replay at a restart
@@ -45,8 +50,12 @@ def find_program(name: str) -> str:
     return program
 
 
-def peer_urls(config: Config) -> dict[str, str]:
-    return {name: _url(store.peer.reach, config.security.tls) for name, store in config.stores.items()}
+def peer_url(config: Config, name: str) -> str:
+    return _url(config.stores[name].peer.reach, config.security.tls)
+
+
+def initial_cluster(config: Config) -> str:
+    return ",".join(f"{name}={peer_url(config, name)}" for name in config.stores)
 
 
 def _url(address: object, files: Tls | None) -> str:
@@ -60,16 +69,23 @@ def _tls_flags(files: Tls) -> dict[str, object]:
     }
 
 
-def _unused_port(host: str) -> str:
+def unused_port_beside(address: str) -> str:
+    host = split_address(address)[0]
     with socket.create_server((host, 0)) as probe:
         return f"{host}:{probe.getsockname()[1]}"
+
+
+def _is_listening(address: str) -> bool:
+    with contextlib.suppress(OSError), socket.create_connection(split_address(address), STATUS_S):
+        return True
+    return False
 
 
 class Node:
     def __init__(self, config: Config, name: str, data_dir: Path | None = None) -> None:
         self.data_dir = data_dir or Disks(config.state_dir / name).in_use
         self._name, self._store, self._program = name, config.stores[name], find_program("etcd")
-        self._tls = config.security.tls
+        self._tls, self._members = config.security.tls, initial_cluster(config)
         self._process: subprocess.Popen[bytes] | None = None
         self.member = Member(self._store.client.local, credentials(self._tls))  # at the port of the last start
 
@@ -77,19 +93,13 @@ class Node:
     def is_running(self) -> bool:
         return self._process is not None and self._process.poll() is None
 
-    @property
-    def was_expelled(self) -> bool:
-        """etcd ends by itself without an error only when a peer tells it that it is no longer a member."""
-        return self._process is not None and self._process.poll() == 0
+    def start(self, *, founds: int | None = None, hidden: bool = False) -> bool:
+        """Whether etcd got as far as having a log and listening to its peers.
 
-    def start(
-        self, members: Mapping[str, str], *, joining: bool = False, alone: bool = False, hidden: bool = False
-    ) -> None:
-        """`members` are peer URLs by name, and matter only to an empty disk. `alone` expels all other members.
-
+        An empty disk asks the others who the members are, unless it `founds` that generation of the ledger.
         A `hidden` etcd listens for clients at a port that only `member` knows.
         """
-        local = _unused_port(split_address(self._store.client.local)[0]) if hidden else self._store.client.local
+        local = unused_port_beside(self._store.client.local) if hidden else self._store.client.local
         self.member.close()
         self.member = Member(local, self.member.tls)
         flags = FLAGS | {
@@ -99,9 +109,9 @@ class Node:
             "advertise-client-urls": _url(self._store.client.reach, self._tls),
             "listen-peer-urls": _url(self._store.peer.listen, self._tls),
             "initial-advertise-peer-urls": _url(self._store.peer.reach, self._tls),
-            "initial-cluster": ",".join(f"{name}={url}" for name, url in members.items()),
-            "initial-cluster-state": "existing" if joining else "new",
-            "force-new-cluster": str(alone).lower(),
+            "initial-cluster": self._members,
+            "initial-cluster-state": "new" if founds else "existing",
+            "initial-cluster-token": founds or "",
         }
         flags |= {"auto-compaction-retention": "0"} if hidden else {}  # one revision is read for as long as it takes
         flags |= _tls_flags(self._tls) if self._tls else {}
@@ -111,6 +121,20 @@ class Node:
         ctypes.CDLL(None).prctl(PR_SET_TIMERSLACK, ctypes.c_ulong(TIMER_SLACK_NS))
         # Go would otherwise wake a spinning thread on an idle core for every message.
         self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, env={"GOMAXPROCS": "1"} | os.environ)
+        # An empty etcd waits for ever for a peer that is paused, or that is empty too and waits for it.
+        give_up_at = time.monotonic() + START_S * random.uniform(1, 2)
+        while self.is_running:
+            if (self.data_dir / "member/wal").exists():
+                if _is_listening(self._store.peer.local):
+                    return True
+            elif time.monotonic() > give_up_at:
+                break
+            time.sleep(START_POLL_S)
+        return False
+
+    def client(self) -> contextlib.AbstractContextManager[Etcd]:
+        """Of this etcd alone, hidden or not."""
+        return contextlib.closing(Etcd([self.member.address], self.member.tls))
 
     def status(self) -> Message | None:
         """None unless etcd is up and has a leader."""
@@ -118,6 +142,19 @@ class Node:
             return self.member.call("Maintenance/Status", rpc.StatusRequest(), STATUS_S)
         except CallFailed:
             return None
+
+    def can_be_joined(self) -> bool:
+        """An empty etcd joins only members that have agreed on a version, which their first leader sees to."""
+        (host, port), context = split_address(self.member.address), tls.calling(self._tls)
+        connection = (
+            http.client.HTTPSConnection(host, port, timeout=STATUS_S, context=context)
+            if context
+            else http.client.HTTPConnection(host, port, timeout=STATUS_S)
+        )
+        with contextlib.suppress(OSError, ValueError, http.client.HTTPException), contextlib.closing(connection):
+            connection.request("GET", "/version")
+            return json.load(connection.getresponse()).get("etcdcluster", "not_decided") != "not_decided"
+        return False
 
     def stop(self, patience_s: float = STOP_S) -> None:
         if self._process is not None:

@@ -1,39 +1,37 @@
-"""When a store may start while the cluster has no quorum. No I/O here.
+"""When a store may start while the cluster has no quorum, and when it must stop. No I/O here.
 
-A store that comes back cannot tell its disk from an old copy of it. It may have forgotten writes that it
+The members of the Raft cluster never change, so every confirmed write is on a majority of the configured disks.
+But a store that comes back cannot tell its disk from an old copy of it. It may have forgotten writes that it
 confirmed, and with a store that merely lags it would form a majority that never heard of them. So without a
-quorum, every store stops and says how far its log goes. Only a bare majority starts, those with the newest logs:
-each of them is needed for a quorum, and Raft lets none vote for a log older than its own, so the newest wins.
-The rest join afterwards as new members. The starters compare their contents before they serve, and if these
-differ, another majority is tried. Where the newest log can have no majority around it, its store starts alone.
+quorum, every store stops and says how far its log goes. Only a bare majority starts, the newest log among them:
+each is needed for a quorum, and Raft lets none vote for a log older than its own, so the newest wins.
+The starters compare their contents before they serve, and if these differ, another majority is tried.
+
+`hopsight.lab.stores.model` searches these rules over every order of failures.
 """
 
 from collections.abc import Mapping
-from itertools import combinations
+from itertools import combinations, pairwise
 from typing import Literal
 
 from pydantic import BaseModel
 
 from hopsight.ledger.store.wal import LogEnd
-
-Kind = Literal["found", "resume", "salvage", "restore"]  # a new ledger; the old one; from one disk; from a backup
+from hopsight.records import LostWrites
 
 
 class Round(BaseModel):
-    """A decision, which holds only for the very stops on which it was made."""
+    """A decision to start, made by its first starter. It holds only for the very stops on which it was made."""
 
-    kind: Kind
-    starters: list[str]
-    stops: dict[str, str]
-    generation: int = 0
+    stops: dict[str, str]  # of the starters, in the order in which they start
+    generation: int
+    empty: list[str] = []  # starters that begin with an empty copy. If all do, the ledger is a new one
     settles_dispute: bool = False  # the stores of an earlier round had different contents
+    loss: LostWrites | None = None
 
     @property
-    def is_alone(self) -> bool:
-        return self.kind in ("salvage", "restore")
-
-    def covers(self, name: str, report: "Report") -> bool:
-        return self.stops.get(name) == report.stop
+    def starters(self) -> list[str]:
+        return list(self.stops)
 
 
 class Report(BaseModel):
@@ -41,22 +39,25 @@ class Report(BaseModel):
 
     state: Literal["waiting", "starting", "serving"]
     stop: str = ""  # random, and new each time that its etcd has stopped
-    generation: int = 0  # of the ledger on its disk
+    generation: int = 0  # of the ledger on its disk; 0 if it has no copy
     log_end: LogEnd | None = None
     damage: str | None = None  # why etcd cannot be started on its disk
-    can_vote: bool = False  # its disk is that of a full member
-    restored: bool = False  # its disk was just made from a backup
+    unserved: bool = False  # no client has written to this generation, so its copy lacks nothing
     first_start: int = 0  # the generation of a new ledger, if an operator has asked for one
+    committed: tuple[int, int] = (0, 0)  # the highest generation and log index that it has seen or heard to be
     round: Round | None = None  # on which it started
     digest: str | None = None  # of its contents in that round
     recent_digest: str | None = None  # at the last comparison while it served
     differs_from: list[str] = []  # stores whose contents were not the same as its own
-    elected_nobody: bool = False  # in its last round: one starter's disk may be too old to know the other
     gone: list[str] = []  # stores whose disks an operator has given up
     free_mb: int = 0
 
 
 Reports = Mapping[str, Report | None]  # one for each configured store; None if its guard did not answer
+
+
+def majority(reports: Reports) -> int:
+    return len(reports) // 2 + 1
 
 
 def given_up(reports: Reports) -> set[str]:
@@ -69,113 +70,118 @@ def unheard(reports: Reports) -> list[str]:
     return [name for name, report in reports.items() if report is None and name not in gone]
 
 
-def next_round(reports: Reports, me: str) -> Round | None:
-    """The round that the waiting store `me` is part of, if there can be one yet."""
-    heard = {name: report for name, report in reports.items() if report}
-    for report in heard.values():
-        if report.round and report.round.covers(me, heard[me]):
-            return report.round
-    if unheard(reports) or any(report.state != "waiting" for report in heard.values()):
-        return None
-    stops = {name: report.stop for name, report in heard.items()}
-    generation, disks = _newest_ledger(heard)
-    if not disks:
-        generation = max(report.first_start for report in heard.values())
-        founding = Round(kind="found", starters=sorted(heard), stops=stops, generation=generation)
-        return founding if generation and len(heard) == len(reports) else None
-    choice = _choose(reports, disks)
-    if choice is None:
-        return None
-    disputed = any(disk.differs_from for disk in disks.values())
-    return Round(kind=choice[0], starters=choice[1], stops=stops, generation=generation, settles_dispute=disputed)
+def heard(reports: Reports) -> dict[str, Report]:
+    return {name: report for name, report in reports.items() if report}
 
 
-def _newest_ledger(heard: Mapping[str, Report]) -> tuple[int, dict[str, Report]]:
-    """Its generation, and the stores that have a copy of it, the newest log first."""
-    used = {name: report for name, report in heard.items() if report.log_end or report.damage}
-    generation = max((report.generation for report in used.values()), default=0)
-    names = sorted(used, key=lambda name: (used[name].log_end or (0, 0), used[name].can_vote, name), reverse=True)
-    return generation, {name: used[name] for name in names if used[name].generation == generation}
-
-
-def _choose(reports: Reports, disks: Mapping[str, Report]) -> tuple[Kind, list[str]] | None:
-    gone, majority = given_up(reports), len(reports) // 2 + 1
-    sound = [name for name, disk in disks.items() if not disk.damage and (disk.can_vote or name not in gone)]
-    if not sound or newer_but_damaged(reports):
-        return None
-    if disks[sound[0]].restored:
-        return "restore", sound[:1]
-    voters = [name for name in sound if disks[name].can_vote]
-    agreeing = (
-        list(group)
-        for group in combinations(voters, majority)
-        if not any(set(disks[name].differs_from) & set(group) for name in group)
-    )
-    if len(voters) < majority:
-        trusted = [name for name in sound if name not in gone]
-        return ("salvage", trusted[:1]) if trusted and set(reports) - set(sound) <= gone else None
-    if (starters := next(agreeing, None)) is None:
-        left = [name for name in sound if name not in gone]
-        return ("salvage", left) if len(left) == 1 and set(reports) - set(left) <= gone else None
-    if sound[0] not in voters or any(disk.elected_nobody for disk in disks.values()):
-        return None if any(disk.differs_from for disk in disks.values()) else ("salvage", sound[:1])
-    return "resume", starters
+def copies(reports: Reports) -> dict[str, Report]:
+    """The stores that have a copy of the newest generation, the newest log first."""
+    used = {name: disk for name, disk in heard(reports).items() if disk.generation or disk.log_end or disk.damage}
+    generation = max((disk.generation for disk in used.values()), default=0)
+    names = sorted(used, key=lambda name: (used[name].log_end or (0, 0), name), reverse=True)
+    return {name: used[name] for name in names if used[name].generation == generation}
 
 
 def newer_but_damaged(reports: Reports) -> list[str]:
     """The stores whose damaged disks hold writes that no sound disk has. Only the operator may give those up."""
-    _, disks = _newest_ledger({name: report for name, report in reports.items() if report})
+    disks = copies(reports)
     newest_sound = max((disk.log_end or (0, 0) for disk in disks.values() if not disk.damage), default=(0, 0))
-    newer = (name for name, disk in disks.items() if disk.damage and (disk.log_end or (0, 0)) > newest_sound)
-    return [name for name in newer if name not in given_up(reports)]
+    return [name for name, disk in disks.items() if disk.damage and (disk.log_end or (0, 0)) > newest_sound]
 
 
-def why_waiting(reports: Reports) -> str:
-    advice = "if a store's disk is lost for good, say so with `hopsight give-up-store NAME`"
-    restore = "or restore a backup with `hopsight restore-ledger`"
-    if silent := unheard(reports):
-        return f"no quorum: waiting for {', '.join(silent)}, which may hold the newest writes; {advice}"
-    heard = {name: report for name, report in reports.items() if report}
-    if any(report.state != "waiting" for report in heard.values()):
-        return "no quorum: waiting for the other stores to elect a leader"
-    _, disks = _newest_ledger(heard)
+def round_to_start(reports: Reports, me: str) -> Round | None:
+    """For the waiting store `me`. Each starter follows the one before, whose etcd it may need to ask for members."""
+    stores = heard(reports)
+    for name, report in stores.items():
+        decided = report.round
+        if decided and decided.stops.get(me) == stores[me].stop and (name, me) in pairwise(decided.starters):
+            return decided
+    decided = next_round(reports)
+    return decided if decided and decided.starters[0] == me else None
+
+
+def next_round(reports: Reports) -> Round | None:
+    """None while any store may still be running, or until an operator has acted."""
+    stores, disks, gone = heard(reports), copies(reports), given_up(reports)
+    if unheard(reports) or len(stores) < majority(reports) or any(r.state != "waiting" for r in stores.values()):
+        return None
     if not disks:
-        return f"no quorum: every disk is empty; on the very first start, run `hopsight found-ledger`, {restore}"
-    troubles = [f"{name} has no copy of the ledger" for name in heard if name not in disks]
-    troubles += [f"{name}: {disk.damage}" for name, disk in disks.items() if disk.damage]
-    troubles += [f"{name} has the newest writes" for name in newer_but_damaged(reports)]
-    troubles += [f"{name} differs from {other}" for name, disk in disks.items() for other in disk.differs_from]
-    return f"no quorum: {'; '.join(troubles)}; {advice}, {restore}"
+        founder = max(stores, key=lambda name: (stores[name].first_start, name))
+        generation = stores[founder].first_start
+        return _with_empty(reports, [founder], generation, founds=True) if generation and stores == reports else None
+    sound = [name for name, disk in disks.items() if not disk.damage]
+    if not sound or not disks[sound[0]].log_end or set(newer_but_damaged(reports)) - gone:
+        return None
+    newest, disputed = disks[sound[0]], any(disk.differs_from for disk in disks.values())
+    committed, loss = max(report.committed for report in stores.values()), _known_loss(reports, newest)
+    # Terms may be used again after a log is left out, so that log must never be compared with the later ones.
+    next_generation = max(newest.generation, committed[0]) + 1
+    generation = next_generation if loss or gone - set(sound) else newest.generation
+    for group in combinations(sound, majority(reports)):
+        if not any(set(disks[name].differs_from) & set(group) for name in group):
+            stops = {name: disks[name].stop for name in group}
+            return Round(stops=stops, generation=generation, settles_dispute=disputed, loss=loss)
+    if newest.unserved and not disputed:
+        return _with_empty(reports, sound[:1], generation, loss=loss)
+    # A store that was given up can have come to hold the only copy before its mark was taken back.
+    trusted = [name for name in sound if name not in gone] or sound
+    if set(reports) - set(trusted) <= gone and (len(trusted) == 1 or not disputed):
+        text = f"{' and '.join(sorted(gone - set(trusted)))} were given up, with any writes that only they held"
+        return _with_empty(reports, trusted, next_generation, loss=loss or LostWrites(text=text, by_operator=True))
+    return None
+
+
+def _with_empty(
+    reports: Reports, first: list[str], generation: int, founds: bool = False, loss: LostWrites | None = None
+) -> Round:
+    stores = heard(reports)
+    starters = [*first, *(name for name in stores if name not in first)][: majority(reports)]
+    empty = starters if founds else starters[len(first) :]
+    return Round(stops={name: stores[name].stop for name in starters}, generation=generation, empty=empty, loss=loss)
+
+
+def _known_loss(reports: Reports, newest: Report) -> LostWrites | None:
+    if damaged := newer_but_damaged(reports):
+        return LostWrites(text=f"{', '.join(damaged)} was given up, and its log went furthest", by_operator=True)
+    generation, index = max(report.committed for report in heard(reports).values())
+    end = newest.log_end[1] if newest.log_end else 0
+    if (newest.generation, end) >= (generation, index):
+        return None
+    how_many = f"at least {index - end} committed log entries" if generation == newest.generation else "a newer ledger"
+    return LostWrites(text=f"the stores have lost {how_many}: every disk that held a copy is empty or old")
+
+
+def is_void(reports: Reports, started_on: Round) -> bool:
+    """Whether a starter has stopped since the round was decided, has started on another, or has been given up."""
+    return any(
+        report.stop != stop or report.round not in (None, started_on)
+        if (report := reports[name])
+        else name in given_up(reports)
+        for name, stop in started_on.stops.items()
+    )
 
 
 def digests(reports: Reports, started_on: Round) -> dict[str, str]:
     """Those that the round's starters have made so far."""
-    in_round = {name: report for name, report in reports.items() if report and report.round == started_on}
-    return {name: report.digest for name, report in in_round.items() if report.digest}
+    return {name: r.digest for name, r in heard(reports).items() if r.round == started_on and r.digest}
+
+
+def must_stop(reports: Reports, is_overdue: bool = False) -> bool:
+    """For a store that has no leader: whether too few are running to elect one, counting the silent.
+
+    If they are enough and have long failed to, it stops for any store that waits. To stop is always safe.
+    """
+    running = [name for name, report in heard(reports).items() if report.state != "waiting"]
+    if is_overdue and not unheard(reports) and len(running) < len(heard(reports)):
+        return True
+    return len(running) + len(unheard(reports)) < majority(reports)
 
 
 def is_outvoted(reports: Reports, me: str) -> bool:
-    """Whether a majority of the stores agree on what the ledger held at some revision, and `me` does not."""
-    made = {name: report.recent_digest for name, report in reports.items() if report and report.recent_digest}
-    if me not in made:
-        return False
-    revision = made[me].partition(":")[0]
-    others = [digest for digest in made.values() if digest != made[me] and digest.partition(":")[0] == revision]
-    return any(others.count(digest) > len(reports) // 2 for digest in others)
-
-
-def has_left(reports: Reports, started_on: Round | None) -> bool:
-    """Whether a store has stopped since the round was decided, which voids it."""
-    return any(
-        report and report.state == "waiting" and not (started_on and started_on.covers(name, report))
-        for name, report in reports.items()
-    )
-
-
-def must_stop(reports: Reports, started_on: Round | None) -> bool:
-    """Whether a store that runs without a leader must stop, so that the logs can be compared."""
-    if unheard(reports):
-        return False
-    heard = {name: report for name, report in reports.items() if report}
-    is_the_last = len(heard) <= len(reports) // 2 and not (started_on and started_on.is_alone)
-    return is_the_last or has_left(reports, started_on)
+    """Whether a majority of the stores serve a later generation, or agree on contents that are not those of `me`."""
+    stores = heard(reports)
+    later = [r for r in stores.values() if r.state == "serving" and r.generation > stores[me].generation]
+    made = [report.recent_digest for report in stores.values() if report.recent_digest]
+    own = stores[me].recent_digest or ""
+    others = [digest for digest in made if digest != own and digest.partition(":")[0] == own.partition(":")[0]]
+    return max([len(later), *map(others.count, others)]) >= majority(reports)

@@ -4,7 +4,6 @@ etcd would find most damage too, but it mends some by cutting the log short, and
 A log is a row of frames: 8 bytes of length, then a Protocol Buffers record of a type, a running checksum and data.
 """
 
-import json
 import mmap
 import re
 import struct
@@ -13,12 +12,10 @@ from pathlib import Path
 
 import google_crc32c
 
-from hopsight.ledger.disk import sync
-
 LogEnd = tuple[int, int]  # (term, index) of the last entry: Raft's own order of which log is newer
+FOUNDING_TERM = 1  # its entries only list the members
 
 _METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 1, 2, 3, 4, 5  # types of record
-_CHANGE_OF_MEMBERS = 1  # a type of entry; the other is 0
 _FRAME, _PADDED, _SECTOR = struct.Struct("<Q"), 0x80, 512
 _NUMBER = rb"([\x80-\xff]{0,9}[\x00-\x7f])"
 _RECORD = re.compile(rb"\x08([\x01-\x05])\x10%b(?:\x1a%b)?" % (_NUMBER, _NUMBER))
@@ -34,41 +31,25 @@ _SHAPES = {
 
 @dataclass(frozen=True)
 class Log:
-    end: LogEnd | None  # None if it holds nothing that a leader ever wrote: term 1 is only the list of founders
+    end: LogEnd | None  # None if it holds nothing
     damage: str | None  # where, if anywhere. `end` is then that of the records which can still be read
+    committed: int = 0  # an index that it knows to be
+
+
+NO_LOG = Log(None, None)
 
 
 def read_log(data_dir: Path) -> Log:
-    files, end, damage = _files(data_dir), (0, 0), None
+    files, end, damage, committed = _files(data_dir), (0, 0), None, 0
     if not files and any(data_dir.glob("member/snap/*")):
         damage = f"{data_dir} has a database but no log"
     for path in reversed(files):  # etcd itself refuses to start on damage in any but the last
         file = _LogFile(path)
         end, damage = max(end, file.end), damage or file.damage
+        committed = max([committed, *file.numbers(_STATE)[2:]])
         if _ENTRY in file.last:
             break
-    return Log(end if end[0] > 1 else None, damage)
-
-
-def commit_whole_log(data_dir: Path) -> None:
-    """For a sound log that is to go on alone. etcd would drop the entries that it does not know to be committed,
-    and confirmed writes can be among them. It also needs the last member to be a voter, so a learner is promoted."""
-    path, end = _files(data_dir)[-1], read_log(data_dir).end or (1, 0)
-    file = _LogFile(path)
-    member, (term, vote, _) = file.numbers(_METADATA)[0], file.numbers(_STATE) or (1, 0, 0)
-    promotion = _message(0, 0, member, json.dumps({"id": member, "isPromote": True}).encode())
-    entry = _message(_CHANGE_OF_MEMBERS, end[0], end[1] + 1, promotion)
-    checksum, frames = file.checksum, b""
-    for kind, data in ((_ENTRY, entry), (_STATE, _message(max(term, end[0]), vote, end[1] + 1))):
-        checksum = google_crc32c.extend(checksum, data)
-        record = _message(kind, checksum, data)
-        padding = -len(record) % _FRAME.size
-        frames += _FRAME.pack(len(record) | (_PADDED | padding if padding else 0) << 56) + record + bytes(padding)
-    with path.open("r+b") as output:
-        output.truncate(file.length)
-        output.seek(file.length)
-        output.write(frames)
-    sync(path)
+    return Log(end if any(end) else None, damage, 0 if damage else min(committed, end[1]))
 
 
 def _files(data_dir: Path) -> list[Path]:
@@ -146,18 +127,3 @@ def _decode(number: bytes) -> int:
     for byte in reversed(number):
         value = value << 7 | byte & 0x7F
     return value
-
-
-def _encode(value: int) -> bytes:
-    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _encode(value >> 7)
-
-
-def _message(*fields: int | bytes) -> bytes:
-    """Protocol Buffers, with the fields numbered from 1."""
-    parts = []
-    for at, field in enumerate(fields, 1):
-        if isinstance(field, int):
-            parts += [_encode(at << 3), _encode(field)]
-        else:
-            parts += [_encode(at << 3 | 2), _encode(len(field)), field]
-    return b"".join(parts)

@@ -1,0 +1,66 @@
+"""Requests that waited in a paused node's socket, while their client went to another node and did something else.
+
+A request that says what its client had seen (`as_of`, `seq`) is safe however late it is. For one that does not, this
+node fills that in: with the present if it has been running all along, and otherwise with what it knew before the pause.
+"""
+
+import asyncio
+import time
+from collections import deque
+from typing import NamedTuple
+
+from anyio.to_thread import run_sync
+from fastapi import HTTPException, Request
+
+from hopsight.console.readers.turns import CLIENT_GONE
+from hopsight.console.tracker import Tracker
+from hopsight.ledger.alert_state import AlertState
+from hopsight.ledger.client import Ledger
+
+TICK_S = 0.05
+TICKS_TO_READ = 20  # a request that is in the socket reaches its route within so many
+PAUSE_S = 0.2  # far less than any client waits before it tries another node
+
+
+class Known(NamedTuple):
+    """What had happened for certain before a request was made."""
+
+    revision: int
+    alerts: AlertState
+
+    def last_seq(self, switch: str) -> int:
+        return self.alerts.last[switch].last.seq if switch in self.alerts.last else 0
+
+
+class _Tick(NamedTuple):
+    number: int
+    at: float
+    known: Known
+
+
+def _now() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)  # which also runs while the machine is suspended
+
+
+class LateRequests:
+    """For one event loop."""
+
+    def __init__(self, ledger: Ledger, tracker: Tracker) -> None:
+        self._ledger, self._tracker = ledger, tracker
+        self._ticks = deque([_Tick(0, _now(), Known(0, AlertState()))], TICKS_TO_READ)
+
+    async def tick(self) -> None:
+        """Runs until cancelled."""
+        while True:
+            known = Known(self._tracker.revision, self._tracker.alerts)
+            self._ticks.append(_Tick(self._ticks[-1].number + 1, _now(), known))
+            await asyncio.sleep(TICK_S)
+
+    async def known_before(self, request: Request) -> Known:
+        """Raises LedgerUnavailable."""
+        before = self._ticks[0]
+        revision, alerts = await run_sync(lambda: (self._ledger.revision(), self._tracker.confirmed_alerts()))
+        if await request.is_disconnected():  # also after a delay in the network, which this node cannot see
+            raise HTTPException(CLIENT_GONE)
+        was_paused = _now() - before.at > (self._ticks[-1].number + 1 - before.number) * TICK_S + PAUSE_S
+        return before.known if was_paused else Known(revision, alerts)

@@ -1,0 +1,50 @@
+"""Why the stores have no quorum, and which command a person should run. For the guards' logs and for the page."""
+
+from hopsight.config import Config
+from hopsight.ledger.store import rules
+from hopsight.ledger.store.reports import ask
+from hopsight.ledger.store.rules import Reports
+from hopsight.security import tls
+
+RESTORE = "restore a backup with `hopsight restore-ledger STORE FILE`"
+
+
+def ask_for_advice(config: Config) -> str | None:
+    """For a client that finds no quorum. None if the trouble may as well be its own."""
+    context = tls.calling(config.security.tls)
+    reports = {name: ask(store.guard.reach, context) for name, store in config.stores.items()}
+    states = [report.state for report in rules.heard(reports).values()]
+    return why_waiting(reports) if states and states.count("serving") < rules.majority(reports) else None
+
+
+def why_waiting(reports: Reports) -> str:
+    stores, disks = rules.heard(reports), rules.copies(reports)
+    if silent := rules.unheard(reports):
+        return (
+            f"no quorum: waiting for {', '.join(silent)}, which may hold the newest writes; "
+            f"start it, or if its disk is lost for good, run {_give_up(silent)} on another store's machine"
+        )
+    if len(stores) < rules.majority(reports):
+        absent = ", ".join(name for name in reports if name not in stores)
+        return f"no quorum: a write needs a majority of the disks; run `hopsight store NAME` for one of {absent}"
+    if any(report.state != "waiting" for report in stores.values()) or rules.next_round(reports):
+        return "no quorum: waiting for the stores to elect a leader"
+    if not any(disk.log_end or disk.damage for disk in disks.values()):
+        return f"no quorum: every disk is empty; on the very first start, run `hopsight found-ledger`, or {RESTORE}"
+    troubles = [f"{name} has no copy of the ledger" for name in stores if name not in disks]
+    troubles += [f"{name}: {disk.damage}" for name, disk in disks.items() if disk.damage]
+    troubles += [f"{name} has the newest writes" for name in rules.newer_but_damaged(reports)]
+    troubles += [f"{name} differs from {other}" for name, disk in disks.items() for other in disk.differs_from]
+    sound, gone = [name for name, disk in disks.items() if not disk.damage and disk.log_end], rules.given_up(reports)
+    if not sound:
+        return f"no quorum: {'; '.join(troubles)}; {RESTORE}"
+    keep = sound[:1] if any(disk.differs_from for disk in disks.values()) else sound
+    lost = [name for name in reports if name not in keep and name not in gone]
+    return (
+        f"no quorum: {'; '.join(troubles)}; to go on from {', '.join(keep)}, perhaps without the last writes, "
+        f"run {_give_up(lost)} on its machine, or {RESTORE}"
+    )
+
+
+def _give_up(names: list[str]) -> str:
+    return " and ".join(f"`hopsight give-up-store {name}`" for name in names)

@@ -1,0 +1,53 @@
+"""What a stopped store asks of the others, if they have a quorum without it."""
+
+import contextlib
+
+from hopsight.config import Config
+from hopsight.ledger import keys
+from hopsight.ledger.etcd import Member, Message, rpc
+from hopsight.ledger.transport import CallFailed, credentials
+
+READ_S = 0.4
+MOVE_S = 1.0
+
+
+class Others:
+    def __init__(self, config: Config, name: str) -> None:
+        context = credentials(config.security.tls)
+        others = {other: store for other, store in config.stores.items() if other != name}
+        self._members = {other: Member(store.client.reach, context) for other, store in others.items()}
+
+    def find_quorum(self) -> str | None:
+        """Another store that a majority stands behind at this moment."""
+        for name in self._members:
+            with contextlib.suppress(CallFailed):
+                self._committed_term(name)
+                return name
+        return None
+
+    def begin_new_term(self, through: str) -> None:
+        """Returns once the others have committed in a term that began while our etcd was stopped. Raises CallFailed.
+
+        From then on our disk may forget everything. A majority without us holds all that we ever confirmed, our
+        votes were for terms that are over, and the new leader assumes nothing about our log.
+        """
+        before, statuses = self._committed_term(through), self._statuses()
+        leader = next((name for name, status in statuses.items() if status.leader == status.header.member_id), None)
+        followers = [status for name, status in statuses.items() if name != leader]
+        if not leader or not followers:
+            raise CallFailed("the leader and a follower do not both answer")
+        heir = max(followers, key=lambda status: status.raftIndex).header.member_id
+        self._members[leader].call("Maintenance/MoveLeader", rpc.MoveLeaderRequest(targetID=heir), MOVE_S)
+        if self._committed_term(through) <= before:
+            raise CallFailed("no new term has begun")
+
+    def _committed_term(self, name: str) -> int:
+        """A leader serves a read only once it has committed an entry of its own term."""
+        return self._members[name].call("KV/Range", rpc.RangeRequest(key=keys.NOTHING), READ_S).header.raft_term
+
+    def _statuses(self) -> dict[str, Message]:
+        statuses = {}
+        for name, member in self._members.items():
+            with contextlib.suppress(CallFailed):
+                statuses[name] = member.call("Maintenance/Status", rpc.StatusRequest(), READ_S)
+        return statuses
