@@ -9,7 +9,7 @@ BYTECODE := $(BIN)/python -m compileall -qq -j 0 .venv/lib src || true
 # Many tests run a whole cluster against the clock, so each worker gets ten cores.
 TEST_WORKERS ?= $(shell expr $$(nproc) / 10)
 
-.PHONY: setup runtime demo lint test bench score chaos audit fuzz linux-lab
+.PHONY: setup runtime demo lint test bench score chaos audit fuzz linux-lab store-failures store-search
 
 setup: runtime .venv/dev-installed
 	$(BIN)/hopsight compile
@@ -48,6 +48,13 @@ linux-lab: runtime
 
 fuzz: runtime
 	@$(BIN)/python benchmarks/fuzz_parsers.py
+
+# About two core-hours. PART=2/4 runs the second quarter, and another SEED draws other triples.
+store-failures: runtime
+	@$(BIN)/python benchmarks/store_failures.py $(if $(SEED),--seed $(SEED)) $(if $(PART),--part $(PART))
+
+store-search: runtime
+	@$(BIN)/python benchmarks/store_search.py
 
 .venv/installed: requirements.txt pyproject.toml
 	test -x $(BIN)/pip || sh scripts/toolchain.sh venv $(PYTHON)

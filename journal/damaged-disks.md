@@ -31,6 +31,8 @@ If they differ, the other pairs are tried. That costs one more start and electio
 
 ## Going on from one disk
 
+*This lost data, and is gone: see [fixed-members.md](fixed-members.md).*
+
 The copy that was set aside belongs to a member that has been removed, so it can have no majority. If it is the newest, its
 store starts alone. `--force-new-cluster` drops entries not known to be committed, so the guard first appends a record that
 commits the whole log. The same is done when the two newest disks elect nobody in 15 s, or one

@@ -39,5 +39,5 @@ A lease was not used for the expiry of maintenance, since each new leader starts
 
 If the quorum is lost in the milliseconds between the lease and the write, the write can sit in the leader's log, and commit
 when the quorum returns. A new leader also renews the lease. No protocol rules that out. It is ordered before all that is
-written after the return, and an alert carries the time of its decision. A script that passes no `as_of` or `seq` can still
-have a paused API node act late.
+written after the return, and an alert carries the time of its decision. For a script that passes no `as_of` or `seq`,
+see [plain-requests.md](plain-requests.md).

@@ -1,5 +1,7 @@
 # The guard: a store that comes back may have forgotten
 
+*The problem stands, but learners and going on from one disk are gone: see [fixed-members.md](fixed-members.md).*
+
 Raft assumes that a disk never goes back in time. Stage it: one store lags, the second confirms 200 seals and comes back
 with an old disk, the leader dies. The two that are left elect a leader, and overwrite the third when it returns.
 `test_an_old_disk_and_a_lagging_store_cannot_outvote_a_dead_leader` does this. With the guard on it loses nothing. With

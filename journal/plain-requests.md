@@ -1,0 +1,31 @@
+# Plain requests at a paused API node, and no prober at all
+
+An api node notes twenty times a second what it knows. If it has been paused, a request with no `as_of` or `seq` is judged
+against what it knew before the pause, so it undoes nothing. A request whose client has hung up is dropped.
+And a fresh view in which no prober reports, or no switch is probed, counts as blindness, which pages.
+
+## A paused node
+
+A script sent `PUT /maintenance/X` to a paused node, gave up, sent it to the other, and later ended the maintenance. The first node
+woke and muted the switch again; 5% loss then raised no alert. Our own client passed `as_of` and was safe. `curl` was not.
+
+| option | why not, or why |
+| --- | --- |
+| refuse a request without `as_of` | safe in every case, but the plain request then does not work at all |
+| answer it with a redirect that carries `as_of` | as safe, but `curl` and most libraries do not follow one for a PUT unasked, and `curl -f` exits 0 |
+| always use the revision of a second ago | a start at one node and an end at the other, in quick succession, would be refused |
+| drop it if the client has hung up | needed, but a proxy or a thread may keep the connection open |
+| the present if the node has been running, and otherwise what it knew before (chosen) | a quick succession works, and a late request is refused only if the switch was changed meanwhile |
+
+A pause is 0.2 s more than the event loop's ticks account for. A slow ledger is not one: the loop goes on ticking, and so an
+election does not turn a good request into a 409. An acknowledgement without `seq` had the same fault, and has the same cure.
+
+What is left: a request that something else holds back and then delivers on a connection that stays open. The node cannot
+tell that from a new one, so for such a proxy there is still `as_of`.
+
+## No prober
+
+A localizer called itself blind when the probers that it heard were all deaf. Hearing none, it had nothing to say, published
+a fresh view of unprobed switches, and the heartbeat went on. The api node now decides this from the view, since it knows which
+probers there should be. With every prober killed, a real Alertmanager had the critical alert after 12.1 s, of which 12 are the wait
+that lets a failover pass.

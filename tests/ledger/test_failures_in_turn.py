@@ -1,0 +1,35 @@
+"""Stores that fail during one another's recovery. `make store-failures` runs over a thousand more such plans."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from hopsight.lab.stores import trial
+
+pytestmark = pytest.mark.cluster
+
+PLANS = {
+    "no store goes on alone beside a paused one": (
+        "kept:L kept:F pause:S@hidden+200/18 pause:X@checked/4 pause:Y/4 empty:S@serving+1500"
+    ),
+    "a restart while another store rejoins": "kept:F kept:G@caught_up",
+    "a disk is emptied while another store rejoins": "kept:F empty:G@set_aside",
+    "the leader's disk is emptied while another store copies from it": "long kept:F empty:L@copying",
+    "a large copy is not restarted for a store that waits its turn": "big400 empty:F empty:G",
+    "all are killed as a first start begins": "first kept:L@hidden+20 kept:F kept:G",
+    "all are killed as a first start ends": "first kept:L@checked kept:F kept:G",
+}
+
+
+@pytest.fixture(scope="module")
+def results():
+    """They mostly wait, so they run side by side."""
+    with ThreadPoolExecutor(4) as pool:
+        yield {name: pool.submit(trial.run, plan) for name, plan in PLANS.items()}
+
+
+@pytest.mark.parametrize("name", PLANS)
+def test_nothing_is_lost_and_the_stores_recover(results, name):
+    result = results[name].result()
+    assert (result.verdict, result.moments_missed) == ("ok", 0), "\n".join([result.detail, *result.log])
+    assert result.needed_operator == (PLANS[name].count("empty") > 1)
