@@ -15,7 +15,7 @@ PLANS = {
     "a restart while another store rejoins": "kept:F kept:G@caught_up",
     "a disk is emptied while another store rejoins": "kept:F empty:G@set_aside",
     "the leader's disk is emptied while another store copies from it": "long kept:F empty:L@copying",
-    "a large copy is not restarted for a store that waits its turn": "big400 empty:F empty:G",
+    "an empty starter waits while the other replays a large log": "big200 empty:F empty:G",
     "all are killed as a first start begins": "first kept:L@hidden+20 kept:F kept:G",
     "all are killed as a first start ends": "first kept:L@checked kept:F kept:G",
 }

@@ -107,6 +107,26 @@ def test_everything_killed_in_the_first_instant_of_a_first_start_starts_again(st
     assert stores.seal_batches(1)
 
 
+def test_a_slow_copy_is_not_restarted_for_a_store_that_waits_its_turn(stores):
+    confirmed, lost = stores.seal_batches(5), stores.names[1:]
+    time.sleep(0.5)  # for them to reach the disk that is left
+    stores.supervisor.kill(*lost)
+    for name in lost:
+        stores.replace_disk(name, None)
+        assert stores.command("give-up-store", name).returncode == 0
+    stores.supervisor.start(*lost)
+    while not (copying := [name for name in lost if (stores.config.state_dir / name / "etcd/member/wal").exists()]):
+        time.sleep(0.001)
+    group = next(group for group, name in stores.supervisor.process_groups().items() if name == copying[0])
+    (etcd,) = psutil.Process(group).children()
+    etcd.suspend()
+    time.sleep(5)
+    assert not has_ended(etcd)
+    etcd.resume()
+    stores.await_serving()
+    assert stores.feed()[0] == confirmed
+
+
 def test_a_hung_etcd_is_stopped_for_a_store_that_waits(stores):
     confirmed = stores.seal_batches(5)
     group = next(group for group, name in stores.supervisor.process_groups().items() if name == "store-0")
@@ -125,7 +145,7 @@ def test_other_numbers_of_stores_recover_and_are_restored(start_stores, tmp_path
         stores.await_serving()
         assert stores.feed()[0] == confirmed
     stores.supervisor.kill()
-    assert stores.command("restore-ledger", "store-0", tmp_path / "backup").returncode == 0
+    assert stores.command("restore-ledger", stores.names[-1], tmp_path / "backup").returncode == 0
     stores.supervisor.start(*stores.names)
     stores.await_serving()
     assert stores.feed()[0] == confirmed

@@ -135,7 +135,7 @@ def _amend(nodes: dict[str, Node], name: str, true_urls: dict[str, str], last_ep
             node.start(hidden=True)
         etcd = stack.enter_context(nodes[name].client())
         while all(node.is_running for node in nodes.values()) and time.monotonic() < give_up_at:
-            if not nodes[name].can_be_joined():
+            if not nodes[name].has_cluster_version():
                 time.sleep(POLL_S)
                 continue
             with contextlib.suppress(LedgerUnavailable):

@@ -178,11 +178,12 @@ class Guard:
 
     def _passes_checks(self, decided: Round, database: int) -> bool:
         """While no client can reach etcd."""
-        self._update_report(round=decided)
         waited_s = 0.0
         while self._node.is_running:
             began_at = time.monotonic()
-            if not self._report.digest and self._node.status() and self._node.can_be_joined():
+            if not self._report.round and self._node.lists_the_members():
+                self._update_report(round=decided)  # which tells the next starter to follow
+            if not self._report.digest and self._node.status() and self._node.has_cluster_version():
                 with contextlib.suppress(CallFailed, LedgerUnavailable):
                     self._update_report(digest=self._make_digest(decided, database))
             reports = self._gather()
@@ -193,7 +194,8 @@ class Guard:
                 return False
             if waited_s > self._patience_s:
                 log.error("etcd does not answer", starters=decided.starters)
-                self._failed_starts += FAILED_STARTS * bool(digests)
+                # It is this disk's fault if another starter has answered, and may be if etcd has not even loaded.
+                self._failed_starts += FAILED_STARTS if digests else not self._report.round
                 self._patience_s *= 2  # a large copy may simply need longer
                 return False
             time.sleep(CHECK_POLL_S)

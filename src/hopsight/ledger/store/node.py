@@ -11,6 +11,7 @@ import socket
 import subprocess
 import time
 from pathlib import Path
+from typing import Any
 
 from hopsight.config import Config, Tls, split_address
 from hopsight.inputs import BadInput
@@ -75,17 +76,12 @@ def unused_port_beside(address: str) -> str:
         return f"{host}:{probe.getsockname()[1]}"
 
 
-def _is_listening(address: str) -> bool:
-    with contextlib.suppress(OSError), socket.create_connection(split_address(address), STATUS_S):
-        return True
-    return False
-
-
 class Node:
     def __init__(self, config: Config, name: str, data_dir: Path | None = None) -> None:
         self.data_dir = data_dir or Disks(config.state_dir / name).in_use
         self._name, self._store, self._program = name, config.stores[name], find_program("etcd")
         self._tls, self._members = config.security.tls, initial_cluster(config)
+        self._size = len(config.stores)
         self._process: subprocess.Popen[bytes] | None = None
         self.member = Member(self._store.client.local, credentials(self._tls))  # at the port of the last start
 
@@ -94,7 +90,7 @@ class Node:
         return self._process is not None and self._process.poll() is None
 
     def start(self, *, founds: int | None = None, hidden: bool = False) -> bool:
-        """Whether etcd got as far as having a log and listening to its peers.
+        """Whether etcd got as far as having a log.
 
         An empty disk asks the others who the members are, unless it `founds` that generation of the ledger.
         A `hidden` etcd listens for clients at a port that only `member` knows.
@@ -123,14 +119,11 @@ class Node:
         self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, env={"GOMAXPROCS": "1"} | os.environ)
         # An empty etcd waits for ever for a peer that is paused, or that is empty too and waits for it.
         give_up_at = time.monotonic() + START_S * random.uniform(1, 2)
-        while self.is_running:
-            if (self.data_dir / "member/wal").exists():
-                if _is_listening(self._store.peer.local):
-                    return True
-            elif time.monotonic() > give_up_at:
-                break
+        while not (self.data_dir / "member/wal").exists():
+            if not self.is_running or time.monotonic() > give_up_at:
+                return False
             time.sleep(START_POLL_S)
-        return False
+        return True
 
     def client(self) -> contextlib.AbstractContextManager[Etcd]:
         """Of this etcd alone, hidden or not."""
@@ -143,18 +136,25 @@ class Node:
         except CallFailed:
             return None
 
-    def can_be_joined(self) -> bool:
-        """An empty etcd joins only members that have agreed on a version, which their first leader sees to."""
-        (host, port), context = split_address(self.member.address), tls.calling(self._tls)
+    def lists_the_members(self) -> bool:
+        """An empty etcd asks its peers for them, and exits if one is still replaying its log and lists too few."""
+        return len(self._get(self._store.peer.local, "/members") or ()) == self._size
+
+    def has_cluster_version(self) -> bool:
+        """An empty etcd joins only members that have agreed on one, which their first leader sees to."""
+        return (self._get(self.member.address, "/version") or {}).get("etcdcluster", "not_decided") != "not_decided"
+
+    def _get(self, address: str, path: str) -> Any:
+        (host, port), context = split_address(address), tls.calling(self._tls)
         connection = (
             http.client.HTTPSConnection(host, port, timeout=STATUS_S, context=context)
             if context
             else http.client.HTTPConnection(host, port, timeout=STATUS_S)
         )
         with contextlib.suppress(OSError, ValueError, http.client.HTTPException), contextlib.closing(connection):
-            connection.request("GET", "/version")
-            return json.load(connection.getresponse()).get("etcdcluster", "not_decided") != "not_decided"
-        return False
+            connection.request("GET", path)
+            return json.load(connection.getresponse())
+        return None
 
     def stop(self, patience_s: float = STOP_S) -> None:
         if self._process is not None:
