@@ -1,0 +1,75 @@
+# A guard whose Raft members never change
+
+The three stores are always the same three voters, so Raft itself puts every confirmed write on two disks.
+A store that comes back has the others begin a new term, and then copies from them. Without a quorum, the newest log and one more start.
+There are no learners and no store ever serves alone; a model of what is left is searched over every order of three failures.
+
+## The problem
+
+The guard of [store-guard.md](store-guard.md) lost data in two outside checks running. The second time, a paused starter was taken to
+have elected nobody, so the other went on alone and confirmed 67 writes on one disk. And a restart during another store's
+return stopped the ledger for good, 12 times of 12, since a learner never notices that its leader is gone.
+
+Both came from one choice: a returning store was removed and added again as a learner. That left two voters for a while. It made old
+disks those of *former* members, which can be in no majority, so the newest log had to be able to start alone. That needed a rule for
+when, a record forged into etcd's log, and a restore that began as a cluster of one.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| mend each case | a patch of 15 lines cured the learner. Three standstills were left, and "two disks" would be one more state for the lone store |
+| always go on from the newest log alone, out of clients' reach, until a second has copied it | one path, but every total outage then waits for a whole copy, and keeps the forged record |
+| stop all stores whenever one returns | the fewest states, but one store that keeps crashing would keep the ledger down |
+| keep the members, and begin a new term (chosen) | see below |
+
+Only the last was built. The earlier entry had rejected it, because a leader remembers how far each log went, and a member with a
+shorter one panics. But a *new* leader remembers nothing, and etcd hands over the lead on request. Once the other
+two have committed in a term that began while a store was stopped, they hold all that it ever confirmed, and its votes are for terms
+that are over. It is then an ordinary member that lags, however old or empty its disk.
+
+So any disk, even an empty one, can be the newest log's partner. A first start, a restore and going on from one disk are all the same
+round, with empty partners.
+
+| | before | now |
+| --- | --- | --- |
+| kinds of round | 4 | 1 |
+| changes of members in a return | 3 | 0 |
+| states of a member | voter, learner, removed, alone | voter |
+| writes to etcd's log by us | one record | none |
+
+It is not shorter in lines: what went is made up for by advice to the operator and by saying what was lost.
+
+**The price.** Each return costs a change of leader. With two stores given up, a second machine must run before anything is served.
+The stores' addresses and number change only by a restore. A first start compares contents like any round, and takes about 2 s.
+
+## The search
+
+`make store-search`. The model calls the real `rules.py`. Any step may be delayed, so pauses and cuts are free; a failure is a kill with a
+kept, empty or old disk, all three killed, a deposed leader or a round that times out. It follows one write, made at any moment.
+A standstill is a state from which no steps lead to three serving stores, an operator being allowed only while two disks lack the ledger.
+
+| three failures, from | states | found |
+| --- | --- | --- |
+| a serving ledger | 255,825 | nothing |
+| a first start | 1,233,515 | nothing |
+| a restore | 1,131,749 | nothing |
+| a serving ledger, with the lone store put back | 26,062 | a lost write, in 8 steps |
+| ... with the learner put back | 193,912 | a standstill, in 4 steps |
+
+**It found four faults in the new guard, after 800 runs on real processes had found none.** Each needs an operator's `give-up-store` and then more failures.
+
+1. A starter that had moved on to another round, with the same stop, did not void the first.
+2. An empty partner put its copy of an earlier generation out of use at once. If the first starter then lost its disk, the only copy was in
+   `former-*`. Now it stays in `aside/` until the store serves.
+3. A guard that decided, and was then held up, started its etcd beside a later round, and made a majority without the newest log. Now a
+   guard says that it starts, and then looks again.
+4. A store that had been given up came to hold the only copy, and no command would use it.
+
+The first model had 2 million states for two failures. Numbering terms by their order, and keeping of a stop only whether it is the
+current one, brought that to a quarter of a million.
+
+It knows nothing of etcd's habits, and real processes showed two: an empty etcd exits if the cluster has never had a leader, which
+is why a restore first runs a majority on its own machine; and if its peer is still replaying a large log, which restarted a round for 20 s.
+
+Not in the model: damaged disks, five stores, a store that is given up but only paused, and old disks other than those of the start.
