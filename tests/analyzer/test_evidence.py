@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hopsight.analyzer.evidence import MOST_LOSSES, Summarizer
+from hopsight.analyzer.evidence import MOST_LOSSES, OUT_COUNTED, Summarizer
 from hopsight.analyzer.join import Join
 from hopsight.analyzer.runs import NEARBY
 from hopsight.messages import (
@@ -204,8 +204,12 @@ def test_each_probe_is_told_of_once_however_many_looks_it_takes(site, run, fates
     assert len(set(indexes)) == len(indexes) and all(lost.get(index) == last for index, last, _ in told)
     just_short = sum(any(0 < other - last <= NEARBY for other in runs[index]) for index, last in lost.items())
     assert len(lost) - just_short <= round(sum(probes for *_, probes in told)) <= len(lost)
-    bound_for = [last // 2 + (last // 2 != PATH.index(TOR)) for last, _, state in fates if state != UNSENT]
-    print("SILENT", silent, told, fates)
+    is_counted = traced.traces["told"] & OUT_COUNTED > 0
+    uncounted = [index for index, (*_, state) in enumerate(fates) if state != UNSENT and not is_counted[index]]
+    assert {*uncounted} <= {*lost} and 0 <= len(uncounted) - round(silent) <= just_short, "only those to a silent host"
+    bound_for = [
+        fates[index][0] // 2 + (fates[index][0] // 2 != PATH.index(TOR)) for index in np.flatnonzero(is_counted)
+    ]
     for switch in set(PATH):
         hops = [hop for hop, each in enumerate(PATH) if each == switch]
         assert traced.reached[switch] == sum(last_hop >= hop for last_hop in bound_for for hop in hops)
