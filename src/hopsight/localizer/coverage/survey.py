@@ -1,5 +1,7 @@
 """Gives each switch its coverage, and says which need marked probes to earn it."""
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded
@@ -11,15 +13,17 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, HEALTHY_ODDS, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.localizer.tuning import ACTIVE_S, HEALTHY_ODDS, LOUD, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.messages import MirrorHealth
+from hopsight.plan import Avoided
 from hopsight.records import Coverage, Notice, Reason, Suspect, Tally
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, ports_of
 
 LOSSY_SHARE = 0.6  # chosen: a mirror that loses more of its copies is not relied on
 BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
 MOST_NOTICES = 1000
 BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
+DOUBTS = "last_hop_loss", "unobserved_loss", "ambiguous_loss"
 UNOBSERVED = np.array([reason.coverage == "unobserved" for reason in Reason])
 
 
@@ -27,6 +31,8 @@ class Surveyor:
     def __init__(self, evidence: Evidence, bounds: LossBounds, trials: Trials, now: float) -> None:
         self._site, self._evidence, self._bounds, self._trials = evidence.site, evidence, bounds, trials
         self._started_at, self._swamped_at, self._silent_at = now, -np.inf, np.full(self._site.nodes, -np.inf)
+        self._has_chips = np.bincount(self._site.graph.owner, self._site.graph.chip)[: len(self._site.fabric)] > 0
+        self._inherited: list[tuple[str, int, str]] = []
         self._overflows: dict[str, float] = {}
         self.notices = Notices(evidence, trials)
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
@@ -37,6 +43,16 @@ class Surveyor:
             self._swamped_at = now
         self._overflows[analyzer], self.notices.moved[analyzer] = overflows, health.moved
 
+    def take_over(self, view: Coverage, now: float) -> None:
+        """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
+        that had not been located keeps its notice until there has been time to see it again."""
+        if now - self._started_at < SILENT_S and view.topology == self._site.fabric.fingerprint:
+            number = self._site.fabric.number
+            self._inherited = [(n.kind, number[n.switch], n.text) for n in view.notices if n.kind in DOUBTS]
+            for name, seconds in view.clean_s.items():
+                if (trial := self._trials.get(number[name])) and not trial.is_promising:
+                    trial.clean_s = max(trial.clean_s, seconds)
+
     def blindness(self, now: float) -> str | None:
         baselines = self._evidence.baselines.fresh(now).values()
         if baselines and all(baseline.deaf for baseline in baselines):
@@ -45,22 +61,30 @@ class Surveyor:
             return "no mirror copy reaches any analyzer"
         return None
 
-    def report(self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], now: float) -> Coverage:
+    def report(self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], avoided: Avoided, now: float) -> Coverage:
         site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
+        odds[0, self._with_chips_beside(avoided.spared)] = np.inf  # the baseline may not reach all of their chips
         reasons = self._reasons(odds, clean, alerted, maintenance, now)
         self._choose_watched(odds, reasons, now)
         found = [("blind", -1, BLIND.format(why))] if (why := self.blindness(now)) else self.notices.of(reasons, now)
+        found = [*dict.fromkeys([*found, *self._inherited * (now - self._started_at < WINDOW_S + SILENT_S)])]
         floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
         return Coverage(
             reasons,
             np.where(UNOBSERVED[reasons], 1, floors.clip(max=1)).astype(np.float32),
             [Notice(kind=kind, switch=site.name_of(n) * (n >= 0), text=text) for kind, n, text in found][:MOST_NOTICES],
             rechecks={site.name_of(node): Tally(*trials[node].tally.tolist()) for node in alerted if node in trials},
+            clean_s={site.name_of(node): trials[node].clean_s for node in alerted if node in trials},
             peers=Tally(*self._evidence.take_background(RECENT_S)),
             topology=site.fabric.fingerprint,
             suspects=[Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()],
             untested=self._untested(),
         )
+
+    def _with_chips_beside(self, switches: Iterable[int]) -> list[int]:
+        graph = self._site.graph
+        peers = {peer for node in switches for peer in graph.peer[ports_of(graph, node)].tolist()}
+        return [peer for peer in peers if peer < len(self._has_chips) and self._has_chips[peer]]
 
     def _reasons(
         self, odds: np.ndarray, clean: np.ndarray, alerted: list[int], maintenance: list[int], now: float
@@ -72,6 +96,8 @@ class Surveyor:
         is_lossy |= (shares[:, 0, LONE_COPY] > LOSSY_SHARE) | (now - self._swamped_at < SILENT_S)
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
         proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}
+        faults = evidence.known.faults
+        loud = np.flatnonzero((faults["rate"] > LOUD) & (faults["port"] == NONE) & (faults["pattern"] != QUEUE)).tolist()
         is_short = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies())
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
@@ -79,6 +105,7 @@ class Surveyor:
             (Reason.too_few_probes, np.flatnonzero(~is_bounded(clean) | (now - self._started_at < SILENT_S))),
             (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
             (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
+            (Reason.masked, self._with_chips_beside(loud)),
             (Reason.congested, [node for node, fault in proved.items() if fault["pattern"] == QUEUE]),
             (Reason.last_hop_loss, np.flatnonzero(unbounded & self.notices.has_last_hop_loss(now))),
             (Reason.hosts_not_answering, np.flatnonzero(is_short & unbounded)),
@@ -87,7 +114,7 @@ class Surveyor:
             (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
             (Reason.not_probed, ~evidence.baselines.is_probed),
             (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
-            (Reason.out_of_service, [node for node in evidence.unreachable if not is_heard[node]]),
+            (Reason.out_of_service, [node for node in evidence.unreachable if not is_heard[node] and evidence.is_away(node, now)]),
             (Reason.maintenance, maintenance),
             (Reason.alert_open, alerted),
         ):

@@ -45,10 +45,13 @@ class Trials(dict[int, Trial]):
         self._evidence, self._screen, self._site = evidence, screen, evidence.site
         self._cleared_at = np.full((self._site.nodes, len(SOUGHT)), -np.inf)
         self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
+        self._blocked = 0  # links
         self.changes = 0  # of what is known
 
     def advance(self, now: float, is_review: bool) -> None:
         for trial in sorted(self.values(), key=lambda trial: -self._evidence.news[trial.node]):
+            if self.get(trial.node) is not trial:
+                continue
             if trial.first_row < self._evidence.log.first:
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
@@ -57,6 +60,9 @@ class Trials(dict[int, Trial]):
                 self._weigh(trial, now)
             if is_due:
                 self._follow(trial, now) if trial.fault is not None else self._clear(trial, now)
+        if self._blocked < (blocked := len(self._evidence.links.having(State.blocked, State.shut, State.dead))):
+            self._drop_bystanders(NONE)
+        self._blocked = blocked
         self._open_new(now)
 
     def count_afresh(self, trial: Trial, now: float) -> None:
@@ -66,6 +72,7 @@ class Trials(dict[int, Trial]):
         elif trial.fault is not None and node in self:
             trial.tally[1] += probed_by(evidence.places, trial.fault)
         trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
+        trial.probed = 0.0, trial.probed[1]
         self[node], evidence.places.is_tried[node], evidence.places.own(node)[:], evidence.news[node] = trial, True, 0, 0
 
     def end(self, node: int) -> None:
@@ -117,7 +124,7 @@ class Trials(dict[int, Trial]):
         may_be_congested = trial.fault is None or trial.fault["pattern"] == QUEUE
         if weighing and may_be_congested and weighing.margin < 0 and (rows["loss"]["together"] > 1).any():
             queue = best_weighing(evidence.known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW))
-            is_heavy = queue and queue.fault["rate"] > self._site.alerting.congestion / 2
+            is_heavy = queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
             weighing = queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
         if weighing and weighing.is_policer and weighing.margin < 0 and weighing.fault["events"] > ENOUGH / 2:
             evidence.policers.note_policing(weighing.rival)
@@ -147,12 +154,17 @@ class Trials(dict[int, Trial]):
         if not is_precise and (waited_s < RECENT_S or trial.stage is Stage.followed):
             trial.wait = Wait.link
             return
-        if trial.fault is None:
+        is_new = trial.fault is None or not 1 / FEW < fault["rate"] / trial.fault["rate"] < FEW
+        if is_new:
             log.info("proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds)
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
-        trial.fault, trial.fault_aim, trial.shown_at, trial.clean = fault, aim, now, 0
+        trial.fault, trial.fault_aim, trial.clean_s, trial.clean = fault, aim, 0, 0
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
+        if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
+            self._drop_bystanders(trial.node)
         self._evidence.known.set(trial.node, fault)
+        if is_new:
+            self._evidence.flows.count_afresh(trial.node, now)
         self._screen.tables.suspected[trial.node], self.changes = 0, self.changes + 1
         trial.move(Stage.followed if is_sure and is_precise and not is_news else Stage.proved, now)
         if is_sure and is_precise:
@@ -160,6 +172,12 @@ class Trials(dict[int, Trial]):
             self.count_afresh(trial, now)
 
     # Ending
+
+    def _drop_bystanders(self, node: int) -> None:
+        for other in self._screen.forget_loud(node).tolist():
+            self._cleared_at[other] = -math.inf
+            if other in self and self[other].stage in (Stage.lingering, Stage.quiet) and not self[other].is_promising:
+                self.end(other)
 
     def _clear(self, trial: Trial, now: float) -> None:
         """A sequential test of the sought loss against background."""
@@ -203,11 +221,13 @@ class Trials(dict[int, Trial]):
     def _follow(self, trial: Trial, now: float) -> None:
         """A cumulative-sum test of whether its fault has ended."""
         assert trial.fault is not None
-        known, before = self._evidence.known, trial.odds
-        trial.odds = _odds(trial, probed_by(known.places, trial.fault), self.sought_of(trial.fault))
+        known, before, probed = self._evidence.known, trial.odds, probed_by(self._evidence.places, trial.fault)
+        if probed > trial.probed[0]:
+            trial.clean_s, trial.probed = trial.clean_s + min(now - trial.probed[1], 1), (probed, now)
+        trial.odds = _odds(trial, probed, self.sought_of(trial.fault))
         trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
         if trial.odds > before and trial.clean < CLEAR_ODDS:
-            trial.lost_at, trial.shown_at = now, trial.shown_at if trial.clean else now
+            trial.lost_at, trial.clean_s = now, trial.clean_s * (trial.clean > 0)
         if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
             known.set(trial.node, trial.fault if trial.is_active(now) else None)
             self.changes += trial.is_active(now)
