@@ -193,8 +193,12 @@ def test_a_mirror_that_was_sound_is_lossy_within_three_seconds_of_counts(bench):
 
 @pytest.mark.parametrize(
     ("counter", "value", "is_sound"),
-    [("copies_overflowed", 9, False), ("copies_overflowed", 0, True)]
-    + [("capture_behind_seconds", 1.2, False), ("capture_behind_seconds", 0.3, True)],
+    [
+        ("copies_overflowed", 9, False),
+        ("copies_overflowed", 0, True),
+        ("capture_behind_seconds", 1.2, False),
+        ("capture_behind_seconds", 0.3, True),
+    ],
 )
 def test_no_mirror_is_sound_while_a_capture_overflows_or_is_far_behind(bench, counter, value, is_sound):
     timeline = Timeline(bench, 4.1)

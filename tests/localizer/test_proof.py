@@ -32,7 +32,10 @@ def claims(bench) -> set[tuple[str, str | None, int | None]]:
 @pytest.mark.parametrize("eats_copy", [False, True], ids=["after its copy", "with its copy"])
 def test_a_switch_that_drops_on_every_port_is_named_whole(bench, switch, eats_copy):
     bench.drop(switch, 0.002, eats_copy=eats_copy)
-    bench.probe(bench.to_hosts(switch) * 8 + bench.loopbacks(switch) * 8 + bench.to_hosts(), rate=96_000)
+    beside = [route for route in bench.to_hosts("tor-0-*") + bench.loopbacks("tor-0-*") if switch not in route]
+    for _ in bench.rounds(2):
+        bench.send(bench.to_hosts(switch) + bench.loopbacks(switch), 250)
+        bench.send(beside, 250)
     assert claims(bench) == {(switch, None, None)}
     assert bench.named()[switch].is_critical
 

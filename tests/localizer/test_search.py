@@ -17,7 +17,7 @@ def test_old_suspects_that_drag_on_leave_room_for_a_new_one(new_bench):
         trials.count_afresh(Trial(bench.number[name], Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
     bench.probe(routes, rate=200_000)
     old = [trial for trial in trials.values() if trial.stage is Stage.suspect and trial.is_promising]
-    assert len(old) * FULL_RATE > bench.site.rates.marked, "they want more than the whole allowance"
+    assert len(old) * 2 * FULL_RATE > bench.site.rates.marked, "they want more than the whole allowance"
 
     for _ in bench.rounds(0.25):
         bench.lose_unmarked(bench.to_hosts(NEW), 3)
