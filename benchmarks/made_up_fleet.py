@@ -203,7 +203,7 @@ def _count_loopbacks(world, segments, crossings):
         for run in range(0 if row["kind"] == RACKS else row["runs"]):
             _, hops = _route(world, row, key_of(row, run), path)
             for hop in range(hops):
-                crossings[path[hop], way_at(world.graph, path, hops, hop), row["traffic"], row["large"]] += 1
+                crossings[path[hop], way_at(world.graph, path, hops, hop), row["traffic"], row["large"]] += row["run"]
 
 
 @kernel
