@@ -18,7 +18,7 @@ when, a record forged into etcd's log, and a restore that began as a cluster of 
 
 | option | why not, or why |
 | --- | --- |
-| mend each case | a patch of 15 lines cured the learner. Three standstills were left, and "two disks" would be one more state for the lone store |
+| mend each case | a dozen lines cured the learner. Three standstills were left, and "two disks" would be one more state for the lone store |
 | always go on from the newest log alone, out of clients' reach, until a second has copied it | one path, but every total outage then waits for a whole copy, and keeps the forged record |
 | stop all stores whenever one returns | the fewest states, but one store that keeps crashing would keep the ledger down |
 | keep the members, and begin a new term (chosen) | see below |
@@ -38,7 +38,7 @@ round, with empty partners.
 | states of a member | voter, learner, removed, alone | voter |
 | writes to etcd's log by us | one record | none |
 
-It is not shorter in lines: what went is made up for by advice to the operator and by saying what was lost.
+It is not shorter: 1,384 lines against 1,270. What went is made up for by advice to the operator, by saying what was lost, and by the restore.
 
 **The price.** Each return costs a change of leader. With two stores given up, a second machine must run before anything is served.
 The stores' addresses and number change only by a restore. A first start compares contents like any round, and takes about 2 s.
@@ -66,8 +66,8 @@ A standstill is a state from which no steps lead to three serving stores, an ope
    guard says that it starts, and then looks again.
 4. A store that had been given up came to hold the only copy, and no command would use it.
 
-The first model had 2 million states for two failures. Numbering terms by their order, and keeping of a stop only whether it is the
-current one, brought that to a quarter of a million.
+The first model had 2 million states for two failures. Keeping of a stop only whether it is the current one, and dropping
+what can no longer matter, brought that to a quarter of a million.
 
 It knows nothing of etcd's habits, and real processes showed two: an empty etcd exits if the cluster has never had a leader, which
 is why a restore first runs a majority on its own machine; and if its peer is still replaying a large log, which restarted a round for 20 s.

@@ -48,6 +48,8 @@ class Plan:
         for word in text.split():
             if step := _STEP.fullmatch(word):
                 how, who, moment, delay_ms, seconds = step.groups()
+                if moment not in (None, *JOINING, *RESUMING):
+                    raise ValueError(f"{word}: there is no such moment")
                 if moment or not self.blows:
                     self.blows.append(Blow(moment, int(delay_ms or 0) / 1000, []))
                 self.blows[-1].steps.append(Step(how, who, float(seconds or (1 if how in KILLS else 4))))
