@@ -49,7 +49,7 @@ linux-lab: runtime
 fuzz: runtime
 	@$(BIN)/python benchmarks/fuzz_parsers.py
 
-# About two core-hours. PART=2/4 runs the second quarter, and another SEED draws other triples.
+# About four core-hours. PART=2/4 runs the second quarter, and another SEED draws other triples.
 store-failures: runtime
 	@$(BIN)/python benchmarks/store_failures.py $(if $(SEED),--seed $(SEED)) $(if $(PART),--part $(PART))
 

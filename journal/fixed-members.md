@@ -73,3 +73,23 @@ It knows nothing of etcd's habits, and real processes showed two: an empty etcd 
 is why a restore first runs a majority on its own machine; and if its peer is still replaying a large log, which restarted a round for 20 s.
 
 Not in the model: damaged disks, five stores, a store that is given up but only paused, and old disks other than those of the start.
+
+## On real processes
+
+`make store-failures SEED=100000`, but with 20 trials at once on 8 cores, which kept them full: 33 minutes. There were 439 pairs and
+1,250 triples, of which 1,040 got to the moment of their last failure.
+
+| | |
+| --- | --- |
+| confirmed writes | 275,426 |
+| lost though a copy survived; stale reads; standstills | 0; 0; 0 |
+| plans that destroyed every copy of some writes | 14, and all said so |
+| plans with two empty disks that needed the commands which the guards named | 12 |
+| with no disk emptied, writes resumed after the last failure ended | in 0.3 s at the median; **twice in over 10 s** |
+| no verdict, since the last read met an election | 1 |
+
+The two slow ones took 15.3 s (`old:L pause:L@new_term cut:G`) and 10.4 s (`old:L cut:F old:F@quorum`). The first, and the one without
+a verdict, fell in the minute in which the virtual machine was being snapshotted; twelve more runs of it took at most 1.1 s. In the second
+every step was slow, as on a starved machine. Neither cause is proven.
+
+`benchmarks/store_damage.py`, 100 flipped bits: the 76 in one store left everything intact. Of the 24 in all three, 8 did, and in 16 the stores refused to serve.
