@@ -18,7 +18,7 @@ when, a record forged into etcd's log, and a restore that began as a cluster of 
 
 | option | why not, or why |
 | --- | --- |
-| mend each case | a patch of 15 lines cured the learner. Three standstills were left, and "two disks" would be one more state for the lone store |
+| mend each case | a dozen lines cured the learner. Three standstills were left, and "two disks" would be one more state for the lone store |
 | always go on from the newest log alone, out of clients' reach, until a second has copied it | one path, but every total outage then waits for a whole copy, and keeps the forged record |
 | stop all stores whenever one returns | the fewest states, but one store that keeps crashing would keep the ledger down |
 | keep the members, and begin a new term (chosen) | see below |
@@ -38,7 +38,7 @@ round, with empty partners.
 | states of a member | voter, learner, removed, alone | voter |
 | writes to etcd's log by us | one record | none |
 
-It is not shorter in lines: what went is made up for by advice to the operator and by saying what was lost.
+It is not shorter: 1,384 lines against 1,270. What went is made up for by advice to the operator, by saying what was lost, and by the restore.
 
 **The price.** Each return costs a change of leader. With two stores given up, a second machine must run before anything is served.
 The stores' addresses and number change only by a restore. A first start compares contents like any round, and takes about 2 s.
@@ -66,10 +66,30 @@ A standstill is a state from which no steps lead to three serving stores, an ope
    guard says that it starts, and then looks again.
 4. A store that had been given up came to hold the only copy, and no command would use it.
 
-The first model had 2 million states for two failures. Numbering terms by their order, and keeping of a stop only whether it is the
-current one, brought that to a quarter of a million.
+The first model had 2 million states for two failures. Keeping of a stop only whether it is the current one, and dropping
+what can no longer matter, brought that to a quarter of a million.
 
 It knows nothing of etcd's habits, and real processes showed two: an empty etcd exits if the cluster has never had a leader, which
 is why a restore first runs a majority on its own machine; and if its peer is still replaying a large log, which restarted a round for 20 s.
 
 Not in the model: damaged disks, five stores, a store that is given up but only paused, and old disks other than those of the start.
+
+## On real processes
+
+`make store-failures SEED=100000`, but with 20 trials at once on 8 cores, which kept them full: 33 minutes. There were 439 pairs and
+1,250 triples, of which 1,040 got to the moment of their last failure.
+
+| | |
+| --- | --- |
+| confirmed writes | 275,426 |
+| lost though a copy survived; stale reads; standstills | 0; 0; 0 |
+| plans that destroyed every copy of some writes | 14, and all said so |
+| plans with two empty disks that needed the commands which the guards named | 12 |
+| with no disk emptied, writes resumed after the last failure ended | in 0.3 s at the median; **twice in over 10 s** |
+| no verdict, since the last read met an election | 1 |
+
+The two slow ones took 15.3 s (`old:L pause:L@new_term cut:G`) and 10.4 s (`old:L cut:F old:F@quorum`). The first, and the one without
+a verdict, fell in the minute in which the virtual machine was being snapshotted; twelve more runs of it took at most 1.1 s. In the second
+every step was slow, as on a starved machine. Neither cause is proven.
+
+`benchmarks/store_damage.py`, 100 flipped bits: the 76 in one store left everything intact. Of the 24 in all three, 8 did, and in 16 the stores refused to serve.
