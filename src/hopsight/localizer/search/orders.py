@@ -53,7 +53,7 @@ class Dispatcher:
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start)
         racks = np.flatnonzero(np.isfinite(caps))
         limited = tuple(zip(racks.tolist(), caps[racks].tolist(), strict=True))
-        return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=self._boosts())
+        return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=self.boosts())
 
     def _give(self, streams: list[Stream], share_of_room: float, most: float) -> None:
         scale = min(1.0, most / (sum(stream.rate for stream in streams) + 1e-9))
@@ -76,7 +76,7 @@ class Dispatcher:
             return segment(SWITCHES, 0, runs, span=int(self._levels[0]), visits=1, **shape)
         return segment(SWITCHES, node, runs, visits={CROSSING: 0, ZIGZAG: ZIGZAG_VISITS}.get(kind, 1), via=port, **shape)
 
-    def _boosts(self) -> np.ndarray:
+    def boosts(self) -> np.ndarray:
         """A rack is boosted by its prober, at once. A route waits for this, since it may cross a policer."""
         level, probes, rows = self._site.graph.level, int(FEW / self._site.promise.loss), []
         for loss, is_marked in self._screen.leads:

@@ -23,6 +23,7 @@ class Room:
         self._copies[site.fabric.first_tor :] = 1.5
         self._above, self._visits = lru_cache(4096)(self._spread_up), lru_cache(4096)(self._count_visits)
         self._left = np.zeros((0, 0))
+        self._known_loads: dict[tuple[int, int], tuple[np.ndarray, np.ndarray]] = {}  # since the last reset
 
     def reset(self, suspects: list[int]) -> None:
         """A mirror's limit matters only at a suspect, or next to one; elsewhere missing copies cost nothing."""
@@ -32,14 +33,17 @@ class Room:
         self._is_suspect = np.zeros(len(graph.level), bool)
         self._is_suspect[suspects] = True
         self._is_limited = np.isfinite(self._left).any(axis=0)
-        self._left = self._left.clip(0)
+        self._left, self._known_loads = self._left.clip(0), {}
 
     def share(self, streams: list[Stream], most: float) -> np.ndarray:
         """The rate that each may have, taking at most that share of what is left at any switch."""
         wanted = np.array([stream.rate for stream in streams])
         if not streams or not self._is_limited.any():
             return wanted
-        owners, slots, loads = map(np.concatenate, zip(*map(self._loads, range(len(streams)), streams), strict=True))
+        keys, known = [(stream.kind, stream.node) for stream in streams], self._known_loads
+        known |= {key: self._loads(*key) for key in {*keys} - known.keys()}
+        slots, loads = map(np.concatenate, zip(*map(known.__getitem__, keys), strict=True))
+        owners = np.repeat(np.arange(len(keys)), [len(known[key][0]) for key in keys])
         slots, where = np.unique(slots, return_inverse=True)
         room, given = most * self._left.ravel()[slots], np.zeros(len(streams))
         for _ in range(ROUNDS):
@@ -51,16 +55,17 @@ class Room:
             wanted[owners[room[where] < 1]] = 0
         return given
 
-    def _loads(self, number: int, stream: Stream) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-        nodes, visits = self._visits(stream.kind, stream.node)
+    def _loads(self, kind: int, node: int) -> tuple[np.ndarray, np.ndarray]:
+        """The limits that a stream of that kind meets, and how much of each one of its probes takes."""
+        nodes, visits = self._visits(kind, node)
         nodes, visits, size = nodes[self._is_limited[nodes]], visits[self._is_limited[nodes]], len(self._is_limited)
-        is_near = abs(self._graph.level[nodes] - self._graph.level[stream.node]) <= (stream.kind != ROUTED)
+        is_near = abs(self._graph.level[nodes] - self._graph.level[node]) <= (kind != ROUTED)
         matters = is_near | (self._is_suspect[nodes] & (self._graph.level[nodes] > 0))
         slots, loads = [COPIES * size + nodes[matters]], [visits[matters]]
-        slots.append(np.array([REPLIES * size + stream.node]) if stream.kind == ROUTED else LOOPBACKS * size + nodes)
-        loads.append(np.ones(1) if stream.kind == ROUTED else visits)
+        slots.append(np.array([REPLIES * size + node]) if kind == ROUTED else LOOPBACKS * size + nodes)
+        loads.append(np.ones(1) if kind == ROUTED else visits)
         is_finite = np.isfinite(self._left.ravel()[all_slots := np.concatenate(slots)])
-        return np.full(np.count_nonzero(is_finite), number), all_slots[is_finite], np.concatenate(loads)[is_finite]
+        return all_slots[is_finite], np.concatenate(loads)[is_finite]
 
     def _count_visits(self, kind: int, node: int) -> tuple[np.ndarray, np.ndarray]:
         """The switches that a probe of that kind may cross, and how often it does on average."""

@@ -16,13 +16,14 @@ from hopsight.localizer.evidence.links import worst_link
 from hopsight.localizer.evidence.losses import is_placed, weight_of
 from hopsight.localizer.evidence.places import PROBES
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, KNOWN_MARGIN, NOISE_PROBES, SOUGHT, SUSPECT_ODDS
-from hopsight.messages import LARGE, PINNED, SLOW_HOST, SORTS, TAIL, UNMARKED
+from hopsight.messages import HELD, LARGE, PINNED, SLOW_HOST, SORTS, TAIL, UNMARKED
 from hopsight.topology.graph import NONE
 
 LOUDER, QUIETER = range(2)
 MOST_LEADS = 16
+BATCH_S = 0.04  # derived: the losses of one follow-up round are told together, ahead of the probes between them
 # A test of small probes is for either size. `at_probes` is how many there had been at its last loss; its `lost` and
-# `probed` are of the latest unmarked ones.
+# `probed` are of the latest that may be noise: unmarked ones, and those that a full queue dropped.
 TEST = np.dtype([("odds", "f4", 2), ("at_probes", "f8"), ("lost", "f4"), ("probed", "f4"), ("noise", "f4")])
 SUSPICION = np.dtype([("excess", "f4"), ("way", "i2"), ("cell", "i2"), ("at", "f8")])  # its odds, less those needed
 
@@ -101,8 +102,9 @@ def _noise(lost, probed):
 @inner
 def _advance(known, tables, hop, size, seconds):
     """Takes the probes since its last loss off a test, which is returned."""
-    node, way, traffic, probes = hop["node"], hop["way"], hop["cell"] // SORTS, 0.0
+    node, way, traffic, probes, batch = hop["node"], hop["way"], hop["cell"] // SORTS, 0.0, 0.0
     for large in range(size, 2):
+        batch += BATCH_S * tables.rates[node, way, traffic, large]
         probes += tables.probes[node, way, traffic, large] + seconds * tables.rates[node, way, traffic, large]
         for cell in (SORTS * traffic + large, SORTS * traffic + large + PINNED):
             probes += known.places.by_way[node, way, cell, PROBES]
@@ -111,9 +113,9 @@ def _advance(known, tables, hop, size, seconds):
     fade = math.exp(-more * max(1 / NOISE_PROBES, test["lost"] / (test["probed"] + 1) * FEW / ENOUGH))
     test["lost"], test["probed"] = test["lost"] * fade, (test["probed"] + more / 2) * fade + more / 2
     for tier in range(len(SOUGHT)):
-        test["odds"][tier] = max(test["odds"][tier] - SOUGHT[tier] * more, 0)
+        test["odds"][tier] = max(test["odds"][tier] - SOUGHT[tier] * more, -SOUGHT[tier] * batch)
     noise = _noise(test["lost"], test["probed"])
-    test["noise"] = min(test["noise"], noise) if test["odds"][LOUDER] else noise
+    test["noise"] = min(test["noise"], noise) if test["odds"][LOUDER] > 0 else noise
     return test
 
 
@@ -131,10 +133,10 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
         if not is_steady[number] or loss["flags"] >= SLOW_HOST or is_policed or worst_link(known.links, row):
             continue
         causes, suspected = KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row)), 0.0
-        least, most, is_unmarked = 1.0, BACKGROUND, loss["flags"] & UNMARKED != 0
+        least, most, is_noise = 1.0, BACKGROUND, loss["flags"] & (UNMARKED | HELD) != 0
         for hop in path:
             for size in range(1 + (hop["cell"] & LARGE) if _weight(row, hop) else 0):
-                noise = _advance(known, tables, hop, size, seconds)["noise"] * is_unmarked
+                noise = _advance(known, tables, hop, size, seconds)["noise"] * is_noise
                 least, most = min(least, noise), max(most, noise)
             suspected += _weight(row, hop) * tables.suspected[hop["node"]]
         is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < SOUGHT[LOUDER]
@@ -149,7 +151,7 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
                             others += max(suspected - weight * tables.suspected[node], 0)
                             test["odds"][tier] += loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
                             test["odds"][tier] = min(test["odds"][tier], 3 * tables.needed)
-                            test["lost"] += (tier == LOUDER and is_unmarked) * most / (most + causes + suspected / ENOUGH)
+                            test["lost"] += (tier == LOUDER and is_noise) * most / (most + causes + suspected / ENOUGH)
                         # A busy test has more chances to pass any threshold.
                         rates = tables.rates[node, way, traffic]
                         chances = max(SOUGHT[tier] * (rates[LARGE] + rates[0] * (not size)), 1)
