@@ -94,14 +94,6 @@ class Links:
         share = np.minimum(DEAD_SHARE + elsewhere.clip(0) * widths[2 * lower + UPPER], 1)
         return -links["dying"] * np.log(share) - (1 - share) * expected
 
-    def worst_loss(self, node: int, side: int, now: float) -> float:
-        """The share of the marked loopbacks leaving by that side that were lately lost; 1 if a link there may be dead."""
-        states = self.table["state"][ports_of(self._site.graph, node, side)]
-        is_pinned = np.arange(SORTS * self._site.classes) & PINNED > 0
-        looped = self._places.rates(self._places.first[node] + SIDE + 2 * LEAVING + side, now)[is_pinned, RUNS].sum()
-        is_failing = np.isin(states, (State.blocked, State.dead)).any()
-        return 1.0 if is_failing else float(self._lost[2 * node + side] / (RECENT_S * looped + 1))
-
     def has_newly_blocked(self, node: int, now: float) -> bool:
         ports = self.having(State.blocked, State.shut)
         return bool(((self._site.graph.owner[ports] == node) & (self.table["died_at"][ports] > now - 2 * ACTIVE_S)).any())

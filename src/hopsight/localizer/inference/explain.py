@@ -114,12 +114,14 @@ def _replace(mixture, with_it):
     """The best that can be had by putting other causes in the place of cause 0, and its counts. Each of the few that
     fit its losses best is tried first, before the causes in use can spread over them."""
     rates, gains, guesses = prune(mixture, with_it)[1], np.full(len(with_it), -np.inf), np.zeros(len(with_it))
+    before = rates.copy()
     for at in range(mixture.starts[1]):
         row = mixture.rows[at]
         rates[row] = max(rates[row] - with_it[0] * mixture.chances[at], mixture.floors[row])
     for cause in range(1, len(with_it)):
         gain, guesses[cause] = gain_of(mixture, cause, rates)
-        gains[cause] = gain - mixture.costs[cause] * (with_it[cause] == 0)
+        if guesses[cause] > 1e-3:  # what it would gain anyway, from other losses, makes it no rival
+            gains[cause] = gain - gain_of(mixture, cause, before)[0] - mixture.costs[cause] * (with_it[cause] == 0)
     best, without = -np.inf, with_it
     for cause in np.argsort(-gains)[:FIRST_TRIES]:
         counts = with_it.copy()

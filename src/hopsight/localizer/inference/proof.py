@@ -20,10 +20,12 @@ from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_CHIP
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import (
+    ACTIVE_S,
     ALERT_ODDS,
     BACKGROUND,
     CRITICAL_ODDS,
@@ -89,9 +91,12 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     if is_congestion and (odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW):
         return Wait.losses
     is_dead = _has_dead_link(evidence, int(fault["node"]))
-    is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing, now)  # the rest may be errors in others' rates
-    if weighing.margin < RIVAL_ODDS or rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
+    if weighing.margin < RIVAL_ODDS or (not is_congestion and weighing.supposed_rate > FEW * rate):
         return Wait.rival
+    is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing)  # the rest may be errors in others' rates
+    if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
+        return Wait.rival
+    is_sure &= rows["at"] > now - ACTIVE_S - SILENT_S * (rate < site.alerting.critical)
     is_like_gear = not is_dead and _is_like_a_policer(rows["loss"][is_sure])
     if not len(best := _surest(weighing, is_sure)) or (is_like_gear and _may_be_policed(evidence, weighing, now)):
         return Wait.rival
@@ -105,22 +110,25 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     return Proof(fault, take(rows, best), weighing.hops[best], critical_odds, is_covered, now)
 
 
-def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
-    """Which losses one neighbour could not have had instead. Those that lie between two switches count against a whole
-    switch only if they lie on several of its links; or, where no copy shows which link, if loopbacks are crossing all
-    those links unharmed."""
+def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """Which losses neither a host nor one neighbour could have had instead. Those that lie between two switches count
+    against a whole switch only if they lie on several of its links, or if `controls` clears those links."""
     fault, rows, every = weighing.fault, weighing.rows, np.arange(len(weighing.rows))
-    step, events = -1 if fault["mode"] == EATEN else 1, rows["loss"]["events"] * (weighing.shares > SURE)
+    step, events = -1 if fault["mode"] == EATEN else 1, rows["loss"]["events"].astype(float) * (weighing.shares > SURE)
     own, beside = rows["path"][every, weighing.hops], rows["path"][every, np.minimum(weighing.hops + step, rows["hops"] - 1)]
     is_shared = (beside["weights"][:, :HOST].max(axis=1) > 0.5) & (beside["node"] != own["node"])
-    if fault["port"] != NONE or not is_shared.any():
-        return ~is_shared | (beside["node"] != NONE)
+    is_located, unnamed = own["weights"][:, HOST] < 0.5, is_shared & (beside["node"] == NONE)
+    known, logged = evidence.known, evidence.log.since(0)
+    if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
+        is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
+        return is_located & is_far_end_clear(known, fault, rows, weighing.hops, events * is_shared, logged, is_tor)
     by_neighbour = np.sort(np.bincount(beside["node"] + 1, events * is_shared, 3)[1:])
-    is_spread = by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW)
-    unnamed = is_shared & (beside["node"] == NONE)
-    sides = {*(own["way"][unnamed] & 1).tolist()}
-    is_clear = all(evidence.links.worst_loss(int(fault["node"]), side, now) < fault["rate"] / FEW for side in sides)
-    return ~is_shared | np.where(unnamed, is_clear, is_spread)
+    is_located &= ~is_shared | unnamed | (fault["port"] != NONE or by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW))
+    for side in {*(own["way"][unnamed] & 1).tolist()}:
+        those = np.flatnonzero(unnamed & (own["way"] & 1 == side))
+        hop, since = own[those[-1]], rows["at"][those[0]]
+        is_located[those] &= is_side_clear(known, evidence.mirrors.shares, fault, hop, events[those].sum(), logged, since)
+    return is_located
 
 
 def _is_like_a_policer(losses: np.ndarray) -> bool:
@@ -163,7 +171,7 @@ def _doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wai
     far_port = graph.far_port[fault["port"]]
     peer = int(graph.peer[fault["port"]])
     theirs, has_chips = evidence.known.faults[peer], [graph.chip[ports_of(graph, end)].any() for end in (node, peer)]
-    if theirs["rate"] and theirs["port"] not in (NONE, far_port):
+    if theirs["rate"] and theirs["port"] not in (NONE, far_port) and not has_chips[1]:
         return None
     if theirs["rate"] > fault["rate"] / FEW**2 or (has_chips == [False, True] and evidence.mirrors.is_heard(now)[peer]):
         return Wait.far_end

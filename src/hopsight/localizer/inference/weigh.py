@@ -22,6 +22,7 @@ MOST_TRIES = 3
 
 class Weighing(NamedTuple):
     fault: np.void  # with the pattern, rate and events of the losses that are its own
+    supposed_rate: float  # by which its runs were read
     margin: float  # the odds by which it beats the best explanation without its switch
     rival: int  # the node that would take most of its losses in that; NONE for several alike
     is_policer: bool  # whether that is by policing IP-in-IP
@@ -67,7 +68,7 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     others = (rates[own] - own_rates).clip(1e-12) / chances[own, fault["pattern"]]
     rival = causes[(without - with_it)[1:].argmax()] if len(causes) else {"node": NONE, "key": 0}
     is_policer = bool(rival["key"] % KINDS == DECAP_POLICER)
-    return Weighing(fault, margin, int(rival["node"]), is_policer, _spares_loopbacks(known.places, fault, rows), numbers[own], take(rows, own), hops[own], shares, others)
+    return Weighing(fault, float(supposed["rate"]), margin, int(rival["node"]), is_policer, _spares_loopbacks(known.places, fault, rows), numbers[own], take(rows, own), hops[own], shares, others)
 
 
 @kernel
@@ -92,7 +93,7 @@ def _spares_loopbacks(places, fault, rows):
 def _floors(known, node, rows):
     others = np.zeros(len(rows))
     for number, row in enumerate(rows):
-        others[number] = sum(floor_of(known, row, node)) + unnamed_rate(known, row)
+        others[number] = sum(floor_of(known, row, node))
     return others
 
 
@@ -102,7 +103,7 @@ def floor_of(known, row, but):
     shown = 0.0
     for at in near_hops(row):
         shown += row["path"][at]["weights"][SHOWN]
-    return BACKGROUND / FEW * max(shown, 1 / FEW), KNOWN_MARGIN * known_rate(known, row, but) + row["beyond"]
+    return BACKGROUND / FEW * max(shown, 1 / FEW), KNOWN_MARGIN * (known_rate(known, row, but) + unnamed_rate(known, row)) + row["beyond"]
 
 
 @kernel

@@ -131,6 +131,8 @@ class Streams:
             lower = node if aim.side == UPPER else int(self._random.choice(graph.peer[ports_of(graph, node, LOWER)]))
             if lower < switches and self._can_loop(lower):
                 streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))
+            if not aim.cell & PINNED and lower == node and self._can_loop(node):
+                streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
         if run == SHORT_RUN and not self._is_tor(node):  # no policer or shut link takes routed probes
             streams.append(Stream(ROUTED, self._tor_below(node), rate, aim.cell, run))
         elif run == SHORT_RUN and aim.way == BOUNCE:
