@@ -45,6 +45,7 @@ class Tallies(NamedTuple):
     def take(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """The `crossings`, `looped` and `tallies` of messages.Evidence. All counts are 0 afterwards."""
         first_port = len(self.graph.level) * TALLIES
+        self.touched[1 : 1 + self.touched[0]].sort()  # a localizer then meets each switch's counts in a row
         crossings, tallies = _take(self.counts, self.touched, first_port + len(self.graph.peer))
         ports = tallies["key"] - first_port
         return crossings, ports[ports >= 0], tallies[ports < 0]

@@ -113,10 +113,11 @@ def _add(places, place, cell, probes, runs, kept, now):
     if place == NONE:
         return
     if places.updated_at[place] < now - RECENT_S / 16:
-        fade, places.updated_at[place] = math.exp((places.updated_at[place] - now) / RECENT_S), now
+        fade, places.updated_at[place] = np.float32(math.exp(max(places.updated_at[place] - now, -20) / RECENT_S)), now
         for each in range(places.recent.shape[1]):
-            places.recent[place, each, PROBES] *= fade * (places.recent[place, each, PROBES] > 1e-6)
-            places.recent[place, each, RUNS] *= fade * (places.recent[place, each, RUNS] > 1e-6)
+            for unit in (PROBES, RUNS):
+                count = places.recent[place, each, unit]
+                places.recent[place, each, unit] = count * fade if count > np.float32(1e-6) else np.float32(0)
     places.recent[place, cell, PROBES] += probes
     places.recent[place, cell, RUNS] += runs
     if kept:

@@ -15,8 +15,8 @@ from hopsight.localizer.search.room import ZIGZAG_VISITS, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
 from hopsight.localizer.search.trial import Stage
-from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, QUIET_RATE, WATCH_RATE
+from hopsight.localizer.search.trials import Trials, leisure_rate
+from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, WATCH_RATE
 from hopsight.messages import LARGE, SORTS
 from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
 from hopsight.topology.graph import NONE
@@ -45,10 +45,11 @@ class Dispatcher:
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / 2)
         self._give(by_stage[Stage.suspect] + by_stage[Stage.proved], 1 - STEADY_SHARE * bool(fresh), self._left * FOCUS)
         self._give(fresh, 1, self._left * FOCUS)
-        self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, self._left / 2)
-        watches = [stream for each in watched[: QUIET_RATE // WATCH_RATE] for stream in streams.of_watch(*each)]
+        leisure = leisure_rate(site)
+        self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, min(self._left / 2, leisure))
+        watches = [stream for each in watched[: int(leisure / WATCH_RATE)] for stream in streams.of_watch(*each)]
         self._give(watches, 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
-        self._give(by_stage[Stage.quiet], 1, min(self._left, QUIET_RATE))
+        self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
         rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start)
         racks = np.flatnonzero(np.isfinite(caps))

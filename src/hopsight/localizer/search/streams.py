@@ -20,6 +20,7 @@ from hopsight.localizer.tuning import (
     FEW,
     FOCUS,
     FULL_RATE,
+    LARGE_FLEET,
     QUIET_S,
     TEST_RATE,
     WATCH_RATE,
@@ -64,11 +65,17 @@ class Streams:
             other = Aim(BOUNCE if aim.way != BOUNCE and self._is_tor(trial.node) else ACROSS, cell)
             other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
             streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)
-        if trial.is_promising and (trial.fault is None or trial.wait is Wait.rival):
+        if trial.is_promising and not self._is_everyday(trial) and (trial.fault is None or trial.wait is Wait.rival):
             streams += self._controls(trial, rate / 2, run)
         return streams
 
+    def _is_everyday(self, trial: Trial) -> bool:
+        """A large fleet always has full queues, which need only enough probes to show a fault beside them."""
+        return trial.is_congested and len(self._site.fabric) > LARGE_FLEET
+
     def _rate(self, trial: Trial, now: float) -> float:
+        if self._is_everyday(trial):
+            return FULL_RATE / FEW
         if trial.stage is Stage.quiet:
             return FULL_RATE / (1 if trial.is_promising else FEW)
         if not trial.is_promising or trial.lead is None:

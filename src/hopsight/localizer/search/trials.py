@@ -23,6 +23,7 @@ from hopsight.localizer.tuning import (
     ENOUGH,
     FEW,
     FULL_RATE,
+    LARGE_FLEET,
     PRECISE_ODDS,
     QUEUE_DROPS,
     QUIET_RATE,
@@ -33,11 +34,17 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.messages import LARGE, PINNED
 from hopsight.plan import RUN
+from hopsight.site import Site
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 
 log = structlog.get_logger()
+
+
+def leisure_rate(site: Site) -> float:
+    """The marked probes for each need that is in no hurry. In a large fleet background would take them all, always."""
+    return QUIET_RATE / (FEW if len(site.fabric) > LARGE_FLEET else 1)
 
 
 class Trials(dict[int, Trial]):
@@ -49,13 +56,17 @@ class Trials(dict[int, Trial]):
         self.changes = 0  # of what is known
 
     def advance(self, now: float, is_review: bool) -> None:
+        is_crowded = len(self._site.fabric) > LARGE_FLEET
         for trial in sorted(self.values(), key=lambda trial: -self._evidence.news[trial.node]):
             if self.get(trial.node) is not trial:
                 continue
             if trial.first_row < self._evidence.log.first:
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
-            is_waiting = news and trial.stage in (Stage.suspect, Stage.proved) and now - trial.weighed_at > RECENT_S / 2
+            is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_congested)
+            if is_crowded and not is_urgent and news > trial.weighed and now - trial.weighed_at < 1 + trial.is_congested / 2:
+                continue  # nor is it cleared, by probes whose losses have not been weighed
+            is_waiting = news and is_urgent and now - trial.weighed_at > RECENT_S / 2
             if is_due and (news > MORE_NEWS * trial.weighed or is_waiting or (news > trial.weighed and now - trial.weighed_at > 1)):
                 self._weigh(trial, now)
             if is_due:
@@ -95,7 +106,7 @@ class Trials(dict[int, Trial]):
         fresh = sum(trial.stage is Stage.suspect and not trial.is_promising for trial in self.values())
         for node, way, cell in self._screen.suspects(LOUDER, now - 1):
             fresh += fresh < 1 + rates.marked / FULL_RATE and self._suspect(node, Aim(way, cell), now)
-        room = int(min(QUIET_RATE, rates.marked / 2) / WATCH_RATE) - sum(t.stage is Stage.quiet for t in self.values())
+        room = int(min(leisure_rate(self._site), rates.marked / 2) / WATCH_RATE) - sum(t.stage is Stage.quiet for t in self.values())
         for node, way, cell in self._screen.suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
             if room > 0 and node not in self and now - self._cleared_at[node, QUIETER] > ACTIVE_S:
                 self.count_afresh(Trial(node, Stage.quiet, Aim(way, cell), now), now)
