@@ -16,7 +16,7 @@ from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, QUIET_SHARE, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, QUIET_SHARE, SHUT_S, SILENT_S
 from hopsight.messages import DELIVERED, SLOW_HOST, UNDELIVERED, UNMARKED
 from hopsight.records import Reason
 from hopsight.topology.fabric import EGRESS_NONE
@@ -29,7 +29,7 @@ class Notices:
     def __init__(self, evidence: Evidence, trials: Trials) -> None:
         self._site, self._evidence, self._trials = evidence.site, evidence, trials
         self._at_hosts = np.zeros((self._site.nodes, 2))  # fading: marked runs lost at its hosts; probes sent to them
-        self._faded_at = -math.inf
+        self._faded_at, self._refused_at = -math.inf, np.full(self._site.nodes, -np.inf)
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
 
     def add(self, rows: np.ndarray) -> None:
@@ -51,26 +51,39 @@ class Notices:
             (Reason.last_hop_loss, Reason.last_hop_loss.sentence),
         ):
             yield from ((reason.name, node, text) for node in np.flatnonzero(reasons == reason).tolist())
-        yield from self._of_gear(now)
+        yield from self._of_refusals(now)
+        yield from self._of_shut_links(now)
         yield from self._of_losses(reasons, now)
         yield from self._of_hosts()
         yield from self._of_silent_hosts(now)
 
-    def _of_gear(self, now: float) -> Found:
-        evidence, graph, switches = self._evidence, self._site.graph, len(self._site.fabric)
-        is_heard, is_policed = evidence.mirrors.is_heard(now), now - evidence.policers.policed_at[LOOPBACKS] < 2 * ACTIVE_S
-        table, shut = evidence.links.table, evidence.links.having(State.shut)
+    def _of_refusals(self, now: float) -> Found:
+        """Loopbacks must be seen to reach it: those that die above it say nothing of it."""
+        evidence, graph = self._evidence, self._site.graph
+        self._refused_at[evidence.refusing] = now
         for node in evidence.refusing:
-            own = table[ports_of(graph, node)]
-            if node < switches and is_heard[node] and max(own["passed_at"].max(), own["dead_at"].max() + SILENT_S) < now - SILENT_S:
+            own = evidence.links.table[ports_of(graph, node)]
+            is_shown = node < len(self._site.fabric) and own["shown_at"].max() > now - ACTIVE_S
+            if is_shown and max(own["passed_at"].max(), own["dead_at"].max() + SILENT_S) < now - SILENT_S:
                 yield "decap_limited", node, "it does not end IP-in-IP, so its east-west traffic is untested"
-        shut = shut[(now - table["died_at"][shut] > SILENT_S) & (table["dead_at"][shut] < now - 2 * ACTIVE_S)]
-        shut = shut[table["dead_at"][graph.far_port[shut]] < now - 2 * ACTIVE_S]
-        shut = shut[table["passed_at"][graph.far_port[shut]] < now - SILENT_S]  # a shut link passes nothing either way
-        away = {*evidence.unreachable, *evidence.refusing}
-        for ends in sorted({tuple(sorted(ends)) for ends in zip(graph.owner[shut].tolist(), graph.peer[shut].tolist(), strict=True)}):
-            if away.isdisjoint(ends) and not is_policed[[*ends]].any() and ends[1] < switches:
-                yield "link_shut", ends[0], f"its link to {self._site.name_of(ends[1])} is shut, and routing goes round it"
+
+    def _of_shut_links(self, now: float) -> Found:
+        """A policer at either end would also stop loopbacks on the switch's other links."""
+        evidence, graph, table, found = self._evidence, self._site.graph, self._evidence.links.table, set()
+        is_policed = now - evidence.policers.policed_at[LOOPBACKS] < 2 * ACTIVE_S
+        for port in evidence.links.having(State.shut).tolist():
+            node, peer, link, back = int(graph.owner[port]), int(graph.peer[port]), table[port], table[graph.far_port[port]]
+            if max(node, peer) >= len(self._site.fabric) or max(link["dead_at"], back["dead_at"]) > now - 2 * ACTIVE_S:
+                continue
+            since = max(link["died_at"], back["passed_at"], self._refused_at[node])
+            is_lasting = link["shown_at"] > max(since + SILENT_S * (1 + is_policed[node]), now - ACTIVE_S)
+            into = graph.far_port[ports_of(graph, peer)]
+            has_left = table["passed_at"][ports_of(graph, node)].max() > since + SHUT_S
+            has_arrived = table["passed_at"][into[into != NONE]].max() > since + SHUT_S
+            if is_lasting and has_left and has_arrived:
+                found.add((min(node, peer), max(node, peer)))
+        for upper, lower in sorted(found):
+            yield "link_shut", upper, f"its link to {self._site.name_of(lower)} is shut, and routing goes round it"
 
     def _of_losses(self, reasons: np.ndarray, now: float) -> Found:
         evidence, fabric, is_heard = self._evidence, self._site.fabric, self._evidence.mirrors.is_heard(now)

@@ -28,10 +28,11 @@ class State(IntEnum):
 
 
 # `deaths` are the runs of loopbacks since `died_at`, with none passing. `odds` are for dead against shut, from the
-# routed runs that are `dying`. `lost` is of loopbacks, in runs, fading.
+# routed runs that are `dying`. `lost` is of loopbacks, in runs, fading. A death counts for each link that missing copies
+# leave possible; `shown_at` is the latest whose last copy was from this link's own switch.
 LINK = np.dtype(
     [("state", "i8")]
-    + [(name, "f8") for name in ("passed_at", "died_at", "deaths", "blocked_at", "dead_at", "dying", "odds", "lost")]
+    + [(name, "f8") for name in ("passed_at", "died_at", "deaths", "blocked_at", "dead_at", "shown_at", "dying", "odds", "lost")]
 )
 
 
@@ -204,6 +205,7 @@ def _note_deaths(graph, links, lost, ancestors, rows, sent_at, hits):
                 continue  # it would have died there, and only a copy is missing
             link["died_at"] = link["died_at"] if link["deaths"] else row["sent_by"]
             link["deaths"] += max(loss["runs"], 1)
+            link["shown_at"] = row["sent_by"] if at == row["seen_at"] else link["shown_at"]
             link["lost"] += loss["runs"] * (at == row["seen_at"] and not loss["flags"] & UNMARKED)
             hits[found], found = port, found + 1
     for row in rows:

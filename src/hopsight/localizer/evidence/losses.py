@@ -116,7 +116,7 @@ def _weigh_hops(egress, shares, row):
         weights[HOST] = chance * (is_last_hop and is_whole and 2 * outward <= limit)
         if is_last_hop and loss["flags"] & (SLOW_HOST | TAIL) and last < 2 * outward:
             return  # its host is by far likelier than anything beyond
-    row["path"][hops + 1]["weights"][SHOWN] = chance * (limit == 2 * hops and is_whole)
+    row["path"][hops + 1]["weights"][EATEN] = chance * (limit == 2 * hops and is_whole)  # a prober makes no copy
 
 
 @inner
