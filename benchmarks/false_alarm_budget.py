@@ -42,19 +42,16 @@ def probes_allowed(losses: int, nodes: int, thresholds: Thresholds, is_page: boo
     return min(probes, max(for_critical / alerting.critical, 0.0)) if is_page else probes
 
 
-def chance_for_a_loss(rates: np.ndarray, nodes: int, thresholds: Thresholds, is_page: bool) -> float:
-    """That a marked probe's loss is the first of k which pass for one given fault; summed over k, and averaged over
-    the switches that have those `rates`, each as often as it loses a probe."""
+def chance_in_a_trial(rates: np.ndarray, nodes: int, thresholds: Thresholds, is_page: bool) -> np.ndarray:
+    """For a switch that loses each of those rates: that one given fault passes at its k-th loss, summed over k."""
     counts = np.arange(tuning.FEW, MOST_LOSSES)
     probes = np.array([probes_allowed(k, nodes, thresholds, is_page) for k in counts.tolist()])
-    return float(np.average(gammainc(counts[:, None], probes[:, None] * rates).sum(axis=0), weights=rates))
+    return gammainc(counts[:, None], probes[:, None] * rates).sum(axis=0)
 
 
-def allowed(
-    marked_lost: float, losses: tuple[float, float], nodes: int, thresholds: Thresholds, is_page: bool
-) -> float:
-    """Alerts or pages, for so many marked probes lost by switches whose loss is log-uniform between `losses`."""
-    return marked_lost * FAULTS * chance_for_a_loss(np.geomspace(*losses, 100), nodes, thresholds, is_page)
+def allowed(trials: np.ndarray, rates: np.ndarray, nodes: int, thresholds: Thresholds, is_page: bool) -> float:
+    """Alerts or pages, from so many trials of switches with each of those rates."""
+    return FAULTS * float(trials @ chance_in_a_trial(rates, nodes, thresholds, is_page))
 
 
 def alarms_on_counts(

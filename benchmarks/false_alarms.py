@@ -89,7 +89,7 @@ def simulate(scenario: Scenario, seconds: float, thresholds: Thresholds, quiet_f
             counts.update(looks=1, open_trials=len(trials))
     counts += fleet.sent + Counter(seconds=round(seconds), cpu_seconds=round(time.process_time() - began))
     found = {"counts": counts, "alerts": _alerts(site, world, ledger, scenario.seed), "thresholds": asdict(thresholds)}
-    return found | {"nodes": site.nodes, "losses": scenario.noise.loss, "tried": tried}
+    return found | {"nodes": site.nodes, "tried": tried}
 
 
 def _alerts(site: Site, world: World, ledger: MemoryLedger, seed: int) -> list[dict[str, Any]]:
@@ -109,7 +109,8 @@ def _alerts(site: Site, world: World, ledger: MemoryLedger, seed: int) -> list[d
 
 def allowed_in(part: Part, is_page: bool) -> float:
     thresholds = Thresholds(**part["thresholds"])
-    return allowed(part["counts"].get("background_lost", 0), part["losses"], part["nodes"], thresholds, is_page)
+    trials, rates = np.array([(count, float(kind.split()[1])) for kind, count in part["tried"].items()]).T
+    return allowed(trials, rates, part["nodes"], thresholds, is_page)
 
 
 def on_counts(part: Part, seconds: float) -> tuple[int, int, int]:
@@ -126,7 +127,8 @@ def report(parts: list[Part], days: float) -> int:
     if any(part["thresholds"] != parts[0]["thresholds"] for part in parts):
         raise SystemExit("these runs had different thresholds")
     counts, alerts = sum((Counter(p["counts"]) for p in parts), Counter[str]()), [a for p in parts for a in p["alerts"]]
-    seconds, whole = counts["seconds"], parts[0] | {"counts": counts}
+    tried = sum((Counter(part["tried"]) for part in parts), Counter[str]())  # by sought and true loss
+    seconds, whole = counts["seconds"], parts[0] | {"counts": counts, "tried": tried}
     print(f"{seconds:,} s of the fleet, {seconds / DAY_S:.1%} of a day, at {counts['cpu_seconds'] / seconds:.2f} cores")
     for name, meaning in {
         "probes_lost": "unmarked probes lost",
@@ -147,8 +149,7 @@ def report(parts: list[Part], days: float) -> int:
         most = allowed_in(whole, is_page)
         print(f"  {seen} {what}; the arithmetic allows {most:.2g}, or one in {seconds / DAY_S / most:,.3g} days")
     print(f"  {warnings[True]} warnings of congestion")
-    tried = sum((Counter(part["tried"]) for part in parts), Counter[str]())
-    trials, alerted, paged = on_counts(whole | {"tried": tried}, days * DAY_S)
+    trials, alerted, paged = on_counts(whole, days * DAY_S)
     print(f"{days:g} days on counts, without queues: {trials:,} trials, {paged} pages, {alerted} alerts in all")
     return pages + paged
 

@@ -3,11 +3,13 @@ drops on its way down looks just like what a ToR drops along with its copy."""
 
 import numpy as np
 import pytest
+from false_alarm_budget import Thresholds, probes_allowed
 
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
-from hopsight.localizer.inference.proof import Proof, Wait
+from hopsight.localizer.inference.proof import Proof, Wait, check
+from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, SILENT_S
 from hopsight.records import AlertEvent
@@ -275,3 +277,17 @@ def test_the_probes_that_an_alert_lists_are_its_own(bench):
     bench.probe(bench.to_hosts("tor-0-*"), rate=96_000)
     listed = alerts(bench)[LEAF].evidence
     assert len(listed) >= 3 and all(probe.last_seen == LEAF and probe.next != TOR for probe in listed)
+
+
+@pytest.mark.parametrize("is_page", [False, True], ids=["alert", "page"])
+@pytest.mark.parametrize("losses", [12, 30])
+def test_the_budgets_arithmetic_draws_its_lines_where_the_check_does(bench, losses, is_page):
+    bench.drop(SPINE, 0.002, ahead="leaf-*")
+    bench.probe(bench.to_hosts(SPINE))
+    weighing = best_weighing(bench.evidence.known, bench.number[SPINE], bench.rows_near(SPINE))
+    most, passed = probes_allowed(losses, bench.site.nodes, Thresholds(), is_page), []
+    for probes in (0.98 * most, 1.02 * most):
+        weighing.fault["events"], weighing.fault["rate"] = losses, losses / probes
+        proof = check(bench.evidence, weighing, bench.now)
+        passed.append(isinstance(proof, Proof) and (proof.is_critical or not is_page))
+    assert passed == [True, False]
