@@ -1,19 +1,22 @@
 """How often chance alone can get a sound switch past `proof.check`: an upper bound. See journal/false-alarms.md."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cache
 
 import numpy as np
 from scipy.optimize import brentq
-from scipy.special import gammainc
+from scipy.special import gammainc, gammaln, xlogy
 
 from hopsight.config import Alerting
 from hopsight.localizer import tuning
+from hopsight.localizer.inference.proof import _critical_odds, odds_against
 
 # The faults that one lost probe fits, and that `fit.best_fault` may choose from: 8 places, 2 sizes, 2 classes, and
 # loopbacks or all; each in that switch, or eaten by the next. Narrow ones are not discounted, since `check` does not.
 FAULTS = 8 * 2 * 2 * 2 * 2
-MOST_LOSSES = 400
+MOST_LOSSES = 100  # background that has not passed by then never does
 
 
 @dataclass(frozen=True)
@@ -23,30 +26,38 @@ class Thresholds:
     rival: float = tuning.RIVAL_ODDS
 
 
-def most_probes(losses: int, null: float, odds: float) -> float:
-    """Among which so many losses still have those odds against the rate `null`."""
-    if odds <= 0:
-        return losses / null
-    return losses / null * math.exp(brentq(lambda x: losses * (math.exp(x) - x - 1) - odds, -50, 0))
+def most_probes(losses: int, odds_at: Callable[[float], float], odds: float) -> float:
+    """Among which so many losses still have those odds. `odds_at` takes their rate, and rises with it."""
+    if odds_at(1.0) <= odds:
+        return 0.0
+    return losses / math.exp(brentq(lambda x: odds_at(math.exp(x)) - max(odds, 1e-9), -30, 0))
 
 
+@cache
 def probes_allowed(losses: int, nodes: int, thresholds: Thresholds, is_page: bool) -> float:
-    """The most probes among which so many losses pass every rule of `check` that is about rates."""
-    alerting = Alerting()
-    probes = min(
-        most_probes(losses, tuning.BACKGROUND, thresholds.alert + math.log(nodes)),
-        most_probes(losses, tuning.BACKGROUND / tuning.FEW, thresholds.rival + tuning.FAULT_COST),
-        losses / (alerting.warning / 2),
-    )
-    for_critical = (losses * math.log(1 / tuning.QUIET_SHARE) - thresholds.critical) / (1 - tuning.QUIET_SHARE)
-    return min(probes, max(for_critical / alerting.critical, 0.0)) if is_page else probes
+    """The most probes among which so many losses pass every rule of `check` that is about rates. Having no fault is
+    one of the rivals, at a quarter of BACKGROUND and at no cost."""
+    alerting, background = Alerting(), tuning.BACKGROUND
+    rules = [
+        (lambda rate: odds_against(rate, background, losses), thresholds.alert + math.log(nodes)),
+        (lambda rate: odds_against(rate, background / tuning.FEW, losses), thresholds.rival + tuning.FAULT_COST),
+        (lambda rate: _critical_odds(alerting.critical, rate, losses), thresholds.critical),
+    ]
+    return min(losses / (alerting.warning / 2), *(most_probes(losses, *rule) for rule in rules[: 2 + is_page]))
 
 
 def chance_in_a_trial(rates: np.ndarray, nodes: int, thresholds: Thresholds, is_page: bool) -> np.ndarray:
-    """For a switch that loses each of those rates: that one given fault passes at its k-th loss, summed over k."""
-    counts = np.arange(tuning.FEW, MOST_LOSSES)
-    probes = np.array([probes_allowed(k, nodes, thresholds, is_page) for k in counts.tolist()])
-    return gammainc(counts[:, None], probes[:, None] * rates).sum(axis=0)
+    """For a switch that loses each of those rates: that one given fault ever passes, if the trial never ends."""
+    passed, probes, counts = np.zeros(len(rates)), 0.0, np.arange(MOST_LOSSES)
+    waiting = np.outer(np.ones(len(rates)), counts == 0)  # the chance of each count of losses, not having passed
+    for losses in range(tuning.FEW, MOST_LOSSES):
+        more = max(probes_allowed(losses, nodes, thresholds, is_page) - probes, 0.0)
+        for at, rate in enumerate(rates.tolist()):
+            passed[at] += waiting[at, :losses] @ gammainc(losses - counts[:losses], rate * more)
+            added = np.exp(xlogy(counts[:losses], rate * more) - rate * more - gammaln(counts[:losses] + 1))
+            waiting[at, :losses] = np.convolve(waiting[at, :losses], added)[:losses]
+        probes += more
+    return passed
 
 
 def allowed(trials: np.ndarray, rates: np.ndarray, nodes: int, thresholds: Thresholds, is_page: bool) -> float:

@@ -19,7 +19,7 @@ from hopsight.localizer.inference.nearby import rows_near
 from hopsight.localizer.inference.proof import Proof, Wait, check
 from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.watch import Watch
-from hopsight.plan import FOLLOW_UP, NICS, REPEAT, RUN, STEP_S, SWITCHES, Plan, segment
+from hopsight.plan import FOLLOW_UP, NICS, REPEAT, RUN, STEP_S, SWITCHES, Avoided, Plan, segment
 from hopsight.records import Reason
 from hopsight.site import Site
 from hopsight.topology.fabric import mirrors_egress
@@ -205,7 +205,7 @@ class Bench:
         return {name: proof for name, proof in verdicts.items() if isinstance(proof, Proof) and proof.is_covered}
 
     def reason(self, switch: str, maintenance: tuple[str, ...] = ()) -> Reason:
-        view = self.watch.surveyor.report([], [self.number[name] for name in maintenance], {}, self.now)
+        view = self.watch.surveyor.report([], [self.number[name] for name in maintenance], {}, Avoided(), self.now)
         return Reason(view.reasons[self.number[switch]])
 
 

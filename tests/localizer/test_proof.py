@@ -19,7 +19,7 @@ THREE_TORS = "tor-0-[012]"
 
 
 def alerts(bench) -> dict[str, AlertEvent]:
-    events = Events(bench.evidence, bench.watch.screen.tables.repeats)
+    events = Events(bench.evidence)
     return {name: events.of(proof, Aim(0, 0), bench.now) for name, proof in bench.named().items()}
 
 

@@ -42,7 +42,7 @@ def test_loose_thresholds_raise_alarms_but_no_more_than_predicted_and_fail_the_b
 
 @pytest.mark.parametrize("is_page", [False, True], ids=["alerts", "pages"])
 def test_dozens_of_alarms_are_predicted_to_within_a_factor_of_two(is_page: bool) -> None:
-    trials, nodes, thresholds = 5_000_000, 600, Thresholds(alert=0, critical=2, rival=-8)
+    trials, nodes, thresholds = 5_000_000, 600, Thresholds(alert=3, critical=2, rival=-8)
     [predicted] = trials * chance_in_a_trial(np.array([BACKGROUND]), nodes, thresholds, is_page)
     observed = alarms_on_counts(trials, BACKGROUND, SOUGHT[1], nodes, thresholds, np.random.default_rng(0))[is_page]
     assert predicted > 20
