@@ -79,6 +79,6 @@ def alarms_on_counts(
             break
         if losses >= tuning.FEW:
             is_alert, is_page = (probes < probes_allowed(losses, nodes, thresholds, page) for page in (False, True))
-            alerts, pages = alerts + np.count_nonzero(is_alert & ~alerted), pages + np.count_nonzero(is_page)
+            alerts, pages = alerts + int((is_alert & ~alerted).sum()), pages + int(is_page.sum())
             probes, alerted = probes[~is_page], (alerted | is_alert)[~is_page]
-    return int(alerts), int(pages)
+    return alerts, pages

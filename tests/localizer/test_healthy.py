@@ -86,12 +86,18 @@ def test_its_ports_towards_the_probers_are_tested_both_in_and_out(bench, way, is
 
 
 @pytest.mark.parametrize(("run", "is_enough"), [(1, True), (24, False)])
-def test_a_marked_run_counts_as_one_probe_since_an_outage_takes_it_whole(bench, run, is_enough):
-    timeline = Timeline(bench, 4)
-    timeline.routed[0, 0] = 0
+@pytest.mark.parametrize("way", [DOWN, UP, BOUNCE])
+def test_a_marked_run_counts_as_one_probe_since_an_outage_takes_it_whole(bench, way, run, is_enough):
+    """Each time, only that way is left to the marked probes. Replies are small, and so test the way up."""
+    timeline, routes = Timeline(bench, 4), bench.loopbacks(TOR) if way == BOUNCE else bench.to_hosts(TOR)
+    if way == BOUNCE:
+        timeline.looped[bench.number[TOR], BOUNCE, 0] = 0
+    else:
+        timeline.routed[0, 0] = 5000 * (way == DOWN), 0
+        timeline.looped[bench.number[TOR], DOWN, 0, LARGE] = 5000 * (way == UP)
     for _ in bench.rounds(4):
         bench.report_unmarked(timeline.looped, timeline.routed)
-        bench.send(bench.to_hosts(TOR), 480 // run, run, large=True)
+        bench.send(routes, 480 // run, run, large=True)
     assert is_cleared(bench, TOR) == is_enough
 
 
@@ -135,6 +141,13 @@ def test_a_known_fault_does_not_explain_more_than_it_loses(bench):
     bench.evidence.known.set(bench.number[LEAF], whole_switch(bench, LEAF, PROMISED))
     routes = bench.to_hosts(TOR) + bench.to_hosts(LEAF, TOR)
     assert Reason.watched not in timeline.run(20, lost=(1.5 * PROMISED * rate, routes))[round(WINDOW_S / RECENT_S) :]
+
+
+def test_nor_a_far_louder_loss_on_its_own_paths(bench):
+    timeline = Timeline(bench, 4)
+    bench.evidence.known.set(bench.number[LEAF], whole_switch(bench, LEAF, PROMISED))
+    lost = 10 * PROMISED * 2 * bench.site.rates.needed, bench.to_hosts(LEAF, TOR)
+    assert Reason.watched not in timeline.run(10, lost=lost)
 
 
 @pytest.mark.parametrize("lie", ["never suspects it", "clears it at once", "has it as a quiet suspect"])

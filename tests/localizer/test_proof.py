@@ -6,13 +6,15 @@ import pytest
 from false_alarm_budget import Thresholds, probes_allowed
 
 from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
 from hopsight.localizer.inference.proof import Proof, Wait, check
-from hopsight.localizer.inference.weigh import best_weighing
+from hopsight.localizer.inference.weigh import best_weighing, weigh
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, SILENT_S
 from hopsight.records import AlertEvent
+from hopsight.topology.graph import NONE
 
 HOST, LEAF, TWIN, SPINE, TOR = "host", "leaf-0-0", "leaf-0-1", "spine-0-0", "tor-0-0"
 THREE_TORS = "tor-0-[012]"
@@ -173,6 +175,12 @@ def test_a_full_queue_is_congestion_and_no_fault(new_bench, erspan, held_ticks):
     assert isinstance(congestion, Proof) and not congestion.is_critical
 
 
+def test_congestion_of_a_quarter_of_its_threshold_is_not_warned_of(bench):
+    bench.drop(TOR, bench.site.alerting.congestion / 4 / 0.3, ahead=HOST, shape="queue", held_ticks=10)
+    bench.probe(bench.to_hosts(TOR), seconds=4, rate=200_000)
+    assert bench.verdict(TOR, is_congestion=True) is Wait.losses
+
+
 @pytest.mark.parametrize("erspan", [1, 3])
 def test_random_loss_at_the_same_rate_is_a_fault_and_no_congestion(new_bench, erspan):
     bench = new_bench(erspan=erspan)
@@ -201,6 +209,30 @@ def test_a_link_that_kills_loopbacks_is_a_fault_only_if_routed_probes_die_there_
     [port] = np.flatnonzero((graph.owner == bench.number[LEAF]) & (graph.peer == bench.number[TOR]))
     assert links.table["state"][port] == (State.dead if is_dead else State.shut)
     assert bool(claims(bench)) == is_dead and claims(bench) <= {(LEAF, TOR, None), (TOR, LEAF, None)}
+
+
+def check_if_the_weighing_errs(bench, switch: str) -> Proof | Wait:
+    """As if every loss that the whole switch could have had were surely its own, and no rival came close."""
+    known, node, fault = bench.evidence.known, bench.number[switch], np.zeros(1, FAULT)[0]
+    fault["node"], fault["place"], fault["port"], fault["traffic"] = node, known.places.first[node], NONE, ANY
+    weighing = weigh(known, fault, bench.rows_near(switch))
+    is_next = weighing.hops == weighing.rows["seen_at"]
+    weighing.fault["events"], weighing.fault["rate"] = is_next.sum(), 0.01
+    return check(bench.evidence, weighing._replace(margin=100, shares=1.0 * is_next), bench.now)
+
+
+@pytest.mark.parametrize(("ahead", "is_proved"), [(TOR, False), ("tor-*", True)])
+def test_loss_on_one_link_never_convicts_the_whole_switch(bench, ahead, is_proved):
+    bench.drop(LEAF, 0.01, ahead=ahead)
+    bench.probe(bench.to_hosts("tor-0-*"))
+    assert isinstance(check_if_the_weighing_errs(bench, LEAF), Proof) == is_proved
+
+
+@pytest.mark.parametrize(("shape", "is_proved"), [("tail", False), ("random", True)])
+def test_the_ends_of_loopbacks_runs_never_convict_a_switch_that_polices(bench, shape, is_proved):
+    bench.drop(LEAF, 0.02, behind="spine-*", shape=shape)
+    bench.probe(bench.loopbacks("tor-0-*"), rate=48_000)
+    assert isinstance(check_if_the_weighing_errs(bench, LEAF), Proof) == is_proved
 
 
 # What is too little
@@ -280,7 +312,7 @@ def test_the_probes_that_an_alert_lists_are_its_own(bench):
 
 
 @pytest.mark.parametrize("is_page", [False, True], ids=["alert", "page"])
-@pytest.mark.parametrize("losses", [12, 30])
+@pytest.mark.parametrize("losses", [12, 30, 200])
 def test_the_budgets_arithmetic_draws_its_lines_where_the_check_does(bench, losses, is_page):
     bench.drop(SPINE, 0.002, ahead="leaf-*")
     bench.probe(bench.to_hosts(SPINE))
