@@ -12,7 +12,7 @@ import numpy as np
 from hopsight.jit import hot, inner, signed
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, near_hops
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
-from hopsight.localizer.tuning import ACTIVE_S, DEAD_ODDS, DEAD_SHARE, FEW, RECENT_S, SHUT_S, SILENT_S, STRAY_SHAPE
+from hopsight.localizer.tuning import ACTIVE_S, DEAD_ODDS, DEAD_SHARE, FEW, RECENT_S, SHUT_S, SILENT_S
 from hopsight.messages import CORRUPTED, PINNED, REPLIED, ROUTED, SCATTERED, SILENT_HOST, SORTS, TAIL, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, ancestry, is_above, ports_of, side_of, width
@@ -134,7 +134,7 @@ def _is_run_of_loopbacks(row):
 
 @inner
 def _may_end_on_link(row, at):
-    return at < row["hops"] - 1 and row["path"][at]["weights"][SHOWN] > 10 * STRAY_SHAPE
+    return at < row["hops"] - 1 and row["path"][at]["weights"][SHOWN] > 0.5
 
 
 @inner

@@ -8,7 +8,7 @@ import math
 
 from hopsight.jit import inner, step
 from hopsight.localizer.evidence.places import PROBES, RUNS
-from hopsight.localizer.tuning import FULL_SHARE, QUEUE_DROPS, STRAY_SHAPE, UNHELD_SHARE
+from hopsight.localizer.tuning import FULL_SHARE, QUEUE_DROPS, STRAY_SHAPE, UNHELD_SHARE, WHOLE_SHARE
 from hopsight.messages import CORRUPTED, HELD, SCATTERED, TAIL, UNHELD, WHOLE_RUN
 
 RANDOM, OUTAGE, FLOWS, QUEUE, POLICER, ANY_FAULT, ANYTHING = range(PATTERNS := 7)
@@ -42,6 +42,7 @@ def chances_of(loss, rate, chances):
         chances[QUEUE] = max(chances[QUEUE], _if_each_drops(drop, loss) * math.exp(1 - 1 / excess) / excess)
     chances[QUEUE] *= UNHELD_SHARE if flags & UNHELD else 1.0
     chances[POLICER] = 2 / loss["arrived"] if flags & TAIL else STRAY_SHAPE if flags & SCATTERED else 1.0
+    chances[POLICER] *= max(rate, WHOLE_SHARE) if flags & WHOLE_RUN else 1.0
     for pattern in range(POLICER + 1):
         if flags & CORRUPTED:
             chances[pattern] = pattern == RANDOM

@@ -97,7 +97,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
     is_sure &= rows["at"] > now - ACTIVE_S - SILENT_S * (rate < site.alerting.critical)
-    is_like_gear = not is_dead and _is_like_a_policer(rows["loss"][is_sure])
+    is_like_gear = not is_dead and _is_like_a_policer(rows["loss"][(weighing.shares > SURE) & ~_may_be_hosts(weighing)])
     if not len(best := _surest(weighing, is_sure)) or (is_like_gear and _may_be_policed(evidence, weighing, now)):
         return Wait.rival
     least_s = SILENT_S / 2 if is_congestion or is_like_gear else SHUT_S if fault["pattern"] == OUTAGE and not is_dead else RECENT_S / 2
@@ -110,6 +110,10 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     return Proof(fault, take(rows, best), weighing.hops[best], critical_odds, is_covered, now)
 
 
+def _may_be_hosts(weighing: Weighing) -> np.ndarray:
+    return weighing.rows["path"]["weights"][np.arange(len(weighing.rows)), weighing.hops, HOST] > 0.5
+
+
 def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     """Which losses neither a host nor one neighbour could have had instead. Those that lie between two switches count
     against a whole switch only if they lie on several of its links, or if `controls` clears those links."""
@@ -117,7 +121,7 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     step, events = -1 if fault["mode"] == EATEN else 1, rows["loss"]["events"].astype(float) * (weighing.shares > SURE)
     own, beside = rows["path"][every, weighing.hops], rows["path"][every, np.minimum(weighing.hops + step, rows["hops"] - 1)]
     is_shared = (beside["weights"][:, :HOST].max(axis=1) > 0.5) & (beside["node"] != own["node"])
-    is_located, unnamed = own["weights"][:, HOST] < 0.5, is_shared & (beside["node"] == NONE)
+    is_located, unnamed = ~_may_be_hosts(weighing), is_shared & (beside["node"] == NONE)
     known, logged = evidence.known, evidence.log.since(0)
     if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)

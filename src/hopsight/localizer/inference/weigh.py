@@ -5,17 +5,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import kernel
+from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
-from hopsight.localizer.evidence.losses import SHOWN, near_hops, take
-from hopsight.localizer.evidence.places import BY_PORT, PROBES, RUNS, SIDE, total_at
+from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, PROBES, RUNS, WAY, total_at
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, list_rivals, probed_at
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S
 from hopsight.messages import PINNED, SCATTERED
-from hopsight.topology.graph import NONE, UPPER
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, width
 
 MOST_TRIES = 3
 
@@ -74,14 +74,14 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
 @kernel
 def _spares_loopbacks(places, fault, rows):
     """Only a run's first visit counts: a policer leaves the later ones only what it let through."""
-    probed, lost, from_above = 0.0, 0.0, places.first[fault["node"]] + SIDE + UPPER
-    is_inside = False  # whether any first visit is in its place
-    for row in rows:
-        hop = row["path"][row["seen_at"]]
-        is_inside |= hop["way"] >> 1 == UPPER and acts_at(places, fault, hop)
-    for cell in range(places.total.shape[1]):
-        own = total_at(places, fault["place"], cell, RUNS) * (is_inside and is_hit(fault, cell))
-        probed += max(total_at(places, from_above, cell, RUNS) - own, 0.0) * (cell & PINNED != 0)
+    probed, lost = 0.0, 0.0
+    for way in (DOWN, BOUNCE):
+        is_inside = False
+        for row in rows:
+            is_inside |= row["path"][row["seen_at"]]["way"] == way and acts_at(places, fault, row["path"][row["seen_at"]])
+        for cell in range(places.total.shape[1]):
+            is_spared = cell & PINNED != 0 and not (is_inside and is_hit(fault, cell))
+            probed += total_at(places, places.first[fault["node"]] + WAY + way, cell, RUNS) * is_spared
     for row in rows:
         hop = row["path"][row["seen_at"]]
         if row["loss"]["nic"] < 0 and hop["node"] == fault["node"] and hop["way"] >> 1 == UPPER:
@@ -151,12 +151,24 @@ def _read_runs(places, fault, rows):
     return hops, chances
 
 
+@inner
+def _unnamed_rate_of(graph, fault, row):
+    """A fault that eats copies also loses routed probes that no copy ties to it. They are no evidence either way."""
+    last = row["path"][row["seen_at"]]
+    if fault["mode"] != EATEN or fault["slot"] >= BY_CHIP or row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"] != NONE:
+        return 0.0
+    node, side = signed(last["node"]), signed(last["way"]) & 1
+    is_next = is_hit(fault, last["cell"]) and port_towards(graph, node, side, fault["node"]) != NONE
+    return fault["rate"] / width(graph, node, side) if is_next else 0.0
+
+
 @kernel
 def _mix(known, fault, rows, hops, chances, entries):
     """The fault is cause 0. Also returns an entry of each other cause."""
     own, weights, floors = np.flatnonzero(hops != NONE), np.zeros(len(rows)), np.zeros(len(rows))
     for number, row in enumerate(rows):
         background, by_faults = floor_of(known, row, fault["node"])
+        by_faults += _unnamed_rate_of(known.places.graph, fault, row)
         weights[number] = size_of(row["loss"], fault["pattern"])
         floors[number] = background * chances[number, RANDOM] + by_faults * (1 if by_faults > LOUD else chances[number, ANY_FAULT])
     own_chances, events, size, lately = np.zeros(len(own)), 1e-9, 1e-9, 1e-9
