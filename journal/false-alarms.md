@@ -1,5 +1,7 @@
 # The false-alarm budget
 
+> Superseded: its thresholds and figures are those of a localizer that has been replaced. See [deciding.md](deciding.md), and `benchmarks/false_alarm_budget.py` for today's arithmetic.
+
 An alert needs odds of e^18 against the worst background that a sound switch may have, and a page needs e^9 more
 against loss of 0.02%. At Larkfield the arithmetic then allows a false warning in 8 days and a false page in 70.
 Simulation sees about an eighth of what the arithmetic allows, so expect a warning in two months and a page in 18.
