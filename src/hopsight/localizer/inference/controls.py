@@ -22,10 +22,12 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
     that happen further on."""
     places, node, side, echoes, lost = known.places, signed(hop["node"]), signed(hop["way"]) & 1, 0.0, 0.0
     first, links, cell = places.graph.sides[2 * node + side], width(places.graph, node, side), hop["cell"] | PINNED
-    least, unit = np.inf, unit_of(fault["pattern"], True)
+    by_known, least, unit = known.beside[node, side], np.inf, unit_of(fault["pattern"], True)
     for port in range(first, first + links):
         place = place_of(places, node, signed(hop["way"]), port, BY_PORT + LEAVING)
         looped = total_at(places, place, cell | LARGE, unit) + total_at(places, place, cell, unit) * (not cell & LARGE)
+        peer = min(places.graph.peer[port], len(shares) - 1)  # loopbacks go round a loud fault, and routed probes do not
+        by_known += known.beside[peer, side] * shares[peer, 0, ANY_COPY] / links
         least = least if known.links[port]["state"] == State.shut else min(least, looped)
     for row in logged:
         if row["at"] < since - RECENT_S:
@@ -38,7 +40,7 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
             odds *= missing / (1.01 - missing) if row["path"][at]["node"] != NONE else 1.0
             echoes += row["loss"]["events"] * odds * (row["path"][at - 1]["node"] == node and row["path"][at - 1]["way"] == hop["way"])
     expected = least * links * fault["rate"]
-    return expected > FEW + FEW * lost and lost < events / FEW + 1 and events > FEW * echoes
+    return expected > FEW + FEW * lost and lost < events / FEW + 1 and events > FEW * echoes and fault["rate"] > FEW * by_known
 
 
 @inner

@@ -3,6 +3,8 @@
 In order of need: troubled links, proved faults, suspects, switches to watch, and suspicions of quiet loss.
 """
 
+import math
+from itertools import islice
 from random import Random
 
 import numpy as np
@@ -16,7 +18,7 @@ from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
 from hopsight.localizer.search.trial import Stage
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, QUIET_RATE, WATCH_RATE
+from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, QUIET_RATE, RECENT_S, SILENT_S, WATCH_RATE
 from hopsight.messages import LARGE, SORTS
 from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
 from hopsight.topology.graph import NONE
@@ -28,23 +30,21 @@ class Dispatcher:
     def __init__(self, evidence: Evidence, screen: Screen, trials: Trials) -> None:
         self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
         self._streams, self._room, self._random = Streams(evidence, trials), Room(evidence), Random(0)
-        self.avoided = Avoided()
+        self.avoided, self._ordered_at = Avoided(), -math.inf
         self._levels = np.bincount(self._site.fabric.level)
 
     def orders(self, watched: list[tuple[int, int, int]], now: float) -> messages.Orders:
         """`watched` has the node, way and class of each test that unmarked probes cannot pass, the worst first."""
         site, streams, by_stage = self._site, self._streams, {stage: list[Stream]() for stage in Stage}
-        fresh = list[Stream]()
-        for trial in self._trials.values():
-            is_fresh = trial.stage is Stage.suspect and not trial.is_promising
-            (fresh if is_fresh else by_stage[trial.stage]).extend(streams.of_trial(trial, now))
-        urgent = [node for node, trial in self._trials.items() if trial.stage in (Stage.suspect, Stage.proved)]
+        fade, self._ordered_at = math.exp(max(self._ordered_at - now, -RECENT_S) / SILENT_S), now
+        urgent = {node: [] for node, trial in self._trials.items() if trial.stage in (Stage.suspect, Stage.proved)}
+        for node, trial in self._trials.items():
+            urgent.get(node, by_stage[trial.stage]).extend(streams.of_trial(trial, now))
         self._room.reset([node for node in urgent if self._trials[node].is_promising])
         self._rows, self._left = list[tuple](), site.rates.marked
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
-        self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / 2)
-        self._give(by_stage[Stage.suspect] + by_stage[Stage.proved], 1 - STEADY_SHARE * bool(fresh), self._left * FOCUS)
-        self._give(fresh, 1, self._left * FOCUS)
+        self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
+        self._give_by_need(urgent, fade)
         self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, self._left / 2)
         watches = [stream for each in watched[: QUIET_RATE // WATCH_RATE] for stream in streams.of_watch(*each)]
         self._give(watches, 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
@@ -55,12 +55,25 @@ class Dispatcher:
         limited = tuple(zip(racks.tolist(), caps[racks].tolist(), strict=True))
         return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=self.boosts())
 
-    def _give(self, streams: list[Stream], share_of_room: float, most: float) -> None:
+    def _give_by_need(self, wanted: dict[int, list[Stream]], fade: float) -> None:
+        """Most trials end soon, and one that has not is unlikely to. So those that have had the fewest probes lately are
+        served first, a few at a time, and each few may take most of what is left."""
+        trials, least_left = self._trials, self._left * (1 - FOCUS) / 2
+        order = sorted(wanted, key=lambda node: trials[node].spent / (1 + trials[node].is_promising))
+        for turn in np.array_split(order, max(1, min(FEW, len(order)))):
+            streams = [stream for node in turn for stream in wanted[node]]
+            given = iter(self._give(streams, 1 - STEADY_SHARE * (len(order) > 1), (self._left - least_left) * (1 - STEADY_SHARE)))
+            for node in turn:
+                trials[node].spent = fade * trials[node].spent + (1 - fade) * sum(islice(given, len(wanted[node])))
+
+    def _give(self, streams: list[Stream], share_of_room: float, most: float) -> list[float]:
         scale = min(1.0, most / (sum(stream.rate for stream in streams) + 1e-9))
         streams = [stream._replace(rate=scale * stream.rate) for stream in streams]
-        for stream, rate in zip(streams, self._room.share(streams, share_of_room).tolist(), strict=True):
+        given = self._room.share(streams, share_of_room).tolist()
+        for stream, rate in zip(streams, given, strict=True):
             self._rows.append(self._segment(stream._replace(rate=rate)))
             self._left -= rate
+        return given
 
     def _segment(self, stream: Stream) -> tuple:
         site, (kind, node, rate, cell, run, port) = self._site, stream

@@ -45,7 +45,7 @@ class Trial:
     stage: Stage
     aim: Aim
     staged_at: float
-    spent: float = 0.0  # marked probes, fading
+    spent: float = 0.0  # marked probes a second, lately
     # Since its counts began
     began_at: float = 0.0
     first_row: int = 0
