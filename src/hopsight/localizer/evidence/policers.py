@@ -66,6 +66,7 @@ class Policers:
             tallies[:, [what, FOR_LARGE + what]] = 0
         self.limits[now - self.policed_at > LIMIT_S] = np.inf
         is_policing = (lost[..., TAILS] > FEW - 1 + 2 * lost[..., OTHERS]) & (now - self.policed_at > RECENT_S)
+        is_policing[:, len(self._site.fabric) :] = False  # a run that left no copy was not policed by its prober
         if is_policing.any() or np.isfinite(self.limits).any():
             self._adjust(is_policing, seconds, now)
             lost[is_policing, TAILS] = 0

@@ -8,6 +8,7 @@ import numpy as np
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Aim, Stage, Trial
@@ -95,8 +96,8 @@ class Streams:
 
     def _aimed(self, node: int, aim: Aim, rate: float, run: int) -> Stream:
         graph = self._site.graph
-        if node >= len(self._site.fabric):
-            is_looped = self._evidence.can_loop[: self._site.fabric.first_tor].any()
+        if node >= len(self._site.fabric):  # only probes over all of its links tell it from one border
+            is_looped = np.isinf(self._evidence.policers.limits[LOOPBACKS, graph.peer[ports_of(graph, node, LOWER)]]).all()
             return Stream(BOUNCED, node, rate, aim.cell, run) if is_looped else Stream(ROUTED, self._tor_below(0), rate, aim.cell, run)
         if not self._can_loop(node) or (self._is_tor(node) and aim.way != BOUNCE):
             is_at_host = aim.port != NONE and graph.far_port[aim.port] == NONE
