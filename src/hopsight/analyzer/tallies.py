@@ -87,13 +87,17 @@ def count_hops(tallies, row, trace, prober, first_hop, last_hop, probes):
 
 
 @inner
+def count_passed(tallies, port):
+    _add(tallies, len(tallies.graph.level) * TALLIES + port, int(port != NONE), 0.0)
+
+
+@inner
 def count_links(tallies, trace, prober, reach):
     """Those that a run of loopbacks got over."""
     graph, behind = tallies.graph, prober
     for hop in range((reach >> 1) + 1):
         node = signed(trace["path"][hop]) if hop < trace["hops"] else prober
-        port = port_towards(graph, behind, int(graph.level[node] > graph.level[behind]), node)
-        _add(tallies, len(graph.level) * TALLIES + port, int(port != NONE), 0.0)
+        count_passed(tallies, port_towards(graph, behind, int(graph.level[node] > graph.level[behind]), node))
         behind = node
 
 

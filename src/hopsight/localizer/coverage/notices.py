@@ -16,13 +16,14 @@ from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, QUIET_SHARE, SHUT_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, LOUD, QUIET_SHARE, SHUT_S, SILENT_S
 from hopsight.messages import DELIVERED, SLOW_HOST, UNDELIVERED, UNMARKED
 from hopsight.records import Reason
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, NONE, ports_of
 
 Found = Iterator[tuple[str, int, str]]  # the kind, node and text of each
+OFF, NOT_ANSWERING = "off, so those ports are not tested", "reached, and not answering"
 
 
 class Notices:
@@ -57,13 +58,19 @@ class Notices:
         yield from self._of_hosts()
         yield from self._of_silent_hosts(now)
 
+    def _links_of(self, node: int) -> np.ndarray:
+        """Its ports, but for those of hosts."""
+        ports = np.array(ports_of(self._site.graph, node))
+        return ports[self._site.graph.far_port[ports] != NONE]
+
     def _of_refusals(self, now: float) -> Found:
-        """Loopbacks must be seen to reach it: those that die above it say nothing of it."""
-        evidence, graph = self._evidence, self._site.graph
+        """Loopbacks must be seen to reach it, since those that die above say nothing of it; and routed probes must pass it."""
+        evidence = self._evidence
+        is_mute = np.append(np.zeros(self._site.fabric.first_tor, bool), evidence.baselines.is_short_of_replies(LOUD))
         self._refused_at[evidence.refusing] = now
         for node in evidence.refusing:
-            own = evidence.links.table[ports_of(graph, node)]
-            is_shown = node < len(self._site.fabric) and own["shown_at"].max() > now - ACTIVE_S
+            own = evidence.links.table[self._links_of(node)]
+            is_shown = node < len(self._site.fabric) and own["shown_at"].max() > now - ACTIVE_S and not is_mute[node]
             if is_shown and max(own["passed_at"].max(), own["dead_at"].max() + SILENT_S) < now - SILENT_S:
                 yield "decap_limited", node, "it does not end IP-in-IP, so its east-west traffic is untested"
 
@@ -77,10 +84,8 @@ class Notices:
                 continue
             since = max(link["died_at"], back["passed_at"], self._refused_at[node])
             is_lasting = link["shown_at"] > max(since + SILENT_S * (1 + is_policed[node]), now - ACTIVE_S)
-            into = graph.far_port[ports_of(graph, peer)]
-            has_left = table["passed_at"][ports_of(graph, node)].max() > since + SHUT_S
-            has_arrived = table["passed_at"][into[into != NONE]].max() > since + SHUT_S
-            if is_lasting and has_left and has_arrived:
+            left_at, arrived_at = (table["passed_at"][ports].max() for ports in (self._links_of(node), graph.far_port[self._links_of(peer)]))
+            if is_lasting and min(left_at, arrived_at) > since + SHUT_S:
                 found.add((min(node, peer), max(node, peer)))
         for upper, lower in sorted(found):
             yield "link_shut", upper, f"its link to {self._site.name_of(lower)} is shut, and routing goes round it"
@@ -121,11 +126,12 @@ class Notices:
             delivered, undelivered = evidence.mirrors.tallies[tor, DELIVERED : UNDELIVERED + 1].tolist()
             if delivered + undelivered < len(own) or evidence.known.faults["rate"][tor] > 0.5:
                 continue
-            hosts = ", ".join(list(dict.fromkeys(fabric.nic_host[nic] for nic in own))[:FEW]) + " and more" * (len(own) > FEW)
-            if fabric.egress[tor] == EGRESS_NONE or undelivered > len(own) + delivered * evidence.mirrors.shares[tor, 0, ANY_COPY] * 2:
-                yield "hosts_off", tor, f"{hosts}: off, so those ports are not tested"
-            else:
-                yield "hosts_silent", tor, f"{hosts}: reached, and not answering"
+            # A ToR makes no egress copy for a port that is down.
+            is_off = evidence.links.table["passed_at"][self._site.graph.nic_port[own]] < now - ACTIVE_S
+            is_off &= undelivered > 2 * np.count_nonzero(is_off) or fabric.egress[tor] == EGRESS_NONE
+            for kind, which, text in (("hosts_off", is_off, OFF), ("hosts_silent", ~is_off, NOT_ANSWERING)):
+                if hosts := list(dict.fromkeys(fabric.nic_host[nic] for nic in np.array(own)[which].tolist())):
+                    yield kind, tor, ", ".join(hosts[:FEW]) + " and more" * (len(hosts) > FEW) + f": {text}"
 
 
 @hot
