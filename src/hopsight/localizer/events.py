@@ -9,7 +9,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, PROBES, WAY
-from hopsight.localizer.inference.patterns import QUEUE
+from hopsight.localizer.inference.patterns import QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S
@@ -76,7 +76,8 @@ class Events:
                 return "down"
         is_pinned, flags = proof.rows["loss"]["nic"] < 0, proof.rows["loss"]["flags"]
         is_unlike = flags & np.where(is_pinned, WHOLE_RUN, SCATTERED)  # only loopbacks have a flow for each probe
-        return "blackhole" if evidence.flows.is_black_hole(fault) and (fault["rate"] > 0.5 or not is_unlike.any()) else "loss"
+        is_black_hole = evidence.flows.is_black_hole(fault, fault["pattern"] != RANDOM, now)
+        return "blackhole" if is_black_hole and (fault["rate"] > 0.5 or not is_unlike.any()) else "loss"
 
     def _lost_probe(self, row: np.void, at: int) -> LostProbe:
         """`at` counts the prober as 0."""
