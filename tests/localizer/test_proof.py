@@ -71,7 +71,7 @@ def test_a_link_is_not_named_while_the_switchs_other_links_are_untried(bench):
 def test_a_link_to_a_switch_with_chips_is_named_from_that_end(bench):
     """It may be the first sign of a bad chip."""
     bench.drop(LEAF, 0.01, behind=SPINE, eats_copy=True)
-    bench.probe(bench.to_hosts("spine-0-*"), rate=48_000)
+    bench.probe(bench.to_hosts("spine-0-*") + bench.loopbacks("spine-0-*"), rate=96_000)
     assert bench.verdict(LEAF) is Wait.far_end
 
 
@@ -320,6 +320,6 @@ def test_the_budgets_arithmetic_draws_its_lines_where_the_check_does(bench, loss
     most, passed = probes_allowed(losses, bench.site.nodes, Thresholds(), is_page), []
     for probes in (0.98 * most, 1.02 * most):
         weighing.fault["events"], weighing.fault["rate"] = losses, losses / probes
-        proof = check(bench.evidence, weighing, bench.now)
+        proof = check(bench.evidence, weighing._replace(supposed_rate=losses / probes), bench.now)
         passed.append(isinstance(proof, Proof) and (proof.is_critical or not is_page))
     assert passed == [True, False]

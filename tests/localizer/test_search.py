@@ -15,7 +15,9 @@ def test_old_suspects_that_drag_on_leave_room_for_a_new_one(new_bench):
     bench.drop("tor-[012]-*", 0.003, behind="leaf-*", eats_copy=True)
     for name in {route[3] for route in routes} | {route[2] for route in routes}:
         trials.count_afresh(Trial(bench.number[name], Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
-    bench.probe(routes, rate=200_000)
+    for _ in bench.rounds(2):
+        bench.send(routes, 1000)
+        watch.dispatcher.orders([], bench.now)
     old = [trial for trial in trials.values() if trial.stage is Stage.suspect and trial.is_promising]
     assert len(old) * 2 * FULL_RATE > bench.site.rates.marked, "they want more than the whole allowance"
 
