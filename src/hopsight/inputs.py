@@ -11,9 +11,11 @@ from pydantic import BaseModel, ConfigDict, ValidationError
 
 Model = TypeVar("Model", bound=BaseModel)
 
+SYNTAX_CURE = "Look at the brackets, commas and indentation, here and just above"
+
 
 class BadInput(Exception):
-    """The message is one line that names the file and the field. Commands exit 2 on it."""
+    """The message has a line for each mistake, with the file and the field. Commands exit 2 on it."""
 
 
 class Strict(BaseModel):
@@ -22,16 +24,23 @@ class Strict(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
 
-def read_model(path: Path, model: type[Model]) -> Model:
+def read_data(path: Path) -> object:
     """Reads YAML, or JSON if the name says so."""
     try:
         text = path.read_text()
-        data = json.loads(text) if path.suffix == ".json" else yaml.safe_load(text)
+        return json.loads(text) if path.suffix == ".json" else yaml.safe_load(text)
     except OSError as error:
         raise BadInput(f"{path}: {error.strerror}") from error
+    except json.JSONDecodeError as error:
+        raise BadInput(f"{path}:{error.lineno}: {error.msg}. {SYNTAX_CURE}") from error
     except (ValueError, yaml.YAMLError) as error:
+        if isinstance(error, yaml.MarkedYAMLError) and error.problem_mark:
+            raise BadInput(f"{path}:{error.problem_mark.line + 1}: {error.problem}. {SYNTAX_CURE}") from error
         raise BadInput(f"{path}: {' '.join(str(error).split())}") from error
-    return validate(data, model, str(path))
+
+
+def read_model(path: Path, model: type[Model]) -> Model:
+    return validate(read_data(path), model, str(path))
 
 
 def validate(data: object, model: type[Model], source: str) -> Model:

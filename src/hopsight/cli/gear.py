@@ -37,16 +37,11 @@ def check(
     config_file: ConfigFile = None,
     as_json: AsJson = False,
 ) -> None:
-    """Validate a topology, and with --config that the two suit each other. Exits 2 at the first mistake."""
-    from hopsight.topology.load import load_fabric
-    from hopsight.topology.outline import Outline, check_prober
+    """Validate a topology, and with --config that the two suit each other. Lists every mistake, and then exits 2."""
+    from hopsight.topology.check import check_files
+    from hopsight.topology.outline import Outline
 
-    path = _required(_inputs(config_file, topology)[1])
-    fabric = load_fabric(path)
-    if config_file:
-        config = load_config(config_file).model_copy(update={"topology": path})
-        for name in config.probers:
-            check_prober(config, name, fabric)
+    path, fabric = check_files(topology, config_file)
     outline = Outline.of(fabric)
     if as_json:
         print(outline.model_dump_json())
@@ -91,6 +86,8 @@ def mirror_config(
         raise BadInput(f"{path}: switches: has no {name}")
     if switch.mirror is None:
         raise BadInput(f"{path}: switches.{name}.mirror: is null, so it has no session")
+    if switch.interfaces and len(switch.interfaces) != len(switch.ports):
+        raise BadInput(f"{path}: switches.{name}.interfaces: needs a name for each port")
     print("Untested on hardware: review this before you load it.", file=sys.stderr)
     if not switch.interfaces:
         print(f"{name} has no `interfaces` in the topology, so Ethernet0, Ethernet4, … are a guess.", file=sys.stderr)

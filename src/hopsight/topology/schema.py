@@ -1,8 +1,8 @@
 """The topology file, as people and importers write it. docs/topology.md describes it."""
 
-from typing import Literal, Self
+from typing import Literal
 
-from pydantic import Field, model_validator
+from pydantic import Field
 
 from hopsight.inputs import Strict
 
@@ -24,12 +24,6 @@ class Switch(Strict):
     ports: list[str] = Field(description="the switch, host or prober on each port; a host once for each NIC")
     chips: list[int] = Field([], description="the line chip of each port, if there are several")
     interfaces: list[str] = Field([], description="the name of each port, for `hopsight mirror-config`")
-
-    @model_validator(mode="after")
-    def _named_ports(self) -> Self:
-        if self.interfaces and len(self.interfaces) != len(self.ports):
-            raise ValueError("interfaces: needs a name for each port")
-        return self
 
 
 class TopologyFile(Strict):

@@ -1,0 +1,93 @@
+"""`hopsight check`: every mistake in a topology and its configuration, in one go."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, get_type_hints
+
+from pydantic import TypeAdapter, ValidationError
+
+from hopsight.config import Config, load_config
+from hopsight.inputs import BadInput, read_data
+from hopsight.mistakes import Mistake, Source, did_you_mean, schema_mistakes
+from hopsight.topology.fabric import Fabric
+from hopsight.topology.load import fabric_of
+from hopsight.topology.rules import mistakes_in
+from hopsight.topology.schema import Switch, TopologyFile
+
+FIELDS = {name: TypeAdapter(kind) for name, kind in get_type_hints(Switch).items() if name in Switch.model_fields}
+
+
+def check_files(topology: Path | None, config_file: Path | None) -> tuple[Path, Fabric]:
+    """Without `topology`, it is the configuration's. The BadInput has a line for each mistake."""
+    lines: list[str] = []
+    config = None
+    if config_file:
+        try:
+            data = read_data(config_file)
+            lines += Source(config_file).report(schema_mistakes(data, Config))
+            if not topology and isinstance(data, dict) and isinstance(data.get("topology"), str):
+                topology = config_file.resolve().parent / data["topology"]
+            config = None if lines else load_config(config_file)
+        except BadInput as error:
+            lines.append(str(error))
+    if topology is None:
+        raise BadInput("\n".join(lines) or "give a topology file, or --config")
+    try:
+        described, mistakes = _read_topology(topology)
+    except BadInput as error:
+        raise BadInput("\n".join([*lines, str(error)])) from error
+    if config and config_file and described:
+        lines += Source(config_file).report(_misfits(config, described))
+    lines += Source(topology).report(mistakes)
+    if lines or not described:
+        raise BadInput("\n".join(lines))
+    return topology, fabric_of(described)
+
+
+def _read_topology(path: Path) -> tuple[TopologyFile | None, list[Mistake]]:
+    data, mistakes = read_data(path), []
+    try:
+        described: TopologyFile | None = TopologyFile.model_validate(data)
+    except ValidationError:
+        described, mistakes = _salvage(data), list(schema_mistakes(data, TopologyFile))
+    if described:
+        told = {mistake.place for mistake in mistakes}
+        mistakes += [m for m in mistakes_in(described) if told.isdisjoint((m.place, m.place[:-1]))]
+    return described, mistakes
+
+
+def _salvage(data: Any) -> TopologyFile | None:
+    """The wiring of a file that has fields amiss, so that its rules need not wait for those to be mended.
+    None if a name or a list of ports is unreadable, since all that the rules then said would be about that."""
+    try:
+        switches = [_salvage_switch(fields) for fields in data["switches"]]
+        hosts = {
+            str(host): list(map(str, nics if isinstance(nics, list) else [nics]))
+            for host, nics in data["hosts"].items()
+        }
+        probers = {str(name): str(address) for name, address in data["probers"].items()}
+    except (AttributeError, KeyError, TypeError):
+        return None
+    return TopologyFile.model_construct(switches=switches, hosts=hosts, probers=probers)
+
+
+def _salvage_switch(fields: dict[str, Any]) -> Switch:
+    sound: dict[str, Any] = {}
+    for name in fields.keys() & FIELDS.keys():
+        try:
+            sound[name] = FIELDS[name].validate_python(fields[name])
+        except ValidationError:
+            continue
+    needed = {"name": sound["name"], "ports": sound["ports"], "address": "", "mac": "", "mirror": None}
+    return Switch.model_construct(**needed | sound)
+
+
+def _misfits(config: Config, described: TopologyFile) -> Iterator[Mistake]:
+    for name, prober in config.probers.items():
+        linked = [switch.name for switch in described.switches if name in switch.ports]
+        if name not in described.probers:
+            cure = did_you_mean(name, described.probers) or "Add it to the topology's `probers`"
+            yield Mistake(("probers", name), f"the topology has no prober {name}", cure)
+        elif prober.uplinks and set(prober.uplinks) != set(linked):
+            cure = f"Give an interface for each of {', '.join(linked)}, and no other"
+            yield Mistake(("probers", name, "uplinks"), "they are not the switches that it links to", cure)

@@ -1,0 +1,111 @@
+import json
+import re
+from pathlib import Path
+
+import pytest
+import yaml
+
+from hopsight.inputs import BadInput
+from hopsight.topology.check import check_files
+
+SOUND = """\
+probers: {station: 10.0.0.1}
+hosts:
+  web-1: [10.2.0.1]
+  web-2: [10.2.0.2]
+  db-1: [10.2.1.1]
+switches:
+  - name: spine
+    address: 10.1.0.1
+    mac: "02:00:0a:01:00:01"
+    mirror: {erspan: 3}
+    ports: [station, rack A, rack B]
+  - name: rack A
+    address: 10.1.0.2
+    mac: "02:00:0a:01:00:02"
+    mirror: null
+    ports:
+      - spine
+      - web-1
+      - web-2
+  - name: rack B
+    address: 10.1.0.3
+    mac: "02:00:0a:01:00:03"
+    mirror: {erspan: 2}
+    ports: [spine, db-1]
+"""
+# What to replace and by what; and the line and the words that are due.
+SLIPS = [
+    ("10.2.0.1", "2001:db8::1", 3, "hosts.web-1: 2001:db8::1 is IPv6, .* Give an IPv4 address"),
+    ("[10.2.1.1]", "[10.2.1.1, 10.2.1.2]", 5, "hosts.db-1: has 2 addresses but is on 1 ports. Name it"),
+    ("10.1.0.1", "10.1.0.1/32", 8, "switches.spine.address: not an IPv4 .* Leave out the prefix length"),
+    ("erspan: 3", "erpsan: 3", 10, r"switches.spine.mirror.erpsan: there is no such field. Did you mean erspan\?"),
+    ("rack A, rack B]", "rack A, rack B, rack B]", 11, "switches.spine.ports: .* here 2 times, and there 1. Add spine"),
+    ('"02:00:0a:01:00:02"', "0200.0a01.0002", 14, "switches.rack A.mac: not a MAC address. Write six pairs"),
+    ("- web-2", "- web-2\n      - wbe-1", 20, r"switches.rack A.ports: wbe-1 is no .* Did you mean web-1\?"),
+]
+
+
+def complaints(folder: Path, text: str, name: str = "topology.yaml", config: Path | None = None) -> list[str]:
+    (folder / name).write_text(text)
+    with pytest.raises(BadInput) as refusal:
+        check_files(None if config else folder / name, config)
+    return str(refusal.value).replace(f"{folder}/", "").splitlines()
+
+
+def test_every_mistake_is_listed_at_once_with_its_line_and_a_cure(tmp_path: Path) -> None:
+    text = SOUND
+    for old, new, *_ in SLIPS:
+        text = text.replace(old, new)
+    for said, (*_, line, words) in zip(complaints(tmp_path, text), SLIPS, strict=True):
+        assert re.match(f"topology.yaml:{line}: {words}", said)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "line", "words"),
+    [
+        *SLIPS,
+        ("10.1.0.3", "10.2.0.2", 21, "switches.rack B.address: .* web-2 has it too"),
+        ("01:00:03", "01:00:01", 9, "switches.spine.mac: its neighbour rack B has the same MAC"),
+        ("    address: 10.1.0.3\n", "", 20, "switches.rack B.address: it is missing. Add"),
+        ("[10.2.0.2]", "10.2.0.2", 4, "hosts.web-2: .* Write it as a list"),
+        ("[spine, db-1]", "[spine, db-1, web-1]", 3, "hosts.web-1: .* bonded"),
+        ("[spine, db-1]", "[spine, db-1]\n    chips: [0]", 25, "switches.rack B.chips: has 1 entries for 2 ports"),
+        ("[spine, db-1]", "spine", 24, "switches.rack B.ports: .* Write it as a list"),
+        ("station, rack", "rack", 1, "probers: no switch links to a prober"),
+        ("[10.2.0.2]", "[10.2.0.2", 5, "expected .* Look at the brackets"),
+    ],
+)
+def test_one_mistake_is_one_line(tmp_path: Path, old: str, new: str, line: int, words: str) -> None:
+    (said,) = complaints(tmp_path, SOUND.replace(old, new))
+    assert re.match(f"topology.yaml:{line}: {words}", said)
+
+
+def test_json_has_lines_too(tmp_path: Path) -> None:
+    text = json.dumps(yaml.safe_load(SOUND.replace("10.1.0.3", "fe80::3")), indent="\t")
+    line = text[: text.index("fe80::3")].count("\n") + 1
+    assert complaints(tmp_path, text, "t.json")[0].startswith(f"t.json:{line}: switches.rack B.address: fe80::3 is")
+
+
+@pytest.mark.parametrize(
+    "text", ["", "[]", "switches: [3]\nhosts: 1\nprobers:", "switches: []\nhosts: {}\nprobers: {}"]
+)
+def test_a_file_that_is_no_topology_at_all_is_refused_in_words(tmp_path: Path, text: str) -> None:
+    assert all(said.startswith("topology.yaml") for said in complaints(tmp_path, text))
+
+
+def test_the_configuration_and_the_topology_are_reported_together(tmp_path: Path) -> None:
+    (config := tmp_path / "hopsight.yaml").write_text(
+        "topology: topology.yaml\nsecret_file: secret\netcd: [1]\napis: {api: {http: 2}}\n"
+        "analyzers: {analyzer: {mailbox: 3, localizer: 4, health: 5, capture: 6}}\n"
+        "probers:\n  statoin: {mailbox: 7, replies: 8, gateway: 9}\n"
+    )
+    broken = SOUND.replace("10.1.0.1", "10.1")
+    first, second = complaints(tmp_path, broken, config=config)
+    assert first == "hopsight.yaml:7: probers.statoin: the topology has no prober statoin. Did you mean station?"
+    assert second.startswith("topology.yaml:8: ")
+    config.write_text(config.read_text() + "probing: {nic_cpa: 5, port: 0}\n")
+    assert [said.split(": ")[0] for said in complaints(tmp_path, broken, config=config)] == [
+        *2 * ["hopsight.yaml:8"],
+        "topology.yaml:8",
+    ]
