@@ -25,14 +25,14 @@ from hopsight.lab.network.dataplane.headers import IP_IN_IP, TCP, write_ip
 from hopsight.lab.network.model import Network
 from hopsight.lab.network.worker import COPY_GAP_S
 from hopsight.lab.ports import Ports
-from hopsight.lab.scenario import ProcessFailure, load_scenario
+from hopsight.lab.scenario import ProcessFailure, Shape, load_scenario
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import build_fabric
 from hopsight.wire.octets import fold, put16, put32, put64, word_sum
 from hopsight.wire.trains import TRAIN, Packets, TrainReceiver, TrainSender
 
 LARKFIELD = load_scenario(Path(__file__).parents[1] / "drills" / "larkfield-production.yaml")
-SHAPE, MOMENT_S = LARKFIELD.fabric, 70
+SHAPE, MOMENT_S = Shape.model_validate(LARKFIELD.fabric), 70
 UNDER_WAY = {
     index: event
     for index, event in enumerate(LARKFIELD.events)

@@ -43,9 +43,10 @@ def read_model(path: Path, model: type[Model]) -> Model:
     return validate(read_data(path), model, str(path))
 
 
-def validate(data: object, model: type[Model], source: str) -> Model:
+def validate(data: object, model: type[Model], source: str, folder: Path | None = None) -> Model:
+    """The model's validators get `folder` as their context, for relative paths."""
     try:
-        return model.model_validate(data)
+        return model.model_validate(data, context=folder)
     except ValidationError as error:
         first = error.errors()[0]
         field = ".".join(map(str, first["loc"]))

@@ -39,10 +39,11 @@ def check(
 ) -> None:
     """Validate a topology, and with --config that the two suit each other. Lists every mistake, and then exits 2."""
     from hopsight.topology.check import check_files
+    from hopsight.topology.load import fabric_of
     from hopsight.topology.outline import Outline
 
-    path, fabric = check_files(topology, config_file)
-    outline = Outline.of(fabric)
+    path, described = check_files(topology, config_file)
+    outline = Outline.of(fabric_of(described))
     if as_json:
         print(outline.model_dump_json())
         return

@@ -37,6 +37,9 @@ def up(
     scenario_file: Annotated[
         Path | None, typer.Option("--scenario", help="Take the lab's fabric and noise from this, but not its events.")
     ] = None,
+    topology: Annotated[
+        Path | None, typer.Option("--topology", help="Make the lab's network that of this topology file.")
+    ] = None,
     first_start: Annotated[bool, typer.Option("--first-start", help="With --config: found a new ledger.")] = False,
 ) -> None:
     """Start every node, by default beside a small lab, and print alerts as they happen."""
@@ -47,8 +50,8 @@ def up(
     from hopsight.ledger.store.founding import allow_first_start
     from hopsight.supervisor import Supervisor
 
-    if config_file and scenario_file:
-        raise BadInput("give either --config or --scenario")
+    if sum(file is not None for file in (config_file, scenario_file, topology)) > 1:
+        raise BadInput("give only one of --config, --scenario and --topology")
     _end_on_signals()
     if config_file:
         config = load_config(config_file)
@@ -61,7 +64,8 @@ def up(
             print(f"console: {config.api_urls[0]}/", flush=True)
             sandbox.narrate(nodes, client)
     else:
-        with sandbox.running(load_scenario(scenario_file) if scenario_file else sandbox.SMALL_FABRIC) as cluster:
+        scenario = load_scenario(scenario_file) if scenario_file else sandbox.SMALL_FABRIC
+        with sandbox.running(sandbox.on_topology(topology) if topology else scenario) as cluster:
             sandbox.narrate(cluster.nodes, cluster.client)
 
 

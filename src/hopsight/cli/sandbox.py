@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shlex
 import shutil
 import sys
 import threading
@@ -16,6 +17,7 @@ from hopsight.cli.kernels import compile_all
 from hopsight.cli.queries import LOCAL_CONFIG
 from hopsight.console.client import ApiUnavailable, Client
 from hopsight.lab.cluster import Cluster, NotReady
+from hopsight.lab.fabric_file import FabricFile
 from hopsight.lab.scenario import HostTrouble, Noise, Scenario, Shape, SwitchFault
 from hopsight.lab_socket import LabError
 from hopsight.supervisor import Supervisor
@@ -37,6 +39,11 @@ HEAD_START_S = 2.0
 ROUND_S = 1.0
 
 
+def on_topology(file: Path) -> Scenario:
+    """The demo's noise, on the network of a topology file."""
+    return Scenario(duration=1, fabric=FabricFile(file=file.absolute()), noise=SMALL_FABRIC.noise)
+
+
 @contextmanager
 def running(scenario: Scenario) -> Iterator[Cluster]:
     """Ready for use. Exits 2 if it does not come up."""
@@ -53,7 +60,9 @@ def running(scenario: Scenario) -> Iterator[Cluster]:
             display.say(f"  console: http://{cluster.addresses[0]}/")
             display.say(f"  logs:    {folder / 'logs'}")
             display.say(f"  status:  {hopsight} status{options}")
-            display.say(f"  faults:  {hopsight} lab inject loss switch=leaf-0-0 rate=0.01 --for 20{lab_options}")
+            shape = scenario.fabric
+            switch = "leaf-0-0" if shape.has("leaf-0-0") else shlex.quote(shape.switches()[-1])
+            display.say(f"  faults:  {hopsight} lab inject loss switch={switch} rate=0.01 --for 20{lab_options}")
             yield cluster
     except (NotReady, LabError) as error:
         print(error, file=sys.stderr)

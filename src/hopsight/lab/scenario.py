@@ -8,10 +8,10 @@ from pathlib import Path
 from typing import Annotated, Literal, Self
 
 import yaml
-from pydantic import AfterValidator, Field, RootModel, field_validator, model_validator
+from pydantic import AfterValidator, Field, RootModel, ValidationInfo, field_validator, model_validator
 
 from hopsight.config import Probing, TrafficClass
-from hopsight.inputs import Strict, read_model, validate
+from hopsight.inputs import Strict, read_data, validate
 from hopsight.lab.conditions import (
     Chance,
     ChipDesign,
@@ -29,6 +29,7 @@ from hopsight.lab.conditions import (
     SwitchOff,
     Timed,
 )
+from hopsight.lab.fabric_file import FabricFile
 
 CLASSES = {"default": TrafficClass(dscp=0, mark=1), "storage": TrafficClass(dscp=26, mark=27)}
 
@@ -93,6 +94,26 @@ class Shape(Strict):
         if not sizes or len(place) != len(sizes) or not all(re.fullmatch(r"0|[1-9][0-9]*", n) for n in place):
             return False
         return all(int(n) < size for n, size in zip(place, sizes, strict=True))
+
+    @staticmethod
+    def tier_of(name: str) -> str:
+        """Of a switch; or `host` or `prober`."""
+        return name.partition("-")[0]
+
+    @staticmethod
+    def racks_of(host: str) -> list[str]:
+        return [host.replace("host", "tor").rpartition("-")[0]]
+
+    @property
+    def smallest_rack_nics(self) -> int:
+        return self.hosts_per_tor[0] * self.nics_per_host
+
+    def egress_copies(self, tier: str) -> int:
+        """Of a probe to a host and its reply."""
+        return {"border": 1, "spine": 2, "leaf": 0, "tor": 1}[tier] * self.mirror_egress
+
+    def has_chip(self, switch: str, chip: int) -> bool:
+        return chip < (self.spine_chips if self.tier_of(switch) == "spine" else 1)
 
     def linked(self, switch: str) -> list[str]:
         """The switches that it has a link to, those towards the probers first."""
@@ -266,7 +287,7 @@ class Scenario(Strict):
     name: str = "unnamed"
     seed: int = Field(0, ge=0)
     duration: float = Field(gt=0)
-    fabric: Shape
+    fabric: Shape | FabricFile
     cluster: Machines = Machines()
     probe_budget: float | None = Field(None, gt=0)
     nic_cap: int = Field(Probing().nic_cap, gt=0)
@@ -289,6 +310,23 @@ class Scenario(Strict):
     def _null_means_default(cls, value: object) -> object:
         return {key: item for key, item in value.items() if item is not None} if isinstance(value, dict) else value
 
+    @field_validator("fabric", mode="before")
+    @classmethod
+    def _shape_or_file(cls, fabric: object, info: ValidationInfo) -> object:
+        """So that a mistake is told in terms of the one that was meant."""
+        if isinstance(fabric, dict) and "file" in fabric:
+            return FabricFile(file=((info.context or Path()) / FabricFile.model_validate(fabric).file).absolute())
+        return fabric if isinstance(fabric, FabricFile) else Shape.model_validate(fabric)
+
+    @model_validator(mode="after")
+    def _probers_of_the_file(self) -> Self:
+        if isinstance(self.fabric, FabricFile):
+            probers = len(self.fabric.topology.probers)
+            if "probers" in self.cluster.model_fields_set and self.cluster.probers != probers:
+                raise ValueError(f"cluster.probers: the topology has {probers}")
+            self.cluster = self.cluster.model_copy(update={"probers": probers})
+        return self
+
     @model_validator(mode="after")
     def _names_exist(self) -> Self:
         for glob in self.fabric.unmirrored:
@@ -296,7 +334,7 @@ class Scenario(Strict):
                 raise ValueError(f"fabric.unmirrored: no switch {glob}")
         for index, mistake in enumerate(self.topology_mistakes):
             for field, host in (("name", mistake.name), ("other", mistake.other)):
-                if not (host.startswith("host") and self.fabric.has(host)):
+                if not (self.fabric.tier_of(host) == "host" and self.fabric.has(host)):
                     raise ValueError(f"topology_mistakes.{index}.{field}: no host {host}")
         for index, event in enumerate(self.events):
             if problem := self.problem_with(event):
@@ -325,15 +363,15 @@ class Scenario(Strict):
                 return f"switch: no switch {event.switch}"
             case SwitchFault(peer=str(peer)) if not shape.has(peer) and peer not in processes[: self.cluster.probers]:
                 return f"peer: no switch, host or prober {peer}"
-            case SwitchFault(chip=int(chip)) if chip >= (shape.spine_chips if event.switch.startswith("spine") else 1):
+            case SwitchFault(chip=int(chip)) if not shape.has_chip(event.switch, chip):
                 return f"chip: {event.switch} has no chip {chip}"
             case LinkDown() if event.peer not in shape.linked(event.switch):
                 return f"peer: {event.switch} has no link to a switch {event.peer}"
             case ProberLoss() if event.prober not in processes[: self.cluster.probers]:
                 return f"prober: no prober {event.prober}"
-            case OnHosts(rack=str(rack)) if not any(name.startswith("tor") for name in shape.matching(rack)):
+            case OnHosts(rack=str(rack)) if not any(shape.tier_of(name) == "tor" for name in shape.matching(rack)):
                 return f"rack: no ToR {rack}"
-            case OnHosts(host=str(host)) if not (host.startswith("host") and shape.has(host)):
+            case OnHosts(host=str(host)) if not (shape.tier_of(host) == "host" and shape.has(host)):
                 return f"host: no host {host}"
             case MirrorTrouble() | Congestion() | Rebalance() | SwitchLimit() | MirrorMtu() | ChipDesign() if (
                 not shape.matching(event.switch)
@@ -345,7 +383,7 @@ class Scenario(Strict):
 
 
 def load_scenario(path: Path) -> Scenario:
-    return read_model(path, Scenario)
+    return validate(read_data(path), Scenario, str(path), folder=path.parent)
 
 
 def parse_event(fields: object, source: str) -> Event:

@@ -9,15 +9,13 @@ from pydantic import TypeAdapter, ValidationError
 from hopsight.config import Config, load_config
 from hopsight.inputs import BadInput, read_data
 from hopsight.mistakes import Mistake, Source, did_you_mean, schema_mistakes
-from hopsight.topology.fabric import Fabric
-from hopsight.topology.load import fabric_of
 from hopsight.topology.rules import mistakes_in
 from hopsight.topology.schema import Switch, TopologyFile
 
 FIELDS = {name: TypeAdapter(kind) for name, kind in get_type_hints(Switch).items() if name in Switch.model_fields}
 
 
-def check_files(topology: Path | None, config_file: Path | None) -> tuple[Path, Fabric]:
+def check_files(topology: Path | None, config_file: Path | None) -> tuple[Path, TopologyFile]:
     """Without `topology`, it is the configuration's. The BadInput has a line for each mistake."""
     lines: list[str] = []
     config = None
@@ -41,7 +39,7 @@ def check_files(topology: Path | None, config_file: Path | None) -> tuple[Path, 
     lines += Source(topology).report(mistakes)
     if lines or not described:
         raise BadInput("\n".join(lines))
-    return topology, fabric_of(described)
+    return topology, described
 
 
 def _read_topology(path: Path) -> tuple[TopologyFile | None, list[Mistake]]:

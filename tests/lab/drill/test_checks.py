@@ -73,7 +73,15 @@ def sound_record() -> Record:
         layout=layout,
         run=Run(started_at=0, ended_at=DURATION_S, cpu_seconds=usage, peak_rss_mb=usage, **totals),
         episodes=[
-            Episode(index, spec, spec.at, spec.ends_at(DURATION_S), layout.place_of(spec), matched=12_000)
+            Episode(
+                index,
+                spec,
+                spec.at,
+                spec.ends_at(DURATION_S),
+                layout.place_of(spec),
+                matched=12_000,
+                on_host_port=layout.is_on_host_port(spec),
+            )
             for index, spec in enumerate(scenario.events)
         ],
         wire=wire,
@@ -127,7 +135,8 @@ def happen(record: Record, kind: str, at: float = 30, **fields: object) -> int:
     """One more event, of 30 s. Returns its index."""
     spec, index = parse_event({"at": at, "for": 30, "kind": kind, **fields}, "test"), len(record.episodes)
     record.scenario.events.append(spec)
-    record.episodes.append(Episode(index, spec, at, at + 30, record.layout.place_of(spec)))
+    place, on_host_port = record.layout.place_of(spec), record.layout.is_on_host_port(spec)
+    record.episodes.append(Episode(index, spec, at, at + 30, place, on_host_port=on_host_port))
     return index
 
 

@@ -27,6 +27,14 @@ def test_the_first_drill_keeps_every_promise(tmp_path):
     assert load_scenario(tmp_path / files.SCENARIO).seed == 5
 
 
+@pytest.mark.cluster
+def test_a_drill_runs_on_a_topology_file_and_keeps_a_copy_of_it(tmp_path):
+    finished = drill(DRILLS / "from-a-file.yaml", "--out", tmp_path)
+    assert finished.returncode == 0, finished.stdout + finished.stderr
+    assert "2 of 2 faults alerted, 0 false" in finished.stdout.splitlines()[-1]
+    assert load_scenario(tmp_path / files.SCENARIO).fabric.file == tmp_path / files.TOPOLOGY
+
+
 def test_a_bad_scenario_gets_one_line_and_exit_code_2(tmp_path):
     scenario = tmp_path / "bad.yaml"
     scenario.write_text((DRILLS / "first.yaml").read_text().replace("leaf-1-0", "leaf-9-0"))

@@ -21,7 +21,7 @@ MARK = 1 << 2
 
 class Rig:
     def __init__(self, noise=None, seed=1, sample=1, classes=("default",), **shape):
-        fabric = SHAPE | {"hosts_per_tor": 4, "spine_chips": 2} | shape
+        fabric = shape if "file" in shape else SHAPE | {"hosts_per_tor": 4, "spine_chips": 2} | shape
         self.scenario = Scenario(
             seed=seed, duration=60, fabric=fabric, noise=noise, record={"sample": sample}, classes=list(classes)
         )

@@ -1,6 +1,7 @@
 """The files of a record's folder. docs/drills.md describes them."""
 
 SCENARIO = "scenario.yaml"
+TOPOLOGY = "topology.json"  # only if the scenario has a fabric from a file
 RUN = "run.json"
 EVENTS = "events.jsonl"
 WIRE = "wire.parquet"

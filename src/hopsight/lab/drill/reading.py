@@ -46,6 +46,7 @@ def read_record(folder: Path) -> Record:
             start=row["started_at"] - zero,
             end=row["ended_at"] - zero,
             switches=layout.place_of(scenario.events[row["index"]]),
+            on_host_port=layout.is_on_host_port(scenario.events[row["index"]]),
             matched=row.get("matched") or 0,
             overtaken=row.get("overtaken") or 0,
             nodes=tuple(row.get("nodes", ())),

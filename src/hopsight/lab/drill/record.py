@@ -11,7 +11,7 @@ import numpy as np
 import yaml
 from pydantic import BaseModel
 
-from hopsight.lab.drill.layout import Layout, rack_of
+from hopsight.lab.drill.layout import Layout
 from hopsight.lab.scenario import Event, HostTrouble, MirrorTrouble, ProcessFailure, Scenario, SwitchFault
 from hopsight.records import AlertEvent, Evidence
 
@@ -158,6 +158,7 @@ class Episode(Generic[Spec]):
     matched: int = 0  # packets that it could have hit
     nodes: tuple[str, ...] = ()  # that a process failure struck
     overtaken: int = 0  # probes that it corrupted, and that then met another fate
+    on_host_port: bool = False
 
     @property
     def peer(self) -> str | None:
@@ -255,7 +256,8 @@ class Record:
     @cached_property
     def misplaced_racks(self) -> frozenset[str]:
         """The ToRs whose hosts are not as the system's topology has them."""
-        return frozenset(rack_of(host) for m in self.scenario.topology_mistakes for host in (m.name, m.other))
+        hosts = (host for mistake in self.scenario.topology_mistakes for host in (mistake.name, mistake.other))
+        return frozenset(tor for host in hosts for tor in self.layout.racks_of(host))
 
     @cached_property
     def sees_last_hop(self) -> bool:

@@ -24,6 +24,7 @@ from hopsight.lab.drill.planned_work import work_on
 from hopsight.lab.drill.reading import read_rows
 from hopsight.lab.drill.record import Run
 from hopsight.lab.drill.watchers import Watchers, read_again
+from hopsight.lab.fabric_file import FabricFile
 from hopsight.lab.scenario import ProcessFailure, Scenario
 from hopsight.supervisor import cpu_seconds, peak_rss_mb
 
@@ -46,9 +47,14 @@ def run_drill(scenario_file: Path, scenario: Scenario, out: Path, progress: Prog
         if isinstance(event, ProcessFailure) and event.needs_simulator:
             raise BadInput(f"events.{index}: only `hopsight simulate` has flaky, one-way and partial cuts")
     given = scenario_file.read_text()
-    if (fields := yaml.safe_load(given)).get("seed", 0) != scenario.seed:
-        given = yaml.safe_dump(fields | {"seed": scenario.seed}, sort_keys=False, default_flow_style=None, width=200)
     out.mkdir(parents=True, exist_ok=True)
+    fields = yaml.safe_load(given)
+    changes: dict[str, Any] = {"seed": scenario.seed} if fields.get("seed", 0) != scenario.seed else {}
+    if isinstance(scenario.fabric, FabricFile):  # the record must stay readable when that file changes
+        (out / files.TOPOLOGY).write_text(scenario.fabric.topology.model_dump_json())
+        changes["fabric"] = {"file": files.TOPOLOGY}
+    if changes:
+        given = yaml.safe_dump(fields | changes, sort_keys=False, default_flow_style=None, width=200)
     for stale in (*(out / name for name in files.ALL + files.OPINIONS), *(out / files.LOGS).glob("*.log")):
         stale.unlink(missing_ok=True)
     (out / files.SCENARIO).write_text(given)

@@ -14,6 +14,8 @@ FIRST_PROBER, FIRST_SWITCH, FIRST_RACK = 0x0A000001, 0x0A000101, 0x0A020000
 
 def topology_of(scenario: Scenario) -> TopologyFile:
     shape, chance = scenario.fabric, random.Random(scenario.seed)
+    if not isinstance(shape, Shape):
+        return shape.topology.model_copy(deep=True)
     names = shape.switches()
     probers = {f"prober-{number}": _dotted(FIRST_PROBER + number) for number in range(scenario.cluster.probers)}
     racks = _racks(shape, [name for name in names if name.startswith("tor")], chance)

@@ -96,7 +96,7 @@ def _fault(fault: SwitchFault, targets: Targets) -> dict[str, float]:
         "direction": DIRECTIONS[fault.direction],
         "at_egress": fault.stage == "egress",
         "chip": t.NONE if fault.chip is None else fault.chip,
-        "peer": t.NONE if fault.peer is None else targets.node_named(fault.peer),
+        "peer": t.NONE if fault.peer is None else targets.node_named(fault.peer, fault.switch),
         "min_bytes": fault.min_bytes,
         "queues": QUEUES[fault.queue],
         "per_bytes": fault.per_bytes or 0,

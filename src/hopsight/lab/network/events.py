@@ -33,7 +33,7 @@ class Events:
         self.active: dict[int, LabEvent] = {}
         self.garbage_per_second = zeros(1, np.float64, shared=True)
         self._seed, self._workers, self._tables = scenario.seed, workers, workers[0]
-        self._targets = Targets(scenario.fabric, fabric, self._tables.nodes)
+        self._targets = Targets(scenario.fabric, fabric, self._tables)
         self._footprints: dict[int, _Footprint] = {}
 
     def begin(self, index: int, event: LabEvent, now: float) -> None:

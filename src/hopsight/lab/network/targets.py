@@ -1,11 +1,14 @@
 """From the names in an event to the data plane's nodes and links."""
 
 import math
+from functools import partial
 
 import numpy as np
 
 from hopsight.inputs import BadInput
 from hopsight.lab.conditions import Congestion, LinkDown, OnHosts, ProberLoss, SwitchOff
+from hopsight.lab.fabric_file import FabricFile
+from hopsight.lab.network.dataplane.tables import Tables
 from hopsight.lab.network.wiring import link_rows, port_ends
 from hopsight.lab.scenario import Garbage, LabEvent, Shape
 from hopsight.topology.fabric import Fabric
@@ -14,8 +17,9 @@ NO_LINKS = np.zeros(0, np.int64)
 
 
 class Targets:
-    def __init__(self, shape: Shape, fabric: Fabric, nodes: np.ndarray) -> None:
-        self._shape, self._fabric, self._nodes = shape, fabric, nodes
+    def __init__(self, shape: Shape | FabricFile, fabric: Fabric, tables: Tables) -> None:
+        self._shape, self._fabric, self._nodes = shape, fabric, tables.nodes
+        self._link_rows = partial(link_rows, tables.nodes, tables.listed)
         # These take a second for a million hosts, which would hold up the events after the first surge.
         self._host_number = {host: nic for nic, host in enumerate(fabric.nic_host)}
         self._host_of = np.array([self._host_number[host] for host in fabric.nic_host])
@@ -28,7 +32,7 @@ class Targets:
             return np.array([self.node_named(event.prober)]), NO_LINKS
         if isinstance(event, OnHosts):
             nics = len(self._fabric) + self._nics(event, chance)
-            return nics, link_rows(self._nodes, self._nodes["switch"][nics], nics)
+            return nics, self._link_rows(self._nodes["switch"][nics], nics)
         switches = self._switches(event.switch)
         if isinstance(event, Congestion):
             return switches, self._congested(event, switches, chance)
@@ -40,12 +44,15 @@ class Targets:
         """The switch that each of these rows of `links` belongs to."""
         return self._owner[links]
 
-    def node_named(self, name: str) -> int:
-        """A host stands for the link to its first NIC."""
+    def node_named(self, name: str, switch: str | None = None) -> int:
+        """A host stands for the link to its first NIC, on that switch if it has one there."""
         fabric = self._fabric
         if name in fabric.prober_names:
             return len(fabric) + len(fabric.nic_host) + fabric.prober_names.index(name)
-        return fabric.number[name] if name in fabric.number else len(fabric) + int(self._nics_of(name)[0])
+        if name in fabric.number:
+            return fabric.number[name]
+        nics = self._nics_of(name)
+        return len(fabric) + int(nics[np.argmax(fabric.nic_switch[nics] == fabric.number.get(switch or ""))])
 
     def _switches(self, glob: str) -> np.ndarray:
         return np.array([self._fabric.number[name] for name in self._shape.matching(glob)])
@@ -65,7 +72,7 @@ class Targets:
         ports = np.flatnonzero(np.isin(self._owner, switches))
         here, there, tier = self._owner[ports], self._peer[ports], self._nodes["tier"]
         that_way = ((tier[there] > tier[here]) == (event.direction == "down")) | (event.direction == "any")
-        return _share_of(link_rows(self._nodes, here[that_way], there[that_way]), event.share, chance)
+        return _share_of(self._link_rows(here[that_way], there[that_way]), event.share, chance)
 
     def _shut(self, event: LinkDown | SwitchOff, switch: int) -> np.ndarray:
         """Both ends of each link, though only a switch has rows."""
@@ -74,8 +81,8 @@ class Targets:
         else:
             peers = self._peer[self._owner == switch]
         far = peers[peers < len(self._fabric)]
-        near_ends = link_rows(self._nodes, np.full_like(peers, switch), peers)
-        return np.concatenate([near_ends, link_rows(self._nodes, far, np.full_like(far, switch))])
+        near_ends = self._link_rows(np.full_like(peers, switch), peers)
+        return np.concatenate([near_ends, self._link_rows(far, np.full_like(far, switch))])
 
 
 def distinct(numbers: np.ndarray) -> np.ndarray:

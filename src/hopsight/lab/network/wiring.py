@@ -9,12 +9,14 @@ from statistics import NormalDist
 import numpy as np
 import numpy.typing as npt
 
+from hopsight.lab.network.clos import mac_of
 from hopsight.lab.network.dataplane import tables as t
 from hopsight.lab.network.dataplane.hosts import LONGEST_STALL_S, RESET_BYTES, SHORTEST_STALL_S
+from hopsight.lab.network.dataplane.listed import UNREACHABLE, all_distances
 from hopsight.lab.network.dataplane.mirror import CLOCK_HZ, QUANTILES, SESSION_WORDS
 from hopsight.lab.network.dataplane.waiting import BLOCK_BYTES, RUN, TICK_S, WHEEL_TICKS
-from hopsight.lab.scenario import Scenario
-from hopsight.topology.fabric import TO_NIC, TO_PROBER, Fabric
+from hopsight.lab.scenario import Scenario, Shape
+from hopsight.topology.fabric import TO_NIC, TO_PROBER, Fabric, address_table
 from hopsight.wire.trains import TRAIN
 
 LIVE_EVENTS = 4096
@@ -24,6 +26,13 @@ FRESH_ROWS = 8192  # more than DISPATCH_EVERY and the copies of the longest jour
 HEAP_BYTES, WAITING_COPIES, WAITING_REPLIES, QUEUED_PACKETS = 1 << 30, 1 << 23, 1 << 24, 1 << 18
 REPLY_BYTES, REPLY_TRAINS, TRUTH_ROWS = 1 << 28, 1 << 21, 1 << 19
 COPY_BYTES = 1 << 22  # what leaves in one go; copies come in dozens of sizes, and each needs a train for each analyzer
+NOT_LISTED = t.Listed(
+    np.zeros(0, np.int32),
+    np.zeros(0, np.int32),
+    np.zeros((0, 0), np.uint8),
+    np.zeros(0, np.int64),
+    np.zeros(0, np.int64),
+)
 
 
 def zeros(count: int, dtype: npt.DTypeLike, shared: bool = False) -> np.ndarray:
@@ -39,8 +48,11 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
     """One set for each worker. They are meant for forked processes, each of which then owns the unshared arrays."""
     chance = np.random.default_rng(scenario.seed)
     nodes = _nodes(scenario, fabric, chance)
-    node_at = np.full(int(nodes["address"].max()) + 1 - t.FIRST_ADDRESS, t.NONE, np.int32)
-    node_at[nodes["address"] - t.FIRST_ADDRESS] = np.arange(len(nodes))
+    if isinstance(scenario.fabric, Shape):
+        node_at, listed = np.full(int(nodes["address"].max()) + 1 - t.FIRST_ADDRESS, t.NONE, np.int32), NOT_LISTED
+        node_at[nodes["address"] - t.FIRST_ADDRESS] = np.arange(len(nodes))
+    else:
+        node_at, listed = np.full(1, t.NONE, np.int32), _listed(fabric, nodes)
     own_sessions, skew_s = np.zeros(len(fabric), t.OWN_SESSION), scenario.noise.clock_skew_ms / 1000
     own_sessions["clock_error"] = chance.uniform(-skew_s, skew_s, len(fabric)) * CLOCK_HZ
     events = len(scenario.events) + LIVE_EVENTS
@@ -49,7 +61,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
         "settings": _settings(scenario, fabric, marks),
         "nodes": nodes,
         "node_at": node_at,
-        "links": _links(fabric, nodes),
+        "links": _links(fabric, nodes, listed),
         "sessions": zeros(len(fabric) * SESSION_WORDS, np.int64, shared=True),
         "analyzer_of": zeros(len(fabric), np.uint8, shared=True),
         "delays": _delays(*scenario.noise.mirror_delay_ms),
@@ -57,7 +69,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
         "node_events": zeros(len(nodes) * t.EVENTS_PER_NODE, np.int32, shared=True),
         "buckets": zeros(len(nodes) * t.EVENTS_PER_NODE, t.TOKEN_BUCKET, shared=True),
         "loss_shares": _loss_shares(scenario, len(fabric)),
-        "search": np.zeros(2 * t.TIERS, t.SEARCH_STEP),
+        "search": np.zeros(UNREACHABLE, t.SEARCH_STEP),
         "wire_free_at": np.zeros(len(fabric.prober_names)),
         "lane": zeros(1, t.LANE),
         "frame": zeros(t.MAX_PACKET_BYTES + 64, np.uint8),
@@ -85,6 +97,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
     return [
         t.Tables(
             **common,
+            listed=listed,
             tally=zeros(1, t.TALLY, shared=True),
             matched=zeros(events, np.int64, shared=True),
             overtaken=zeros(events, np.int64, shared=True),
@@ -109,14 +122,19 @@ def _one(dtype: np.dtype, shared: bool = False, **fields: object) -> np.ndarray:
 
 def _settings(scenario: Scenario, fabric: Fabric, marks: list[int]) -> np.ndarray:
     shape, noise = scenario.fabric, scenario.noise
+    routing = {"is_listed": 1}
+    if isinstance(shape, Shape):
+        routing = {
+            "planes": shape.leaves_per_pod,
+            "spines_per_plane": shape.spines_per_plane,
+            "tors_per_pod": shape.tors_per_pod,
+            "first_leaf": fabric.number["leaf-0-0"],
+        }
     return _one(
         t.SETTINGS,
         shared=True,
-        borders=shape.borders,
-        planes=shape.leaves_per_pod,
-        spines_per_plane=shape.spines_per_plane,
-        tors_per_pod=shape.tors_per_pod,
-        first_leaf=fabric.number["leaf-0-0"],
+        **routing,
+        borders=np.count_nonzero(fabric.level == 0),
         first_tor=fabric.first_tor,
         first_nic=len(fabric),
         first_prober=len(fabric) + len(fabric.nic_address),
@@ -148,8 +166,15 @@ def _nodes(scenario: Scenario, fabric: Fabric, chance: np.random.Generator) -> n
     switches, nics, probers = np.split(nodes, [len(fabric), len(fabric) + len(fabric.nic_address)])
     switches["tier"], switches["first_link"] = t.BORDER + fabric.level, fabric.port_start[:-1]
     switches["erspan"], switches["egress"] = fabric.erspan, fabric.egress
+    probers["tier"], nics["tier"], nics["switch"] = t.PROBER, t.NIC, fabric.nic_switch
+    if isinstance(shape, Shape):
+        _place_in_clos(shape, fabric, switches, nics, probers)
+    return nodes
+
+
+def _place_in_clos(shape: Shape, fabric: Fabric, switches: np.ndarray, nics: np.ndarray, probers: np.ndarray) -> None:
     borders, spines, leaves, tors = np.split(switches, np.searchsorted(fabric.level, [1, 2, 3]))
-    probers["tier"], probers["place_above"] = t.PROBER, np.arange(len(probers))
+    probers["place_above"] = np.arange(len(probers))
     borders["uplinks"], borders["place_above"] = len(probers), np.arange(len(borders))
     spines["uplinks"], spines["place_below"] = shape.borders, np.arange(len(spines))
     spines["plane"], spines["place_above"] = np.divmod(np.arange(len(spines)), shape.spines_per_plane)
@@ -161,9 +186,17 @@ def _nodes(scenario: Scenario, fabric: Fabric, chance: np.random.Generator) -> n
     )
     tors["uplinks"] = shape.leaves_per_pod
     tors["pod"], tors["place_below"] = np.divmod(np.arange(len(tors)), shape.tors_per_pod)
-    nics["tier"], nics["switch"], nics["pod"] = t.NIC, fabric.nic_switch, switches["pod"][fabric.nic_switch]
+    nics["pod"] = switches["pod"][fabric.nic_switch]
     nics["place_below"] = np.arange(len(nics)) - fabric.rack_start[fabric.nic_switch - fabric.first_tor]
-    return nodes
+
+
+def _listed(fabric: Fabric, nodes: np.ndarray) -> t.Listed:
+    (owner, peer), top = port_ends(fabric), np.flatnonzero(fabric.level == 0)
+    peers = np.concatenate([peer[np.lexsort((peer, owner))], top]).astype(np.int32)
+    port_start = np.append(fabric.port_start, len(peers)).astype(np.int32)
+    macs = np.array([*fabric.mac, *map(mac_of, nodes["address"][len(fabric) :].tolist())], np.int64)
+    node_at = address_table(np.ascontiguousarray(nodes["address"]))
+    return t.Listed(port_start, peers, all_distances(port_start, peers), node_at, macs)
 
 
 def port_ends(fabric: Fabric) -> tuple[np.ndarray, np.ndarray]:
@@ -174,17 +207,20 @@ def port_ends(fabric: Fabric) -> tuple[np.ndarray, np.ndarray]:
     return owner, first_of_kind[fabric.port_kind] + fabric.port_peer
 
 
-def link_rows(nodes: np.ndarray, switches: np.ndarray, neighbours: np.ndarray) -> np.ndarray:
+def link_rows(nodes: np.ndarray, listed: t.Listed, switches: np.ndarray, neighbours: np.ndarray) -> np.ndarray:
     """As `link_to`, for many at once."""
+    if len(listed.peers):
+        owners = np.repeat(np.arange(len(listed.port_start) - 1), np.diff(listed.port_start))
+        return np.searchsorted(owners * len(nodes) + listed.peers, switches.astype(np.int64) * len(nodes) + neighbours)
     here, there = nodes[switches], nodes[neighbours]
     place = np.where(there["tier"] < here["tier"], there["place_above"], here["uplinks"] + there["place_below"])
     return here["first_link"].astype(np.int64) + place
 
 
-def _links(fabric: Fabric, nodes: np.ndarray) -> np.ndarray:
+def _links(fabric: Fabric, nodes: np.ndarray, listed: t.Listed) -> np.ndarray:
     """Each switch's ports, reordered so that `link_to` finds one from the neighbour alone."""
     owner, peer = port_ends(fabric)
-    links, rows = zeros(len(owner), t.LINK, shared=True), link_rows(nodes, owner, peer)
+    links, rows = zeros(len(owner), t.LINK, shared=True), link_rows(nodes, listed, owner, peer)
     links["port"][rows], links["chip"][rows] = np.arange(len(owner)) - fabric.port_start[owner], fabric.port_chip
     return links
 

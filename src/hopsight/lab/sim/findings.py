@@ -1,6 +1,7 @@
 """What a simulated run showed: how each fault was told, and whatever the checks find wrong."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from hopsight.lab.drill.checks import (
@@ -17,9 +18,8 @@ from hopsight.lab.drill.checks import (
 from hopsight.lab.drill.checks.catalogue import EVERY_CHECK, Check, Problem, problems_in
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.matching import names
-from hopsight.lab.drill.layout import tier_of
 from hopsight.lab.drill.record import Alert, Fault, Record
-from hopsight.lab.scenario import SwitchFault
+from hopsight.lab.scenario import Shape, SwitchFault
 
 NEED_REAL_PROCESSES = (load.copies_taken_in, ordering.alerts_acknowledged)
 CHECKS = [check for check in EVERY_CHECK if check not in NEED_REAL_PROCESSES]
@@ -74,7 +74,7 @@ def findings_of(record: Record, checks: list[Check] = CHECKS) -> Findings:
     )
 
 
-def shape_of(fault: SwitchFault) -> str:
+def shape_of(fault: SwitchFault, tier_of: Callable[[str], str] = Shape.tier_of) -> str:
     """What most sets it apart from steady loss on a whole switch."""
     if fault.peer:
         return HOST_PORT if tier_of(fault.peer) == "host" else LINK
@@ -99,7 +99,7 @@ def _timing(record: Record, fault: Fault, required: bool, judged: list[tuple[Fau
     shown = alerts[0] if alerts else next(too_late, None)
     return Timing(
         event=str(fault),
-        shape=shape_of(fault.spec),
+        shape=shape_of(fault.spec, record.layout.tier_of),
         rate=fault.spec.rate,
         required=required,
         allowed_s=Downtime(record).deadline(fault.start, fault.spec.within) - fault.start,

@@ -141,6 +141,7 @@ class Simulation:
                 start=event.at,
                 end=event.ends_at(scenario.duration),
                 switches=layout.place_of(event),
+                on_host_port=layout.is_on_host_port(event),
                 matched=events.matched(index),
                 nodes=struck.get(index, ()),
                 overtaken=events.overtaken(index),

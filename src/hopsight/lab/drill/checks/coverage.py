@@ -9,7 +9,6 @@ import numpy as np
 from hopsight.lab.drill.checks.downtime import Downtime, Outages
 from hopsight.lab.drill.checks.limits import AFTERMATH_S, NOTICE_S, QUIET_RATE, RESOLVE_S
 from hopsight.lab.drill.checks.load import marked_per_nic, probe_rates
-from hopsight.lab.drill.layout import tier_of
 from hopsight.lab.drill.record import CONDITIONS, SWITCHED_OFF, Episode, Fault, Record
 from hopsight.lab.scenario import HostTrouble, MirrorTrouble, SwitchFault
 
@@ -64,7 +63,7 @@ def untested_is_said(record: Record) -> Iterator[str]:
     """No probe can cross a switch east-west unless one below it ends IP-in-IP. The system has to say so."""
     downtime, layout = Downtime(record), record.layout
     for limit in (episode for episode in record.of_kind("decap_limit") if episode.spec.per_second == 0):
-        above_racks = (switch for switch in layout.switches if tier_of(switch) != "tor")
+        above_racks = (switch for switch in layout.switches if layout.tier_of(switch) != "tor")
         if any(layout.below(switch) <= limit.switches for switch in above_racks):
             overdue = (r for r in record.coverage if downtime.deadline(limit.start, NOTICE_S) < r.seen_at < limit.end)
             watching = (r for r in overdue if len(r.unobserved | r.faulty) < len(layout.switches))
@@ -128,9 +127,9 @@ def healthy_when_quiet(record: Record) -> Iterator[str]:
         starved = set().union(*(switches for e, _, switches in reach if e.start <= now <= e.end + AFTERMATH_S))
         unsettled = (switches for at, switches in changes if at <= now <= at + AFTERMATH_S)
         partial = frozenset() if capped else reading.partial.difference(starved, record.misplaced_racks, *unsettled)
-        readings.update(map(tier_of, well))
+        readings.update(map(record.layout.tier_of, well))
         by_switch.update(sorted(well & (reading.faulty | reading.unobserved | partial)))
-    doubted = Counter(map(tier_of, by_switch.elements()))
+    doubted = Counter(map(record.layout.tier_of, by_switch.elements()))
     if doubted.total() > 0.05 * readings.total():
         share, most_often = doubted.total() / readings.total(), ", ".join(dict(by_switch.most_common(3)))
         yield f"{share:.0%} of the undisturbed switches were not called healthy, most often {most_often}"
@@ -173,8 +172,8 @@ def _starved(record: Record, episode: Episode) -> frozenset[str]:
         if 2 * len(episode.switches) >= len(record.layout.tiers["tor"]):
             return everything
         racks_hit = Counter(leaf for tor in episode.switches for leaf in record.layout.neighbours(tor))
-        return frozenset(leaf for leaf, hit in racks_hit.items() if 2 * hit >= record.scenario.fabric.tors_per_pod)
+        return frozenset(leaf for leaf, hit in racks_hit.items() if 2 * hit >= len(record.layout.below(leaf)))
     if isinstance(episode.spec, SwitchFault) and episode.spec.rate >= LOUD_RATE:
-        high_up = tier_of(episode.spec.switch) in ("border", "spine")
+        high_up = record.layout.tier_of(episode.spec.switch) in ("border", "spine")
         return everything if high_up and record.is_hidden(episode) else record.layout.around(episode.switches)
     return frozenset()

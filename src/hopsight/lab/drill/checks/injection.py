@@ -9,7 +9,6 @@ import numpy as np
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.limits import fewest, most
 from hopsight.lab.drill.checks.load import marked_per_nic
-from hopsight.lab.drill.layout import tier_of
 from hopsight.lab.drill.record import NULL, Episode, Fate, Fault, Leg, Record
 
 SLACK_S = 1
@@ -97,7 +96,7 @@ def _in_its_place(record: Record, fault: Fault, rows: np.ndarray) -> Iterator[st
 
 def _at_its_rate(record: Record, downtime: Downtime, fault: Fault, harmed: int, sent: float) -> Iterator[str]:
     """A broad fault meets a fair part of its switch's base load at least. The lab's count of matches says more."""
-    spec, tier = fault.spec, tier_of(fault.spec.switch)
+    spec, tier = fault.spec, record.layout.tier_of(fault.spec.switch)
     low, high = 0.0, math.inf
     payloadless = spec.kind == "corruption" and spec.direction == "up"
     may_go_unmet = spec.per_bytes or spec.burst_ms or spec.queue != "any"  # which is then the system's miss

@@ -7,12 +7,10 @@ import numpy as np
 
 from hopsight.lab.drill.checks.downtime import Downtime, Spans
 from hopsight.lab.drill.checks.limits import MARKED_PER_NIC, fewest, most
-from hopsight.lab.drill.layout import tier_of
 from hopsight.lab.drill.record import NULL, Record
 
 WINDOW_S = 5
 INGRESS_COPIES = 2  # at each tier: one of the probe, one of its reply
-EGRESS_COPIES = {"border": 1, "spine": 2, "leaf": 0, "tor": 1}
 
 
 def marked_per_nic(record: Record) -> float:
@@ -106,8 +104,8 @@ class _Copies:
     """How many copies the base load makes, and what share of them the scenario takes away."""
 
     def __init__(self, record: Record) -> None:
-        self._record, scenario = record, record.scenario
-        self._at = {tier: INGRESS_COPIES + out * scenario.fabric.mirror_egress for tier, out in EGRESS_COPIES.items()}
+        self._record, self._tier_of, scenario = record, record.layout.tier_of, record.scenario
+        self._at = {tier: INGRESS_COPIES + scenario.fabric.egress_copies(tier) for tier in record.layout.tiers}
         self._per_probe = sum(self._at.values())
         self.base = self._per_probe * marked_per_nic(record) * record.run.nics * scenario.duration
         self.lost = sum(
@@ -117,7 +115,7 @@ class _Copies:
 
     def share_from(self, switches: Iterable[str]) -> float:
         tiers = self._record.layout.tiers
-        return sum(self._at[tier] / len(tiers[tier]) for tier in map(tier_of, switches)) / self._per_probe
+        return sum(self._at[tier] / len(tiers[tier]) for tier in map(self._tier_of, switches)) / self._per_probe
 
     def kept(self, lost: float) -> float:
         return max(0, 1 - lost - self._record.scenario.noise.mirror_loss)
@@ -129,6 +127,6 @@ class _Copies:
         lossy, worst = self._record.of_kind("mirror_loss"), self.lost
         for onset in lossy:
             active = [episode for episode in lossy if episode.start <= onset.start <= episode.end]
-            on_path = sum(e.spec.rate * self._at[tier] for e in active for tier in set(map(tier_of, e.switches)))
+            on_path = sum(e.spec.rate * self._at[tier] for e in active for tier in set(map(self._tier_of, e.switches)))
             worst = max(worst, on_path / self._per_probe)
         return worst

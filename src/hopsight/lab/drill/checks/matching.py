@@ -4,7 +4,6 @@ from typing import Any
 
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.limits import AFTERMATH_S, CRITICAL_RATE, QUIET_RATE
-from hopsight.lab.drill.layout import tier_of
 from hopsight.lab.drill.record import Alert, Episode, Record
 
 
@@ -18,8 +17,7 @@ def names(alert: Alert, episode: Episode[Any]) -> bool:
 
 
 def must_page(episode: Episode[Any]) -> bool:
-    is_host_port = tier_of(episode.peer or "") == "host"
-    return episode.spec.kind != "congestion" and episode.spec.rate >= CRITICAL_RATE and not is_host_port
+    return episode.spec.kind != "congestion" and episode.spec.rate >= CRITICAL_RATE and not episode.on_host_port
 
 
 def tells(alert: Alert | None, episode: Episode[Any]) -> bool:

@@ -8,7 +8,6 @@ import numpy as np
 
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.limits import AFTERMATH_S, CRITICAL_RATE, NOTICE_S
-from hopsight.lab.drill.layout import rack_of, tier_of
 from hopsight.lab.drill.record import Episode, Fault, Record
 
 Notice = tuple[str, str]  # its kind and switch
@@ -78,21 +77,22 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
         own, beside = [*own, "hosts_silent"], ["link_shut"]
     elif episode in record.alertable:
         own, beside = ["last_hop_loss"], ["unobserved_loss", "ambiguous_loss"]
-        own += ["hosts_off", "hosts_silent"] * (spec.kind != "congestion" and _silences_hosts(episode))
+        own += ["hosts_off", "hosts_silent"] * (spec.kind != "congestion" and _silences_hosts(record, episode))
     near = layout.around(episode.switches) if beside else ()
     notices = {(kind, end) for kind in own for end in (episode.ends if spec.kind == "link_down" else episode.switches)}
     notices |= {(kind, switch) for kind in beside for switch in near}
-    return notices | ({("prober_loss", spec.peer)} if tier_of(episode.peer or "") == "prober" else set())
+    return notices | ({("prober_loss", spec.peer)} if layout.tier_of(episode.peer or "") == "prober" else set())
 
 
-def _silences_hosts(fault: Fault) -> bool:
-    return tier_of(fault.spec.switch) == "tor" and fault.spec.rate > MOST and tier_of(fault.peer or "host") == "host"
+def _silences_hosts(record: Record, fault: Fault) -> bool:
+    faces_hosts = fault.on_host_port or not fault.peer
+    return record.layout.tier_of(fault.spec.switch) == "tor" and fault.spec.rate > MOST and faces_hosts
 
 
 def _owed(record: Record) -> Iterator[Owed]:
     for mistake in record.scenario.topology_mistakes:
-        racks = {rack_of(mistake.name), rack_of(mistake.other)}
-        if len(racks) == 2 and not all(_is_obscured(record, {rack}, 0) for rack in racks):
+        racks = {*record.layout.racks_of(mistake.name)} ^ {*record.layout.racks_of(mistake.other)}
+        if racks and not all(_is_obscured(record, {rack}, 0) for rack in racks):
             what = f"the swap of {mistake.name} and {mistake.other}"
             yield Owed(what, 0, record.scenario.duration, {("host_moved", rack) for rack in racks})
     for episode in record.episodes:

@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.limits import NARROW_S, RECOVERY_S
 from hopsight.lab.drill.checks.matching import names, tells
-from hopsight.lab.drill.layout import tier_of
 from hopsight.lab.drill.record import Alert, Fault, Record
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.scenario import SwitchFault
@@ -117,7 +116,7 @@ def _kinds(record: Record, fault: SwitchFault) -> set[str]:
     if fault.kind != "loss":
         return {fault.kind.removeprefix("switch_")}
     every_packet = fault.rate == 1 and fault.peer is None and fault.chip is None and not fault.min_bytes
-    every_way_in = fault.direction == "any" or (tier_of(fault.switch), fault.direction) == ("tor", "down")
+    every_way_in = fault.direction == "any" or (record.layout.tier_of(fault.switch), fault.direction) == ("tor", "down")
     shows_nothing = every_packet and every_way_in and fault.eats_mirror
     is_true = {"loss": True, "blackhole": fault.rate >= NEARLY_ALL, "down": shows_nothing}
     is_true["corruption"] = bool(fault.per_bytes and record.of_kind("cut_through"))  # later copies show the damage

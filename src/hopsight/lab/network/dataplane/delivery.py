@@ -7,6 +7,7 @@ from hopsight.lab.network.dataplane.headers import GRE, IP_BYTES, write_ip
 from hopsight.lab.network.dataplane.tables import MAX_COPY_BYTES
 from hopsight.lab.network.dataplane.waiting import RUN, expect_packet, let_go, take_due
 from hopsight.memory import expect
+from hopsight.topology.fabric import look_up
 from hopsight.wire.octets import copy_bytes, put16, put32, put64
 
 ANYCAST_ADDRESS, SESSION, MAC_PREFIX = 0x0A0000FE, 1, 0x0200
@@ -40,14 +41,22 @@ def _write_wrapping(out, at, copy):
 
 
 @inner
+def _mac_of(net, address):
+    if net.settings[0].is_listed:
+        return net.listed.macs[look_up(net.listed.node_at, address)]
+    return MAC_PREFIX << 32 | address
+
+
+@inner
 def _write_copy(net, copy, at, size):
     out, own, other = net.to_analyzers.data, np.int64(copy.address), np.int64(copy.peer_address)
     write_ip(out, at, size, 0, GRE, own, ANYCAST_ADDRESS)
     _write_wrapping(out, at + IP_BYTES, copy)
     at += IP_BYTES + WRAPPING_BYTES[copy.erspan]
     receiver, sender = (other, own) if copy.at_egress else (own, other)
-    put64(out, at, MAC_PREFIX << 48 | receiver << 16 | MAC_PREFIX)
-    put32(out, at + 8, sender)
+    receiver, sender = _mac_of(net, receiver), _mac_of(net, sender)
+    put64(out, at, receiver << 16 | sender >> 32)
+    put32(out, at + 8, sender & 0xFFFFFFFF)
     put16(out, at + 12, 0x0800)
     copy_bytes(out, at + ETHERNET_BYTES, net.heap, copy.bytes_at, copy.length)
     put32(out, at + ETHERNET_BYTES + 8, copy.hop_word)

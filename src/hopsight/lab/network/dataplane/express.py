@@ -224,7 +224,10 @@ def look_over(net, sender, data, start, size, count, now):
         if protocol(data, start + layers * IP_BYTES) != IP_IN_IP:
             break
         layers += 1
-    if not layers:
+    if not layers and shape.is_listed:  # the stages know only a generated Clos
+        for packet in range(count):
+            lane.clear[packet] = 0
+    elif not layers:
         _read_words(lane, data, start, size, count)
         _check_headers(lane, size, count, signed(prober.address), shape.marks, len(net.calm_hosts))
         _make_resets(lane, size, count, signed(prober.address))

@@ -103,7 +103,8 @@ def answer(net, nic, now):
             blame(net, HOST_DROPPED, NONE, NONE)
         return math.inf
     node, host = net.nodes[nic], net.hosts[nic - net.settings[0].first_nic]
-    leaves_at, calm = _free_at(host, now), net.calm_hosts[node.address - FIRST_ADDRESS]
+    place = 0 if net.settings[0].is_listed else node.address - FIRST_ADDRESS
+    leaves_at, calm = _free_at(host, now), net.calm_hosts[place]
     calm.tor, calm.link, calm.until = node.switch, link_to(net, node.switch, nic), calm_ticks(host.busy_from)
     for slot in range(EVENTS_PER_NODE if node.events else 0):
         index = event_in(net, nic, slot)

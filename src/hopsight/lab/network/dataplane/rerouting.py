@@ -6,7 +6,7 @@ Only the flows of a way that is closed move, which is what lets the express way 
 from hopsight.jit import inner
 from hopsight.lab.network.dataplane.conditions import event_in
 from hopsight.lab.network.dataplane.dice import fraction, roll
-from hopsight.lab.network.dataplane.routing import choose, equal_choices, link_to, way_to
+from hopsight.lab.network.dataplane.routing import choose, equal_choices, link_to, nth_choice, way_to
 from hopsight.lab.network.dataplane.tables import (
     BORDER,
     EVENTS_PER_NODE,
@@ -102,7 +102,7 @@ def steer(net, here, goal, flow):
     first, count = equal_choices(net, here, goal)
     if count > 1 and node.traits & SPRAYS:
         flow = _sprayed(net, here, flow)
-    ahead = first + choose(node, flow, count)
+    ahead = nth_choice(net, here, goal, first, choose(node, flow, count))
     is_settled = count == 1 and current.open_to == goal  # the hop before has already found this way open
     if net.settings[0].shut_events and not is_settled and here != net.nodes[goal].switch:
         ahead = _open_way(net, here, goal, flow, ahead, count)

@@ -3,20 +3,38 @@
 import numpy as np
 
 from hopsight.jit import inner
+from hopsight.lab.network.dataplane.listed import listed_link, listed_way
 from hopsight.lab.network.dataplane.tables import BORDER, FIRST_ADDRESS, LEAF, NONE, PROBER, SPINE, TOR
+from hopsight.topology.fabric import look_up
 from hopsight.wire.octets import get32, wrapping_product
 
 
 @inner
 def addressee(net, data, at):
     """The node that the header at `at` is addressed to, or NONE."""
+    if net.settings[0].is_listed:
+        return look_up(net.listed.node_at, get32(data, at + 16))
     offset = get32(data, at + 16) - FIRST_ADDRESS
     return net.node_at[offset] if 0 <= offset < len(net.node_at) else NONE
 
 
 @inner
 def equal_choices(net, here, goal):
-    """The neighbours that lead to `goal`, as the first of them and how many; they are numbered in a row."""
+    """The neighbours that lead to `goal`, as the first of them and how many. `nth_choice` gives the others."""
+    if net.settings[0].is_listed:
+        return listed_way(net, here, goal, 0)
+    first, count = _choices_in_clos(net, here, goal)
+    return np.int64(first), np.int64(count)
+
+
+@inner
+def nth_choice(net, here, goal, first, number):
+    """In a generated Clos they are numbered in a row."""
+    return listed_way(net, here, goal, number)[0] if net.settings[0].is_listed and number else first + number
+
+
+@inner
+def _choices_in_clos(net, here, goal):
     shape, node, target = net.settings[0], net.nodes[np.uint32(here)], net.nodes[np.uint32(goal)]
     in_a_plane = target.tier == SPINE or target.tier == LEAF
     if node.tier == PROBER:
@@ -63,7 +81,9 @@ def _downward_choices(net, here, goal):
 @inner
 def way_to(net, here, goal, number):
     """Every next hop on a shortest path, one by one: the `equal_choices`, then any others, then NONE."""
-    first, count = equal_choices(net, here, goal)
+    if net.settings[0].is_listed:
+        return listed_way(net, here, goal, number)[0]
+    first, count = _choices_in_clos(net, here, goal)
     if number < count:
         return first + number
     first, others, step = _downward_choices(net, here, goal)
@@ -86,6 +106,8 @@ def choose(node, flow, count):
 @inner
 def link_to(net, here, neighbour):
     """The row of `links` for a switch's port."""
+    if net.settings[0].is_listed:
+        return listed_link(net, here, neighbour)
     node, other = net.nodes[np.uint32(here)], net.nodes[np.uint32(neighbour)]
     place = other.place_above if other.tier < node.tier else node.uplinks + other.place_below
     return node.first_link + place

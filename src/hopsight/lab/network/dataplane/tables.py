@@ -55,6 +55,7 @@ SENDER = _record(prober="i8", lag_s="f8")  # of a train: it meets policers that 
 QUEUED = _record(due_at="f8", prober="i4", size="i4")
 SEARCH_STEP = _record(node="i8", tried="i8")
 SETTINGS = _record(
+    is_listed="i8",  # whether it is routed by `Tables.listed`, and the numbers of a generated Clos are 0
     borders="i8",
     planes="i8",
     spines_per_plane="i8",
@@ -195,12 +196,23 @@ class Leaving(NamedTuple):
     counts: np.ndarray  # by kind
 
 
+class Listed(NamedTuple):
+    """The wiring of a fabric from a file. For a generated Clos these are empty."""
+
+    port_start: np.ndarray  # int32; for each switch and then the probers as one, its first row of `peers` and `links`
+    peers: np.ndarray  # int32; the node on each port, in rising order for each switch
+    distances: np.ndarray  # uint8; between each two of those
+    node_at: np.ndarray  # an `address_table` of the nodes
+    macs: np.ndarray  # int64, by node
+
+
 class Tables(NamedTuple):
     # One for the whole lab, in memory that its workers share.
     settings: np.ndarray  # one SETTINGS
     nodes: np.ndarray  # NODE
     node_at: np.ndarray  # int32; by address - FIRST_ADDRESS
     links: np.ndarray  # LINK
+    listed: Listed
     sessions: np.ndarray  # int64; a cache line for each switch, with its next sequence number
     analyzer_of: np.ndarray  # uint8; where the anycast address leads from each switch
     delays: np.ndarray  # float32; quantiles of the management path's delay, then those of the last quantile

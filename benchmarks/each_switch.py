@@ -1,0 +1,60 @@
+"""Rehearse on a topology file: 0.1% one-way loss on each of its switches in turn, in the simulator.
+
+    python benchmarks/each_switch.py drills/topologies/*.yaml
+
+Each fault must be alerted within 10 s, or else its switch must not read healthy; and no sound switch may be named.
+"""
+
+import argparse
+import os
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from itertools import product
+from pathlib import Path
+
+from hopsight.cli.sandbox import on_topology
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.findings import CAMPAIGN_CHECKS, findings_of
+from hopsight.lab.sim.simulation import Simulation
+
+ONSET_S, ALLOWED_S = 10, 10
+WAYS = list(product(("down", "up"), ("ingress", "egress")))
+
+
+def rehearse(file: Path, seed: int, fault: dict[str, str]) -> tuple[str, float, int]:
+    """What came of the fault, the seconds to its alert, and how many sound switches were named."""
+    event = {"at": ONSET_S, "kind": "loss", "rate": 0.001} | fault
+    fields = on_topology(file).model_dump(exclude_unset=True) | {"seed": seed, "events": [event]}
+    record = Simulation(Scenario.model_validate(fields | {"duration": ONSET_S + ALLOWED_S + 2})).run()
+    findings = findings_of(record, CAMPAIGN_CHECKS)
+    (timing,) = findings.timings
+    outcome = "in time" if timing.seconds <= ALLOWED_S else "MISSED" if timing.read_healthy else "not healthy"
+    if outcome != "in time" or findings.sound_switches_named:
+        print(f"  {file.name}, seed {seed}: {outcome}, {findings.sound_switches_named} sound named: {fault}")
+    return outcome, timing.seconds, findings.sound_switches_named
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("files", type=Path, nargs="+")
+    parser.add_argument("--seed", type=int, default=0, help="the first; each fault has its own")
+    arguments, failed = parser.parse_args(), False
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        for file in arguments.files:
+            faults = [
+                {"switch": switch, "direction": direction, "stage": stage}
+                for switch, (direction, stage) in product(on_topology(file).fabric.switches(), WAYS)
+            ]
+            runs = [pool.submit(rehearse, file, *each) for each in enumerate(faults, arguments.seed)]
+            results = [run.result() for run in runs]
+            outcomes, named = Counter(outcome for outcome, _, _ in results), sum(sound for _, _, sound in results)
+            worst = max((seconds for outcome, seconds, _ in results if outcome == "in time"), default=0)
+            counts = ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common())
+            print(f"{file.name}: {counts}; slowest {worst:.1f} s; {named} sound switches named", flush=True)
+            failed |= bool(named or outcomes["MISSED"])
+    sys.exit(failed)
+
+
+if __name__ == "__main__":
+    main()
