@@ -1,8 +1,10 @@
 """The commands for real networks, on files that others wrote. HOPSIGHT_SAMPLES names the folder that has them."""
 
+import contextlib
 import json
 import os
 import re
+import struct
 from pathlib import Path
 
 import pytest
@@ -10,13 +12,14 @@ import yaml
 from scapy.contrib.erspan import ERSPAN_II, ERSPAN_III
 from scapy.layers.inet import IP, TCP
 from scapy.layers.l2 import GRE, Ether
-from scapy.utils import rdpcap, wrpcap
+from scapy.utils import rdpcap, wrpcap, wrpcapng
 from typer.testing import CliRunner
 
 from hopsight.cli.main import app
 from hopsight.config import Probing
 from hopsight.inputs import BadInput
 from hopsight.topology.load import load_fabric
+from hopsight.wire.pcap import read_pcap
 
 SAMPLES = Path(os.environ.get("HOPSIGHT_SAMPLES", Path(__file__).parents[2] / "shared" / "samples"))
 needs_samples = pytest.mark.skipif(not SAMPLES.is_dir(), reason=f"there are no samples in {SAMPLES}")
@@ -93,6 +96,47 @@ def test_hops_are_put_in_order_and_named_and_any_truncation_is_survived(tmp_path
         decode(topology)
 
 
+PROBE = IP(src="10.0.0.1", dst="10.2.0.1") / TCP(sport=20000, dport=47011, flags="S") / (77).to_bytes(8)
+FRAME = Ether(src="02:00:00:00:00:99", dst="02:00:00:00:00:98") / PROBE
+OUTER = Ether(src="02:00:00:00:00:97", dst="02:00:00:00:00:96") / IP(src="10.1.0.1", dst="192.0.2.1")
+
+
+def test_a_spectrum_chips_copy_reads_as_type_1_whatever_its_header_holds(tmp_path: Path) -> None:
+    spectrum = bytes(OUTER / GRE(proto=0x8949) / (os.urandom(22) + bytes(FRAME)))
+    wrpcap(str(capture := tmp_path / "copies.pcap"), [spectrum, bytes(OUTER / GRE(proto=0x88BE) / FRAME)], linktype=1)
+    first, second = decode(capture)[0]
+    assert first == second | {"packet": 1} and first["probe_id"] == "77"
+    wrpcap(str(capture), [spectrum[:length] for length in range(1, 14 + 20 + 4 + 22 + 14)], linktype=1)
+    assert decode(capture)[0] == []
+
+
+def test_a_pcapng_decodes_as_the_same_pcap_does_and_any_damage_is_survived(tmp_path: Path) -> None:
+    packets = [OUTER / GRE(proto=0x88BE) / FRAME / bytes(padding) for padding in range(4)]
+    wrpcap(str(old := tmp_path / "copies.pcap"), packets)
+    wrpcapng(str(new := tmp_path / "copies.pcapng"), packets)
+    assert decode(new) == decode(old) and len(decode(new)[0]) == 4
+    whole = new.read_bytes()
+    for at in range(len(whole)):
+        for damaged in (whole[:at], whole[:at] + b"\x00" + whole[at + 1 :], whole[:at] + b"\xfc" + whole[at + 1 :]):
+            new.write_bytes(damaged)
+            with contextlib.suppress(BadInput):
+                assert len(list(read_pcap(new))) <= 4
+
+
+def test_each_section_of_a_pcapng_has_its_own_byte_order_and_interfaces(tmp_path: Path) -> None:
+    def block(kind: int, body: bytes) -> bytes:
+        return struct.pack(">II", kind, len(body) + 12) + body + struct.pack(">I", len(body) + 12)
+
+    wrpcapng(str(capture := tmp_path / "copies.pcapng"), [FRAME])
+    packet = bytes(PROBE)
+    section = [block(0x0A0D0D0A, struct.pack(">IHHq", 0x1A2B3C4D, 1, 0, -1))]
+    section += [block(1, struct.pack(">HHI", link, 0, 0)) for link in (101, 189)]  # raw IP, and USB
+    section += [block(6, struct.pack(">5I", on, 0, 0, len(packet), len(packet)) + packet) for on in (1, 0)]
+    section += [block(5, bytes(12)), block(3, struct.pack(">I", len(packet)) + packet)]
+    capture.write_bytes(capture.read_bytes() + b"".join(section))
+    assert list(read_pcap(capture)) == [packet, b"", packet, packet]
+
+
 THREE_TIERS = {
     "defaults": {"kind": "linux"},
     "nodes": dict.fromkeys(("station", "core", "agg", "rack 1", "server")),
@@ -141,3 +185,37 @@ def test_the_mirror_configuration_copies_marked_packets_on_the_ports_that_the_to
     wanted = [(str(mark), *ends) for mark in sorted(Probing().marks) for ends in ((prober, None), (None, prober))]
     assert matches == 2 * wanted, "a customer's packet may have the mark too"
     assert tables["MIRROR_SESSION"]["hopsight"]["dst_ip"] == "192.0.2.1"
+    assert "DSCP_TO_TC_MAP" not in tables, "a traffic class is never guessed"
+
+
+def test_sonic_gets_decapsulation_and_only_the_marks_are_moved_to_a_queue(tmp_path: Path) -> None:
+    topology = imported(tmp_path, THREE_TIERS, "--prober", "station")
+    command = ("mirror-config", "rack 1", "--to", "192.0.2.1", "--topology", topology)
+    tables = json.loads(hopsight(*command, "--traffic-class", "default=2", "--os", "sonic-spectrum"))
+    session = tables["MIRROR_SESSION"]["hopsight"]
+    assert (tables["DSCP_TO_TC_MAP"], session["gre_type"]) == ({"AZURE": {"1": "2"}}, "0x8949")
+    assert json.loads(hopsight(*command, "--decap")) == [
+        {f"TUNNEL_DECAP_TERM_TABLE:IPINIP_TUNNEL:{session['src_ip']}": {"term_type": "P2MP"}, "OP": "SET"}
+    ]
+    for wrong in ("storage=1", "default=8", "1"):
+        with pytest.raises(BadInput, match="expected default=N"):
+            hopsight(*command, "--traffic-class", wrong)
+
+
+def test_eos_gets_a_filter_on_every_source_decapsulation_and_the_marks_queue(tmp_path: Path) -> None:
+    topology = imported(tmp_path, THREE_TIERS, "--prober", "station")
+    topology.write_text(topology.read_text().replace("egress: none", "egress: edge"))
+    options = ("--to", "192.0.2.1", "--topology", topology, "--os", "eos", "--traffic-class", "default=1")
+    assert [line.strip() for line in hopsight("mirror-config", "rack 1", *options).splitlines() if line != "!"] == [
+        "! hopsight probes (untested on hardware)",
+        "ip access-list hopsight",
+        "10 permit ip host 10.0.0.1 any dscp 1",
+        "20 permit ip any host 10.0.0.1 dscp 1",
+        "monitor session hopsight source eth1 rx ip access-group hopsight",
+        "monitor session hopsight source eth2 both ip access-group hopsight",
+        "monitor session hopsight destination tunnel mode gre source 10.1.0.3 destination 192.0.2.1 ttl 64 dscp 0",
+        "ip decap-group hopsight",
+        "tunnel type ipip",
+        "tunnel decap-ip 10.1.0.3",
+        "qos map dscp 1 to traffic-class 1",
+    ]

@@ -1,17 +1,13 @@
 """Commands for fitting hopsight to a real network. None of them needs a running cluster."""
 
-import json
-import sys
-from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Annotated
 
 import typer
 import yaml
 
-from hopsight.cli.queries import AsJson, SwitchName
+from hopsight.cli.queries import AsJson
 from hopsight.config import Probing, load_config
-from hopsight.inputs import BadInput, read_model
 
 app = typer.Typer()
 
@@ -20,15 +16,9 @@ ConfigFile = Annotated[Path | None, typer.Option("--config", envvar="HOPSIGHT_CO
 TopologyPath = Annotated[Path | None, typer.Option("--topology", help="Instead of the configuration's.")]
 
 
-def _inputs(config_file: Path | None, topology: Path | None) -> tuple[Probing, Path | None]:
+def probing_and_topology(config_file: Path | None, topology: Path | None) -> tuple[Probing, Path | None]:
     config = load_config(config_file) if config_file else None
     return (config.probing, topology or config.topology) if config else (Probing(), topology)
-
-
-def _required(topology: Path | None) -> Path:
-    if topology is None:
-        raise BadInput("give a topology file, or --config")
-    return topology
 
 
 @app.command(rich_help_panel=PANEL)
@@ -69,41 +59,9 @@ def import_containerlab(
     print(yaml.safe_dump(described.model_dump(exclude_unset=True), sort_keys=False, default_flow_style=None), end="")
 
 
-@app.command("mirror-config", rich_help_panel=PANEL)
-def mirror_config(
-    name: SwitchName,
-    to: Annotated[IPv4Address, typer.Option(parser=IPv4Address, metavar="ADDRESS", help="The analyzers' address.")],
-    config_file: ConfigFile = None,
-    topology: TopologyPath = None,
-) -> None:
-    """Print a switch's SONiC mirror session and ACL, for `config load`. Untested on hardware."""
-    from hopsight.topology import sonic
-    from hopsight.topology.schema import TopologyFile
-
-    probing, path = _inputs(config_file, topology)
-    described = read_model(_required(path), TopologyFile)
-    switch = next((switch for switch in described.switches if switch.name == name), None)
-    if switch is None:
-        raise BadInput(f"{path}: switches: has no {name}")
-    if switch.mirror is None:
-        raise BadInput(f"{path}: switches.{name}.mirror: is null, so it has no session")
-    if switch.interfaces and len(switch.interfaces) != len(switch.ports):
-        raise BadInput(f"{path}: switches.{name}.interfaces: needs a name for each port")
-    print("Untested on hardware: review this before you load it.", file=sys.stderr)
-    if not switch.interfaces:
-        print(f"{name} has no `interfaces` in the topology, so Ethernet0, Ethernet4, … are a guess.", file=sys.stderr)
-        switch.interfaces = [f"Ethernet{4 * port}" for port in range(len(switch.ports))]
-    for label, traffic in probing.classes.items():
-        print(
-            f"DSCP {traffic.mark} must share a queue with DSCP {traffic.dscp} ({label}): this sets no QoS map.",
-            file=sys.stderr,
-        )
-    print(json.dumps(sonic.mirror_config(switch, described, str(to), probing.marks), indent=2))
-
-
 @app.command(rich_help_panel=PANEL)
 def decode(
-    file: Annotated[Path, typer.Argument(help="A pcap, as `tcpdump -w FILE proto gre` writes.")],
+    file: Annotated[Path, typer.Argument(help="A pcap or pcapng, as `tcpdump -w FILE proto gre` writes.")],
     port: Annotated[int | None, typer.Option(help="The closed port, instead of the configuration's.")] = None,
     config_file: ConfigFile = None,
     topology: TopologyPath = None,
@@ -115,7 +73,7 @@ def decode(
     from hopsight.topology.load import load_fabric
     from hopsight.wire.pcap import read_pcap
 
-    (probing, path), switches = _inputs(config_file, topology), {}
+    (probing, path), switches = probing_and_topology(config_file, topology), {}
     if fabric := path and load_fabric(path):
         switches = {int(fabric.address[s]): (name, int(fabric.mac[s])) for s, name in enumerate(fabric.names)}
     decoded = [decode_copy(n, packet, port or probing.port, switches) for n, packet in enumerate(read_pcap(file), 1)]

@@ -19,6 +19,7 @@ from hopsight.cli import (
     simulate,
     stores,
     sweep,
+    switches,
 )
 from hopsight.inputs import BadInput
 
@@ -31,6 +32,7 @@ app = typer.Typer(
 app.add_typer(queries.app)
 app.add_typer(maintenance.app, name="maintenance", rich_help_panel=queries.PANEL)
 app.add_typer(gear.app)
+app.add_typer(switches.app)
 app.add_typer(local.app)
 app.add_typer(drill.app)
 app.add_typer(simulate.app)

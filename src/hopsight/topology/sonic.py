@@ -1,50 +1,44 @@
-"""The mirror session and ACL that hopsight needs on a switch, as a fragment of SONiC's config_db.json."""
+"""A switch's set-up for SONiC. Untested on hardware."""
 
-from collections.abc import Iterable
-from itertools import product
 from typing import Any
 
-from hopsight.topology.schema import Switch, TopologyFile
+from hopsight.topology.switch_setup import COPY_DSCP, COPY_TTL, NAME, UNTESTED, SwitchSetup
+from hopsight.wire.erspan import ERSPAN_1_OR_2, ERSPAN_3, SPECTRUM
 
-SESSION, TOP_PRIORITY = "hopsight", 9999
-ERSPAN_ETHERTYPES = {1: "0x88be", 2: "0x88be", 3: "0x22eb"}
-
-
-def mirror_matches(marks: Iterable[int], probers: Iterable[str]) -> list[tuple[int, str, str]]:
-    """What a switch copies: a DSCP, and `src` or `dst` with a prober's address. Customers may use any DSCP."""
-    return list(product(sorted(set(marks)), ("src", "dst"), probers))
+TOP_PRIORITY = 9999
+STOCK_TUNNEL = "IPINIP_TUNNEL"
 
 
-def mirror_config(switch: Switch, topology: TopologyFile, analyzers: str, marks: Iterable[int]) -> dict[str, Any]:
-    """The switch must have a `mirror` and its `interfaces`."""
-    assert switch.mirror
-    edge_peers, matches = {*topology.hosts, *topology.probers}, mirror_matches(marks, topology.probers.values())
-    named = [(peer, interface) for peer, interface in zip(switch.ports, switch.interfaces, strict=True) if interface]
-    leaving = {"none": [], "edge": [port for port in named if port[0] in edge_peers], "all": named}
+def config_db(setup: SwitchSetup, qos_map: str, is_spectrum: bool) -> dict[str, Any]:
+    """The mirror session, its ACL and the marks' traffic classes, for `config load`."""
     tables, rules = {}, {}
-    for stage, ports in (("ingress", named), ("egress", leaving[switch.mirror.egress])):
+    for stage, ports in (("ingress", setup.entering), ("egress", setup.leaving)):
         if ports:
             table = f"HOPSIGHT_{stage.upper()}"
-            tables[table] = {
-                "type": "MIRROR",
-                "stage": stage,
-                "policy_desc": "hopsight probes (untested on hardware)",
-                "ports": [interface for _, interface in ports],
-            }
-            for number, (mark, end, prober) in enumerate(matches):
+            tables[table] = {"type": "MIRROR", "stage": stage, "policy_desc": UNTESTED, "ports": ports}
+            for number, (mark, end, prober) in enumerate(setup.matches):
                 rules[f"{table}|MARKED_{number}"] = {
                     "PRIORITY": str(TOP_PRIORITY - number),
                     "DSCP": str(mark),
                     f"{end.upper()}_IP": f"{prober}/32",
-                    f"MIRROR_{stage.upper()}_ACTION": SESSION,
+                    f"MIRROR_{stage.upper()}_ACTION": NAME,
                 }
     session = {
         "type": "ERSPAN",
-        "src_ip": switch.address,
-        "dst_ip": analyzers,
-        "gre_type": ERSPAN_ETHERTYPES[switch.mirror.erspan],
-        "dscp": "0",  # never the probes' mark, or copies that cross the fabric would be copied again
-        "ttl": "64",
+        "src_ip": setup.address,
+        "dst_ip": setup.analyzers,
+        "gre_type": hex(SPECTRUM if is_spectrum else ERSPAN_3 if setup.erspan == 3 else ERSPAN_1_OR_2),
+        "dscp": str(COPY_DSCP),
+        "ttl": str(COPY_TTL),
         "queue": "0",
     }
-    return {"MIRROR_SESSION": {SESSION: session}, "ACL_TABLE": tables, "ACL_RULE": rules}
+    fragment: dict[str, Any] = {"MIRROR_SESSION": {NAME: session}, "ACL_TABLE": tables, "ACL_RULE": rules}
+    if setup.traffic_classes:
+        fragment["DSCP_TO_TC_MAP"] = {qos_map: {str(mark): str(tc) for mark, tc in setup.traffic_classes.items()}}
+    return fragment
+
+
+def decapsulation(setup: SwitchSetup) -> list[dict[str, Any]]:
+    """For `swssconfig`, since config_db has no place for it. SONiC makes the tunnel itself, but gives it no address
+    at all on a switch that has over 128."""
+    return [{f"TUNNEL_DECAP_TERM_TABLE:{STOCK_TUNNEL}:{setup.address}": {"term_type": "P2MP"}, "OP": "SET"}]

@@ -6,6 +6,9 @@ from hopsight.wire.probe import GRE, IP_BYTES, IP_IN_IP
 
 GRE_CHECKSUM, GRE_KEY, GRE_SEQUENCE = 0x8000, 0x2000, 0x1000
 ERSPAN_1_OR_2, ERSPAN_3 = 0x88BE, 0x22EB
+# NVIDIA's Spectrum chips. SONiC's Everflow tests show that the frame follows 22 bytes, but not what those hold,
+# so such a copy counts as type 1.
+SPECTRUM, SPECTRUM_BYTES = 0x8949, 22
 ETHERNET_BYTES, IPV4, VLAN = 14, 0x0800, 0x8100
 MAC_MASK = (1 << 48) - 1
 
@@ -27,6 +30,8 @@ def read_erspan(data, at, end):
     sequence = get32(data, header - 4) if flags & GRE_SEQUENCE else -1
     if protocol == ERSPAN_1_OR_2 and sequence < 0:
         kind, frame = 1, header
+    elif protocol == SPECTRUM and sequence < 0:
+        kind, frame = 1, header + SPECTRUM_BYTES
     elif protocol == ERSPAN_1_OR_2 and get8(data, header) >> 4 == 1:
         kind, frame = 2, header + 8
     elif protocol == ERSPAN_3 and get8(data, header) >> 4 == 2 and get8(data, header + 10) & 0x7C == 0:

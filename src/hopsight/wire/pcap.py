@@ -1,4 +1,4 @@
-"""Reading the IP packets out of a capture file in tcpdump's format."""
+"""Reading the IP packets out of a capture file: tcpdump's pcap, or Wireshark's pcapng."""
 
 import struct
 from collections.abc import Iterator
@@ -11,22 +11,49 @@ FILE_HEADER_BYTES, RECORD_HEADER_BYTES = 24, 16
 MAGICS = (0xA1B2C3D4, 0xA1B23C4D)  # for microseconds and for nanoseconds
 # For each link type: where the EtherType is, and where the packet starts. Ethernet, raw IP twice, and `-i any` twice.
 LINKS = {1: (12, 14), 101: (None, 0), 228: (None, 0), 113: (14, 16), 276: (0, 20)}
+SECTION, BYTE_ORDERS = b"\x0a\x0d\x0d\x0a", {b"\x1a\x2b\x3c\x4d": ">", b"\x4d\x3c\x2b\x1a": "<"}
+INTERFACE, SIMPLE_PACKET, ENHANCED_PACKET = 1, 3, 6
+EMPTY_BLOCK_BYTES = 12
 
 
 def read_pcap(path: Path) -> Iterator[bytes]:
     """Each record's IP packet, or nothing for a record without one. A last record may be cut short."""
     with blaming(str(path)):
         data = path.read_bytes()
+    for link, record in (_pcapng_records if data.startswith(SECTION) else _pcap_records)(path, data):
+        yield _ip_packet(record, *LINKS[link]) if link in LINKS else b""
+
+
+def _pcap_records(path: Path, data: bytes) -> Iterator[tuple[int, bytes]]:
     header = data[:FILE_HEADER_BYTES].ljust(FILE_HEADER_BYTES)
     order = next((order for order in "<>" if struct.unpack_from(f"{order}I", header)[0] in MAGICS), None)
     if order is None:
-        raise BadInput(f"{path}: is not a pcap file; `editcap -F pcap` converts other formats")
+        raise BadInput(f"{path}: is not a pcap or pcapng file; `editcap -F pcap` converts other formats")
     if (link := struct.unpack_from(f"{order}I", header, 20)[0] & 0xFFFF) not in LINKS:
         raise BadInput(f"{path}: link type {link} is neither Ethernet, raw IP nor Linux's `any`")
     at = FILE_HEADER_BYTES
     while (start := at + RECORD_HEADER_BYTES) <= len(data):
         at = start + struct.unpack_from(f"{order}I", data, at + 8)[0]
-        yield _ip_packet(data[start:at], *LINKS[link])
+        yield link, data[start:at]
+
+
+def _pcapng_records(path: Path, data: bytes) -> Iterator[tuple[int, bytes]]:
+    """Each section has its own byte order and interfaces, and each interface its own link type."""
+    at, order, links = 0, "", dict[int, int]()
+    while at + EMPTY_BLOCK_BYTES <= len(data):
+        if data.startswith(SECTION, at):
+            order, links = BYTE_ORDERS.get(data[at + 8 : at + 12], ""), {}
+        kind, length = struct.unpack_from(f"{order}II", data, at)
+        if not order or length < EMPTY_BLOCK_BYTES or length % 4:
+            raise BadInput(f"{path}: the pcapng block at byte {at} is damaged")
+        body, at = data[at + 8 : at + length - 4], at + length
+        if kind == INTERFACE and len(body) >= 2:
+            links[len(links)] = struct.unpack_from(f"{order}H", body)[0]
+        elif kind == ENHANCED_PACKET and len(body) >= 20:
+            interface, _, _, captured = struct.unpack_from(f"{order}4I", body)
+            yield links.get(interface, -1), body[20 : 20 + captured]
+        elif kind == SIMPLE_PACKET and len(body) >= 4:
+            yield links.get(0, -1), body[4 : 4 + struct.unpack_from(f"{order}I", body)[0]]
 
 
 def _ip_packet(record: bytes, type_at: int | None, start: int) -> bytes:

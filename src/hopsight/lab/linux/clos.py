@@ -14,7 +14,7 @@ from hopsight.lab.linux.unwrap import pin_unwrapper
 from hopsight.supervisor import ProcessGroup
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import Switch, TopologyFile
-from hopsight.topology.sonic import mirror_matches
+from hopsight.topology.switch_setup import mirror_matches
 
 PROGRAMS = (
     "tc",
