@@ -71,7 +71,7 @@ class Surveyor:
         floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
         return Coverage(
             reasons,
-            np.where(UNOBSERVED[reasons], 1, floors.clip(max=1)).astype(np.float32),
+            np.where(UNOBSERVED[reasons] | (reasons == Reason.loss_not_located), 1, floors.clip(max=1)).astype(np.float32),
             [Notice(kind=kind, switch=site.name_of(n) * (n >= 0), text=text) for kind, n, text in found][:MOST_NOTICES],
             rechecks={site.name_of(node): Tally(*trials[node].tally.tolist()) for node in alerted if node in trials},
             clean_s={site.name_of(node): trials[node].clean_s for node in alerted if node in trials},

@@ -18,9 +18,9 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.evidence.places import BY_CHIP
+from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear
+from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear, lost_at_hosts
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
@@ -39,7 +39,7 @@ from hopsight.localizer.tuning import (
     SURE,
 )
 from hopsight.messages import CORRUPTED, SCATTERED
-from hopsight.topology.graph import NONE, ports_of
+from hopsight.topology.graph import NONE, ports_of, side_of
 
 
 class Wait(Enum):
@@ -90,7 +90,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.losses
     if is_congestion and (odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW):
         return Wait.losses
-    is_dead = _has_dead_link(evidence, int(fault["node"]))
+    is_dead = bool(_dead_ports(evidence, int(fault["node"])))
     if weighing.margin < RIVAL_ODDS or (not is_congestion and weighing.supposed_rate > FEW * rate):
         return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing)  # the rest may be errors in others' rates
@@ -107,7 +107,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return wait
     critical_odds = -math.inf if is_congestion else _critical_odds(site.alerting.critical, rate, events)
     is_covered = _is_covered(evidence, int(fault["node"]), now)
-    return Proof(fault, take(rows, best), weighing.hops[best], critical_odds, is_covered, now)
+    return Proof(_widened(evidence, weighing), take(rows, best), weighing.hops[best], critical_odds, is_covered, now)
 
 
 def _may_be_hosts(weighing: Weighing) -> np.ndarray:
@@ -123,6 +123,9 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     is_shared = (beside["weights"][:, :HOST].max(axis=1) > 0.5) & (beside["node"] != own["node"])
     is_located, unnamed = ~_may_be_hosts(weighing), is_shared & (beside["node"] == NONE)
     known, logged = evidence.known, evidence.log.since(0)
+    if (by_host := is_located & (own["weights"][:, HOST] > 0)).any():
+        by_chance = lost_at_hosts(fault, logged, rows["at"][0]) * own["weights"][by_host, HOST].mean()
+        is_located[by_host] = (rows["loss"]["probes"] * weighing.shares)[by_host].sum() > FEW / 2 * by_chance
     if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
         return is_located & is_far_end_clear(known, fault, rows, weighing.hops, events * is_shared, logged, is_tor)
@@ -160,9 +163,22 @@ def _surest(weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
     return np.sort(order[:count]) if len(order) >= count and doubts[order[count - 1]] < 2 * (1 - SURE) else order[:0]
 
 
-def _has_dead_link(evidence: Evidence, node: int) -> bool:
+def _dead_ports(evidence: Evidence, node: int) -> list[int]:
     graph, dead = evidence.site.graph, evidence.links.having(State.dead)
-    return node in graph.owner[dead] or node in graph.peer[dead]
+    return sorted({*dead[graph.owner[dead] == node].tolist(), *graph.far_port[dead[graph.peer[dead] == node]].tolist()})
+
+
+def _widened(evidence: Evidence, weighing: Weighing) -> np.void:
+    """Several dead links, to switches that have no other, are one fault of this switch or of one of its chips."""
+    graph, places, fault = evidence.site.graph, evidence.places, np.array([weighing.fault])[0]
+    ports = [port for port in _dead_ports(evidence, fault["node"]) if len(_dead_ports(evidence, graph.peer[port])) == 1]
+    if len(ports) > 1 and fault["port"] in ports:
+        is_chip = graph.chip[ports_of(graph, fault["node"])].any() and len({*graph.chip[ports].tolist()}) == 1
+        stage, port = fault["slot"] & 1, fault["port"]
+        whole_side = places.first[fault["node"]] + SIDE + 2 * stage + side_of(graph, port)
+        fault["place"] = places.of_port[port, 1] + stage if is_chip else whole_side
+        fault["slot"], fault["port"], fault["precise"] = (BY_CHIP if is_chip else BY_SIDE) + stage, NONE, np.inf
+    return fault
 
 
 def _doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wait | None:
@@ -174,6 +190,8 @@ def _doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wai
         return None
     far_port = graph.far_port[fault["port"]]
     peer = int(graph.peer[fault["port"]])
+    if far_port in (dead := _dead_ports(evidence, peer)) and len(dead) > 1:
+        return Wait.far_end
     theirs, has_chips = evidence.known.faults[peer], [graph.chip[ports_of(graph, end)].any() for end in (node, peer)]
     if theirs["rate"] and theirs["port"] not in (NONE, far_port) and not has_chips[1]:
         return None

@@ -44,11 +44,13 @@ class Dispatcher:
         self._rows, self._left = list[tuple](), site.rates.marked
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
-        self._give_by_need(urgent, fade)
         leisure = leisure_rate(site)
-        self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, min(self._left / 2, leisure))
         watches = [stream for each in watched[: int(leisure / WATCH_RATE)] for stream in streams.of_watch(*each)]
-        self._give(watches, 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
+        given = self._give(watches, STEADY_SHARE / 2, self._left / FEW)
+        self._give_by_need(urgent, fade)
+        self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, min(self._left / 2, leisure))
+        rest = [stream._replace(rate=stream.rate - rate) for stream, rate in zip(watches, given, strict=True)]
+        self._give([stream for stream in rest if stream.rate > 1], 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
         self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
         rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start)

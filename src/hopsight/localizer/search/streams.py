@@ -78,7 +78,7 @@ class Streams:
         if self._is_everyday(trial):
             return FULL_RATE / FEW
         if trial.stage is Stage.quiet:
-            return FULL_RATE / (1 if trial.is_promising else FEW)
+            return FULL_RATE / (1 if trial.is_promising else 2)
         if not trial.is_promising or trial.lead is None:
             return FULL_RATE / (FEW if trial.stage is Stage.lingering else 1)
         enough = 2 * ENOUGH / trial.lead["rate"] + 2 * WATCH_RATE if trial.lead["events"] > FEW else np.inf

@@ -35,7 +35,7 @@ from hopsight.localizer.tuning import (
 from hopsight.messages import LARGE, PINNED
 from hopsight.plan import RUN
 from hopsight.site import Site
-from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, side_of, width
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, ports_of, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 
@@ -173,6 +173,8 @@ class Trials(dict[int, Trial]):
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
             self._drop_bystanders(trial.node)
+        if is_new:
+            self._lift_doubts(trial.node, now)
         self._evidence.known.set(trial.node, fault)
         if is_new:
             self._evidence.flows.count_afresh(trial.node, now)
@@ -183,6 +185,14 @@ class Trials(dict[int, Trial]):
             self.count_afresh(trial, now)
 
     # Ending
+
+    def _lift_doubts(self, node: int, now: float) -> None:
+        """Its fault may explain what its neighbours seemed to lose. If not, they are doubted again at once."""
+        for peer in self._site.graph.peer[ports_of(self._site.graph, node)].tolist():
+            if peer < self._site.nodes:
+                self.doubted_at[peer] = min(self.doubted_at[peer], now - ACTIVE_S + RECENT_S)
+            if peer in self:
+                self[peer].weighed = 0
 
     def _drop_bystanders(self, node: int) -> None:
         for other in self._screen.forget_loud(node).tolist():
