@@ -67,7 +67,7 @@ losing them, it gets marked ones.
 - **"Routed probes cross it, so a link on which loopbacks die is dead."** The counts fade, so every link that had just
   been shut paged. Removed. The price: a ToR that eats all its replies with their copies reads as having shut links.
 - **Strict priority among trials.** A trial that could not be decided took the whole allowance, and new suspects got 100
-  probes a second. Serving first those that have had the fewest won back two and a half points.
+  probes a second. Serving first those that have had the fewest won back, with two smaller changes, two and a half points.
 - **A black hole by repeats at one switch** mistook random loss for one.
 - **Learned limits that grew without bound** met their policers again and again. They now grow only a little past what
   has been seen to pass.

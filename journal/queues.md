@@ -18,7 +18,7 @@ answered up to 2 ms late.
 |---|---|
 | Queueing delay from timestamps or round trips | Fails on the two cases above. Kept only as extra evidence (`HELD`, `UNHELD`). |
 | Runs of 4 | A queue that drops a tenth while full leaves a lone loss in 85% of the runs that it hits. A lone loss is then worth 0.165 in log odds, so 50 losses are needed for odds of 8. |
-| Runs of 24 | It leaves a lone loss in 21%. A lone loss is worth 1.56, so 6 are enough, which the false-alarm budget asks for anyway. |
+| Runs of 24 | It leaves a lone loss in 23%. A lone loss is worth 1.46, so 6 are enough, which the false-alarm budget asks for anyway. |
 
 With a drop share *d* and a run of *n*, the chance that a run which is hit loses exactly one probe is
 *n d* (1 − *d*)^(*n* − 1) / (1 − (1 − *d*)^*n*). `inference/patterns.py` has this for every count, for *d* of 0.1 and 0.3.

@@ -80,7 +80,7 @@ def best_of(odds: np.ndarray) -> np.ndarray:
 
 def is_bounded(odds: np.ndarray) -> np.ndarray:
     """For each switch."""
-    return (best_of(odds) <= -HEALTHY_ODDS).all(axis=(1, 2))
+    return best_of(odds).max(axis=(1, 2)) <= -HEALTHY_ODDS
 
 
 @hot

@@ -90,11 +90,11 @@ def best_fault(places, node, rows, others, is_congestion):
     for number, row in enumerate(rows):
         for hop in row["path"][row["seen_at"] : min(row["seen_at"] + 2, row["hops"])]:
             telling[number] += (hop["node"] == node and weight_of(hop) == 1 and not row["is_deniable"]) / others[number]
-    telling = np.flatnonzero(telling > telling.max() / ENOUGH)
-    for number in telling:
-        events, probes = events + rows[number]["loss"]["events"], probes + rows[number]["loss"]["probes"]
-    for number in telling[:: 1 + len(telling) // (ENOUGH // 4)]:
-        row = rows[number]
+    chosen = np.flatnonzero(telling > telling.max() / ENOUGH)
+    for each in chosen:
+        events, probes = events + rows[each]["loss"]["events"], probes + rows[each]["loss"]["probes"]
+    for each in chosen[:: 1 + len(chosen) // (ENOUGH // 4)]:
+        row = rows[each]
         for hop in row["path"][row["seen_at"] : min(row["seen_at"] + 2, row["hops"])]:
             for slot in range(BY_LAYER * (hop["node"] == node)):
                 port = signed(hop["ports"][slot & 1]) if slot >= BY_PORT else NONE

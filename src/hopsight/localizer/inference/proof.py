@@ -77,7 +77,7 @@ def _critical_odds(critical: float, rate: float, events: float) -> float:
     at as often as one likes."""
     quiet = QUIET_SHARE * critical
     odds = [events * (math.log(loud / quiet) - (loud - quiet) / rate) for loud in (critical, critical / 2)]
-    return float(np.logaddexp(*odds)) - math.log(2)
+    return float(np.logaddexp.reduce(odds)) - math.log(2)
 
 
 def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
@@ -159,7 +159,7 @@ def _surest(weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
     weights, own = rows["path"]["weights"], rows["path"]["weights"][np.arange(len(rows)), weighing.hops, mode]
     doubts = 1 - weighing.shares * own + STRAY_SHAPE / FEW * (weights.sum(axis=(1, 2)) - own) + ~is_sure
     order = np.argsort(doubts, kind="stable")[: 2 * FEW]
-    count = max(FEW - 1, np.count_nonzero(np.cumsum(doubts[order]) < STRAY_SHAPE / 2))
+    count = max(FEW - 1, int(np.count_nonzero(np.cumsum(doubts[order]) < STRAY_SHAPE / 2)))
     return np.sort(order[:count]) if len(order) >= count and doubts[order[count - 1]] < 2 * (1 - SURE) else order[:0]
 
 

@@ -143,11 +143,11 @@ def _read_runs(places, fault, rows):
             fits += weight * np.log(chances[number, : FLOWS + 1])
     fault["clustering"] = in_run / beside
     fault["pattern"] = QUEUE if fault["pattern"] == QUEUE else fits.argmax()
-    for number in np.flatnonzero(hops != NONE) if fault["pattern"] == RANDOM else hops[:0]:
+    for own in np.flatnonzero(hops != NONE) if fault["pattern"] == RANDOM else hops[:0]:
         # A row counts once for each probe that it lost, but its run is only one sample of the pattern.
-        loss = rows[number]["loss"]
+        loss = rows[own]["loss"]
         usual = fault["rate"] * loss["arrived"] / (1 - (1 - min(fault["rate"], 1.0)) ** loss["arrived"] + 1e-12)
-        chances[number] **= min(max(usual / loss["together"], 0.5), 2.0)
+        chances[own] **= min(max(usual / loss["together"], 0.5), 2.0)
     return hops, chances
 
 
@@ -172,7 +172,8 @@ def _mix(known, fault, rows, hops, chances, entries):
         weights[number] = size_of(row["loss"], fault["pattern"])
         floors[number] = background * chances[number, RANDOM] + by_faults * (1 if by_faults > LOUD else chances[number, ANY_FAULT])
     own_chances, events, size, lately = np.zeros(len(own)), 1e-9, 1e-9, 1e-9
-    for at, number in enumerate(own):
+    for at in range(len(own)):
+        number = signed(own[at])
         row, probed = rows[number], probed_at(rows[number], hops[number], fault["slot"], fault)
         weight = row["path"][hops[number]]["weights"][fault["mode"]]
         own_chances[at] = weight * chances[number, fault["pattern"]] / probed

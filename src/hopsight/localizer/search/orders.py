@@ -6,6 +6,7 @@ In order of need: troubled links, proved faults, suspects, switches to watch, an
 import math
 from itertools import islice
 from random import Random
+from typing import Any
 
 import numpy as np
 
@@ -37,7 +38,7 @@ class Dispatcher:
         """`watched` has the node, way and class of each test that unmarked probes cannot pass, the worst first."""
         site, streams, by_stage = self._site, self._streams, {stage: list[Stream]() for stage in Stage}
         fade, self._ordered_at = math.exp(max(self._ordered_at - now, -RECENT_S) / SILENT_S), now
-        urgent = {node: [] for node, trial in self._trials.items() if trial.stage in (Stage.suspect, Stage.proved)}
+        urgent = {node: list[Stream]() for node, trial in self._trials.items() if trial.stage in (Stage.suspect, Stage.proved)}
         for node, trial in self._trials.items():
             urgent.get(node, by_stage[trial.stage]).extend(streams.of_trial(trial, now))
         self._room.reset([node for node in urgent if self._trials[node].is_promising])
@@ -81,7 +82,7 @@ class Dispatcher:
     def _segment(self, stream: Stream) -> tuple:
         site, (kind, node, rate, cell, run, port) = self._site, stream
         runs, every = int(rate / run + self._random.random()), 1 if run == SHORT_RUN and rate > 2 * WATCH_RATE else EVERY_MS
-        shape = {"traffic": cell // SORTS, "large": bool(cell & LARGE), "run": run, "every": every}
+        shape: dict[str, Any] = {"traffic": cell // SORTS, "large": bool(cell & LARGE), "run": run, "every": every}
         if kind == ROUTED and port != NONE:
             return segment(NICS, int(site.graph.peer[port]) - site.nodes, runs, **shape)
         if kind == ROUTED:

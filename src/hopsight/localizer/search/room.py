@@ -1,6 +1,6 @@
 """Keeps streams of marked probes within what the policers on their way let through."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import lru_cache
 
 import numpy as np
@@ -32,7 +32,7 @@ class Room:
         self._left[COPIES] *= LIMIT_SHARE / self._copies
         self._is_suspect = np.zeros(len(graph.level), bool)
         self._is_suspect[suspects] = True
-        self._is_limited = np.isfinite(self._left).any(axis=0)
+        self._is_limited = np.isfinite(self._left.min(axis=0))
         self._left, self._known_loads = self._left.clip(0), {}
 
     def share(self, streams: list[Stream], most: float) -> np.ndarray:
@@ -83,8 +83,9 @@ class Room:
 
     def _spread_up(self, node: int) -> dict[int, float]:
         """The switches above it, and the share of the ways home that cross each."""
-        graph, shares = self._graph, Counter[int]()
+        graph, shares = self._graph, defaultdict[int, float](float)
         peers = [peer for peer in graph.peer[ports_of(graph, node, UPPER)].tolist() if graph.level[peer] >= 0]
         for peer in peers:
-            shares.update({each: share / len(peers) for each, share in {peer: 1.0, **self._above(peer)}.items()})
+            for each, share in {peer: 1.0, **self._above(peer)}.items():
+                shares[each] += share / len(peers)
         return shares
