@@ -10,7 +10,7 @@ from hopsight.localizer.evidence.known import Known, known_rate
 from hopsight.localizer.evidence.links import may_be_shut_out, worst_link
 from hopsight.localizer.evidence.losses import heaviest, layer_ahead, near_hops, place_at, take, weight_of
 from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
-from hopsight.localizer.tuning import ENOUGH, FEW, LOUD, STRAY_SHAPE
+from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, LARGE_FLEET, LOUD, STRAY_SHAPE
 from hopsight.messages import SCATTERED
 from hopsight.topology.graph import NONE
 
@@ -53,12 +53,14 @@ def _pick(known, node, rows):
         for at in near_hops(row) if may_be_at(row, node) else range(0):
             near.update(_widest(places, row, at))
     near.discard(NONE)
+    # A large fleet has many known faults at once. Their losses support no rival, and would be most of the work.
+    most_known = FEW * BACKGROUND if len(places.graph.level) > LARGE_FLEET else LOUD
     for number, row in enumerate(rows):
         is_wanted, last, loss = False, row["path"][row["seen_at"]], row["loss"]
         for at in near_hops(row):
             for place in _widest(places, row, at):
                 is_wanted |= place in near
-        if not is_wanted or known_rate(known, row, node) > LOUD:
+        if not is_wanted or known_rate(known, row, node) > (LOUD if may_be_at(row, node) else most_known):
             continue
         row["is_deniable"] = may_be_shut_out(known.links, row)
         if not row["is_deniable"] or worst_link(known.links, row):
