@@ -17,7 +17,7 @@ from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, LOUD, QUIET_SHARE, SHUT_S, SILENT_S
-from hopsight.messages import DELIVERED, SLOW_HOST, UNDELIVERED, UNMARKED
+from hopsight.messages import DELIVERED, SCATTERED, SLOW_HOST, UNDELIVERED, UNMARKED
 from hopsight.records import Reason
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, NONE, ports_of
@@ -31,10 +31,13 @@ class Notices:
         self._site, self._evidence, self._trials = evidence.site, evidence, trials
         self._at_hosts = np.zeros((self._site.nodes, 2))  # fading: marked runs lost at its hosts; probes sent to them
         self._faded_at, self._refused_at = -math.inf, np.full(self._site.nodes, -np.inf)
+        # Fading: the loopbacks that each prober lost to each border and back, from amid their runs as no policer would.
+        self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
 
     def add(self, rows: np.ndarray) -> None:
         _count_at_hosts(rows, self._evidence.mirrors.shares, self._at_hosts)
+        _count_bounced(rows, self._bounced)
 
     def has_last_hop_loss(self, now: float) -> np.ndarray:
         """For each switch."""
@@ -42,6 +45,7 @@ class Notices:
         self._at_hosts[:, 1] += seconds * places.rates(places.first[:-1] + WAY + DOWN, now)[..., PROBES].sum(axis=1)
         for counts in (self._at_hosts, self._evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]):
             counts *= math.exp(-seconds / SILENT_S)
+        self._bounced *= math.exp(-seconds / ACTIVE_S)
         lost, probed = self._at_hosts[: len(self._site.fabric)].T
         return lost > FEW + QUIET_SHARE * self._site.promise.loss * probed
 
@@ -55,6 +59,7 @@ class Notices:
         yield from self._of_refusals(now)
         yield from self._of_shut_links(now)
         yield from self._of_losses(reasons, now)
+        yield from self._of_probers(now)
         yield from self._of_hosts()
         yield from self._of_silent_hosts(now)
 
@@ -96,15 +101,25 @@ class Notices:
         for node, trial in self._trials.items():
             is_stuck = trial.wait is Wait.rival and trial.is_doubted and now - trial.promising_since > SILENT_S
             if node >= len(fabric):
-                if trial.fault is not None and trial.is_active(now):
-                    yield "prober_loss", node, f"its own NIC or machine loses about {trial.fault['rate']:.2%} of probes"
-            elif not is_heard[node] and reasons[node] != Reason.alert_open:
+                continue
+            if not is_heard[node] and reasons[node] != Reason.alert_open:
                 by_hosts = is_slow[node] or np.isfinite(evidence.policers.limits[REPLIES, node])
                 if trial.is_active(now) or (is_stuck and trial.rival == node and not by_hosts):
                     yield "unobserved_loss", node, "probes are being lost here, but no mirror shows by which switch"
             elif is_stuck and trial.rival == NONE and trial.aim.side != NONE and trial.lead is not None:
                 if trial.lead["events"] > ENOUGH / 2 and trial.lead["pattern"] == RANDOM:
                     yield "ambiguous_loss", node, "probes are lost on its links, and its neighbours could all be the cause"
+
+    def _of_probers(self, now: float) -> Found:
+        """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers do,
+        by way of several borders. A prober's trial has all of them bounce the same probes."""
+        has_peers = len(self._evidence.baselines.fresh(now)) == len(self._bounced) > 1
+        for node, lost in enumerate(self._bounced, len(self._site.fabric)):
+            excess = np.sort(lost - (FEW - 1) * (self._bounced.sum(axis=0) - lost) / max(len(self._bounced) - 1, 1))
+            if (trial := self._trials.get(node)) and trial.fault is not None and trial.is_active(now):
+                yield "prober_loss", node, f"its own NIC or machine loses about {trial.fault['rate']:.2%} of probes"
+            elif has_peers and excess.sum() > 2 * FEW and excess[:-1].sum() > FEW / 2:
+                yield "prober_loss", node, "its own NIC or machine loses probes"
 
     def _of_hosts(self) -> Found:
         fabric = self._site.fabric
@@ -143,3 +158,11 @@ def _count_at_hosts(rows, shares, at_hosts):
             hops_back, missing = row["seen_at"] - signed(loss["outward_hops"]), shares[tor, 0, ANY_COPY]
             at_hosts[tor, 0] += loss["events"] * (row["path"][row["seen_at"]]["weights"][HOST] == 1)
             at_hosts[tor, 0] -= loss["events"] * (hops_back > 0) * min(FEW * missing ** max(hops_back, 1), 1.0)
+
+
+@hot
+def _count_bounced(rows, bounced):
+    for row in rows:
+        loss = row["loss"]
+        if loss["hops"] == 1 and loss["flags"] & SCATTERED and not loss["flags"] & UNMARKED:
+            bounced[loss["prober"], loss["path"][0]] += loss["events"]
