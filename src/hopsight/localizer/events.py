@@ -26,14 +26,14 @@ class Events:
         self._evidence, self._site = evidence, evidence.site
         self._servers_below = lru_cache(maxsize=None)(self._count_servers)
 
-    def of(self, proof: Proof, aim: Aim, now: float) -> AlertEvent:
+    def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:
         site, graph, fault, node = self._site, self._site.graph, proof.fault, int(proof.fault["node"])
         interval, hop = Loss.measured(fault["events"], fault["events"] / fault["rate"]), proof.rows[-1]["path"][proof.hops[-1]]
         event = AlertEvent(
             switch=site.name_of(node),
             seq=0,
             state="firing",
-            kind=self._kind(proof, now),
+            kind=self.kind(proof, proof.rows["at"].max() - silent_s, now),
             severity="critical" if proof.is_critical else "warning",
             at=time.time(),
             servers_affected=self._servers_below(node),
@@ -64,7 +64,8 @@ class Events:
         is_told_apart = min(probed[DOWN], probed[UP]) * fault["rate"] > 2 * FEW or way != ACROSS
         return {DOWN: "down", UP: "up", ACROSS: "across"}.get(way, "any") if fault["slot"] and is_told_apart else "any"
 
-    def _kind(self, proof: Proof, now: float) -> Kind:
+    def kind(self, proof: Proof, silent_since: float, now: float) -> Kind:
+        """A switch is down if it has passed and copied nothing since then."""
         evidence, fault, node = self._evidence, proof.fault, int(proof.fault["node"])
         if fault["pattern"] == QUEUE:
             return "congestion"
@@ -72,7 +73,7 @@ class Events:
             return "corruption"
         if fault["rate"] > 0.5 and fault["mode"] == EATEN and fault["port"] == NONE:
             passed_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
-            if passed_at < proof.rows["at"].max() - RECENT_S / 2 and evidence.mirrors.passed_at[node] < proof.rows["at"].max():
+            if passed_at < silent_since - RECENT_S / 2 and evidence.mirrors.passed_at[node] < silent_since:
                 return "down"
         is_pinned, flags = proof.rows["loss"]["nic"] < 0, proof.rows["loss"]["flags"]
         is_unlike = flags & np.where(is_pinned, WHOLE_RUN, SCATTERED)  # only loopbacks have a flow for each probe

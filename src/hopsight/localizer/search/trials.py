@@ -11,7 +11,7 @@ from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import rows_near
-from hopsight.localizer.inference.patterns import QUEUE, RANDOM
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, Wait, check
 from hopsight.localizer.inference.weigh import Weighing, best_weighing
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
@@ -221,13 +221,18 @@ class Trials(dict[int, Trial]):
     def _follow(self, trial: Trial, now: float) -> None:
         """A cumulative-sum test of whether its fault has ended."""
         assert trial.fault is not None
+        if not self._evidence.can_loop[trial.node] or now - max(trial.probed[1], trial.lost_at) > ACTIVE_S:
+            trial.fault = np.array([trial.fault])[0]
+            trial.fault["sort"] &= ~PINNED  # routed probes must do
         known, before, probed = self._evidence.known, trial.odds, probed_by(self._evidence.places, trial.fault)
         if probed > trial.probed[0]:
             trial.clean_s, trial.probed = trial.clean_s + min(now - trial.probed[1], 1), (probed, now)
-        trial.odds = _odds(trial, probed, self.sought_of(trial.fault))
+        sought = self.sought_of(trial.fault)
+        trial.odds = _odds(trial, probed, sought)
         trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
         if trial.odds > before and trial.clean < CLEAR_ODDS:
-            trial.lost_at, trial.clean_s = now, trial.clean_s * (trial.clean > 0)
+            is_going_on = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought / 2  # beyond background
+            trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on)
         if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
             known.set(trial.node, trial.fault if trial.is_active(now) else None)
             self.changes += trial.is_active(now)
@@ -243,6 +248,8 @@ class Trials(dict[int, Trial]):
 
 def _odds(trial: Trial, probed: float, sought: float) -> float:
     events = 0 if trial.lead is None else trial.lead["events"]
+    if trial.lead is not None and trial.fault is not None and (trial.fault["pattern"], trial.lead["pattern"]) == (OUTAGE, RANDOM):
+        events /= RUN  # these are of single probes, and are set against runs
     return float(events * math.log(sought / BACKGROUND) - probed * (sought - BACKGROUND))
 
 
