@@ -85,6 +85,8 @@ def explain(known, rows):
     """Raises each row's `explained` to what is known now. A blocked link explains all that is pinned to it."""
     for row in rows:
         rate = known_rate(known, row, NONE)
+        if is_placed(row) and row["loss"]["nic"] >= 0 and row["seen_at"] < row["loss"]["outward_hops"] - 1:
+            rate += unnamed_rate(known, row)  # on its way to a rack, and well short of it
         for at in range(row["hops"] - 1 if row["loss"]["nic"] < 0 else 0):
             hop = row["path"][at]
             if at >= row["seen_at"] and hop["weights"][SHOWN] > 0.5:
