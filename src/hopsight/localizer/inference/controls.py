@@ -9,7 +9,7 @@ from hopsight.localizer.evidence.links import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, place_of, total_at
-from hopsight.localizer.inference.patterns import unit_of
+from hopsight.localizer.inference.patterns import RANDOM, unit_of
 from hopsight.localizer.tuning import FEW, LOUD, RECENT_S
 from hopsight.messages import LARGE, PINNED, SORTS
 from hopsight.topology.graph import NONE, port_towards, side_of, width
@@ -28,6 +28,8 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
         looped = total_at(places, place, cell | LARGE, unit) + total_at(places, place, cell, unit) * (not cell & LARGE)
         peer = min(places.graph.peer[port], len(shares) - 1)  # loopbacks go round a loud fault, and routed probes do not
         by_known += known.beside[peer, side] * shares[peer, 0, ANY_COPY] / links
+        for onward in range(places.graph.sides[2 * peer + side], places.graph.sides[2 * peer + side + 1]):
+            by_known += fault["pattern"] != RANDOM and known.links[onward]["state"] >= State.blocked
         least = least if known.links[port]["state"] == State.shut else min(least, looped)
     alike = np.zeros(len(shares))  # such losses at each other switch that leads to the same ones
     for row in logged:

@@ -21,7 +21,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear, lost_at_hosts
-from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import (
@@ -30,6 +30,7 @@ from hopsight.localizer.tuning import (
     BACKGROUND,
     CRITICAL_ODDS,
     FEW,
+    LOUD,
     QUIET_SHARE,
     RECENT_S,
     RIVAL_ODDS,
@@ -124,8 +125,9 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     is_located, unnamed = ~_may_be_hosts(weighing), is_shared & (beside["node"] == NONE)
     known, logged = evidence.known, evidence.log.since(0)
     if (by_host := is_located & (own["weights"][:, HOST] > 0)).any():
-        by_chance = lost_at_hosts(fault, logged, rows["at"][0]) * own["weights"][by_host, HOST].mean()
-        is_located[by_host] = (rows["loss"]["probes"] * weighing.shares)[by_host].sum() > FEW / 2 * by_chance
+        at_hosts, lost = lost_at_hosts(fault, logged, rows["at"][0]), (rows["loss"]["probes"] * weighing.shares)[by_host].sum()
+        is_down = fault["pattern"] != RANDOM and at_hosts > lost  # then no reply vouches for whole runs of copies
+        is_located[by_host] = lost > FEW / 2 * at_hosts * own["weights"][by_host, HOST].mean() and not (is_down and fault["rate"] > LOUD)
     if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
         return is_located & is_far_end_clear(known, fault, rows, weighing.hops, events * is_shared, logged, is_tor)
