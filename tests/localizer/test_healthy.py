@@ -1,12 +1,14 @@
 """What `healthy` takes. Each test is a timeline of what one prober and one analyzer report: see conftest.py."""
 
+import math
+
 import numpy as np
 import pytest
 
-from hopsight.localizer.coverage.healthy import is_bounded
+from hopsight.localizer.coverage.healthy import SHARPNESS, is_bounded
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.localizer.tuning import HEALTHY_ODDS, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.localizer.tuning import HEALTHY_ODDS, QUIET_SHARE, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.messages import LARGE
 from hopsight.records import Reason
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP
@@ -239,3 +241,11 @@ def test_hosts_are_called_silent_only_on_a_fair_share_of_their_probes(bench, sen
     for _ in bench.rounds(ROUND_S):
         bench.report_unmarked(timeline.looped, timeline.routed, answered / sent)
     assert {*bench.evidence.baselines.is_short_of_replies().tolist()} == {is_short}
+
+
+def test_the_promised_loss_passes_a_test_no_more_often_than_the_odds_say():
+    gain = math.log((1 + QUIET_SHARE / 100) / (QUIET_SHARE * 1.01))
+    for expected in np.arange(1, 80, 0.01):
+        most = math.floor(((1 - QUIET_SHARE) * expected - HEALTHY_ODDS / SHARPNESS) / gain)
+        chance = sum(math.exp(-expected) * expected**lost / math.factorial(lost) for lost in range(most + 1))
+        assert chance <= math.exp(-HEALTHY_ODDS)

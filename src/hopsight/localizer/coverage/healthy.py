@@ -1,7 +1,7 @@
 """The one check before `healthy`: the last few seconds' probes must bound the switch's loss under the promise's.
 
 Each switch has three tests for each class, which between them meet any fault that is due. Each test is the likelihood
-ratio of the promised loss against a tenth of it. A lost probe counts against every switch that may have lost it, less
+ratio of the promised loss against a fifth of it. A lost probe counts against every switch that may have lost it, less
 what a proved fault explains. Only probes whose path is certain count: loopbacks, and at a ToR those to its own hosts.
 Only large ones do, since what drops small packets drops those too; but a reply is always small.
 """
@@ -15,11 +15,14 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
 from hopsight.localizer.evidence.losses import HOST, is_placed, take, weight_of
 from hopsight.localizer.evidence.places import RUNS
-from hopsight.localizer.tuning import HEALTHY_ODDS, KNOWN_MARGIN, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.localizer.tuning import HEALTHY_ODDS, KNOWN_MARGIN, QUIET_SHARE, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.messages import LARGE, SLOW_HOST, SORTS, UNMARKED
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, UP, WAYS
 
 PERIODS, REVISED = round(WINDOW_S / RECENT_S), round(SILENT_S / RECENT_S)
+# Derived from Poisson's tail: a likelihood ratio is cautious. With its odds scaled by this, the promised loss still
+# passes a test with a chance under exp(-HEALTHY_ODDS), however many probes there are.
+SHARPNESS = 1.2
 MOST_REVISED = 4000  # rows of one period
 # The ways that each test adds up. A ToR's are those of its own hosts' traffic, and large packets towards the probers.
 TESTS, TOR_TESTS = np.zeros((2, WAYS, 3), np.float32)
@@ -30,7 +33,7 @@ TOR_TESTS[DOWN, 0] = TOR_TESTS[UP, 1] = TOR_TESTS[BOUNCE, 2] = 1
 class LossBounds:
     def __init__(self, evidence: Evidence, now: float) -> None:
         site, self._evidence, self._period = evidence.site, evidence, int(now / RECENT_S)
-        self._rates = site.promise.loss, site.promise.loss / 10
+        self._rates = site.promise.loss, site.promise.loss * QUIET_SHARE
         # By period, whether marked, node, way and class. A marked run counts as one probe, since an outage takes it whole.
         self._gains, self._probes = np.zeros((2, PERIODS, 2, site.nodes, WAYS, site.classes), np.float32)
         self._rows: dict[int, list[np.ndarray]] = {}  # the latest, which a fault that is proved later may explain
@@ -67,7 +70,7 @@ class LossBounds:
         """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been lost."""
         fabric = self._evidence.site.fabric
         clean = (self._rates[1] - self._rates[0]) * self._probes.sum(axis=0)
-        by_way = np.stack([clean + self._gains.sum(axis=0), clean]).swapaxes(-1, -2)
+        by_way = np.float32(SHARPNESS) * np.stack([clean + self._gains.sum(axis=0), clean]).swapaxes(-1, -2)
         upper, tors = by_way[:, :, : fabric.first_tor], by_way[:, :, fabric.first_tor : len(fabric)]
         odds, clean = np.concatenate([upper @ TESTS, tors @ TOR_TESTS], axis=2)
         return odds, clean
@@ -96,5 +99,5 @@ def _add_gains(rows, promised, harmless, sign, gains):
             if (hop["cell"] & LARGE or at > outward) and (weight or not is_marked):
                 gain = math.log((promised * weight + others + harmless / 100) / (harmless * weight + others + harmless / 100))
                 if is_marked and weight < 0.5:  # then background elsewhere is likelier than harmless loss here
-                    gain = math.log1p(promised * weight / (others + harmless))
+                    gain = math.log1p(promised * weight / (others + harmless / 2))
                 gains[is_marked, hop["node"], hop["way"], hop["cell"] // SORTS] += sign * loss["runs"] * (gain + promised)

@@ -122,12 +122,12 @@ class Surveyor:
         return reasons[: len(fabric)]
 
     def _choose_watched(self, odds: np.ndarray, reasons: np.ndarray, now: float) -> None:
-        """Once begun, a watch goes on until its test has odds to spare."""
+        """Once begun, a watch goes on until its test has odds to spare. Those that will pass soonest come first."""
         ripe = min((now - self._started_at - 1) / WINDOW_S, 1)
         best, needed = best_of(odds), HEALTHY_ODDS * max(ripe, 0)
         is_wanted = (odds[0] > -needed) & (best > -2 * needed) | (reasons == Reason.mirror_lossy)[:, None, None]
         is_wanted &= (~UNOBSERVED[reasons] & (reasons != Reason.alert_open) & (ripe > 0))[:, None, None]
-        tests = np.argwhere(is_wanted)[np.argsort(-best[is_wanted], kind="stable")[:MOST_NOTICES]]
+        tests = np.argwhere(is_wanted)[np.argsort(np.where(best > -needed, best, 1e4 - best)[is_wanted], kind="stable")[:MOST_NOTICES]]
         ways = np.where(tests[:, 0] < self._site.fabric.first_tor, ACROSS, np.array([DOWN, DOWN, BOUNCE])[tests[:, 2]])
         self.watched = list(dict.fromkeys(zip(tests[:, 0].tolist(), ways.tolist(), tests[:, 1].tolist(), strict=True)))
 

@@ -34,7 +34,7 @@ class Dispatcher:
         self._levels = np.bincount(self._site.fabric.level)
 
     def orders(self, watched: list[tuple[int, int, int]], now: float) -> messages.Orders:
-        """`watched` has the node, way and class of each test that unmarked probes cannot pass, the worst first."""
+        """`watched` has the node, way and class of each test that unmarked probes cannot pass, in order of need."""
         site, streams, by_stage = self._site, self._streams, {stage: list[Stream]() for stage in Stage}
         fade, self._ordered_at = math.exp(max(self._ordered_at - now, -RECENT_S) / SILENT_S), now
         urgent = {node: [] for node, trial in self._trials.items() if trial.stage in (Stage.suspect, Stage.proved)}
