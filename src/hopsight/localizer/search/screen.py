@@ -150,7 +150,7 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
                         if not turn:
                             others += max(suspected - weight * tables.suspected[node], 0)
                             test["odds"][tier] += loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
-                            test["odds"][tier] = min(test["odds"][tier], 3 * tables.needed)
+                            test["odds"][tier] = min(test["odds"][tier], FEW * tables.needed)
                             test["lost"] += (tier == LOUDER and is_noise) * most / (most + causes + suspected / ENOUGH)
                         # A busy test has more chances to pass any threshold.
                         rates = tables.rates[node, way, traffic]

@@ -21,8 +21,8 @@ class Stage(Enum):
 
 
 NEXT_STAGES = {  # any of the first three may also end
-    Stage.suspect: {Stage.lingering, Stage.proved, Stage.followed},
-    Stage.lingering: {Stage.suspect, Stage.proved, Stage.followed},
+    Stage.suspect: {Stage.lingering, Stage.quiet, Stage.proved, Stage.followed},
+    Stage.lingering: {Stage.suspect, Stage.quiet, Stage.proved, Stage.followed},
     Stage.quiet: {Stage.suspect, Stage.proved, Stage.followed},
     Stage.proved: {Stage.followed},
     Stage.followed: {Stage.proved},

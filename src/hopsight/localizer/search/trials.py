@@ -105,6 +105,9 @@ class Trials(dict[int, Trial]):
                 self._suspect(int(graph.owner[far_port]), Aim(way, trial.aim.cell | PINNED, far_port), now)
         fresh = sum(trial.stage is Stage.suspect and not trial.is_promising for trial in self.values())
         for node, way, cell in self._screen.suspects(LOUDER, now - 1):
+            is_quiet = node in self and self[node].stage is Stage.quiet
+            if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
+                continue  # quiet loss alone often gets that far, and would never be proved if its count began again
             fresh += fresh < 1 + rates.marked / FULL_RATE and self._suspect(node, Aim(way, cell), now)
         room = int(min(leisure_rate(self._site), rates.marked / 2) / WATCH_RATE) - sum(t.stage is Stage.quiet for t in self.values())
         for node, way, cell in self._screen.suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
@@ -216,7 +219,9 @@ class Trials(dict[int, Trial]):
         elif is_clear or (is_stale and not trial.is_doubted):
             self._screen.clear(node, tier)
             self._cleared_at[node, tier], self._screen.tables.suspected[node] = now, 0
-            if is_again:
+            if is_clear and tier == LOUDER and trial.is_promising and not by_runs:
+                trial.move(Stage.quiet, now)
+            elif is_again:
                 trial.move(Stage.lingering, now)
                 self.count_afresh(trial, now)
             else:
@@ -236,6 +241,8 @@ class Trials(dict[int, Trial]):
         graph, port, rate = self._site.graph, fault["port"], float(fault["rate"])
         if fault["pattern"] == QUEUE:
             return max(rate / FEW, self._site.alerting.congestion / 2) / (RUN * QUEUE_DROPS[-1]) + 2 * BACKGROUND
+        if self._site.rates.marked < WATCH_RATE:  # the census alone cannot show that the promised loss is absent
+            return max(rate / FEW, SOUGHT[QUIETER])
         ports = 1 if port == NONE else max(width(graph, fault["node"], side_of(graph, port)) / 2, 1)
         return min(max(rate / 2, SOUGHT[QUIETER]), ports * self._site.promise.loss / 2)
 
