@@ -16,7 +16,7 @@ from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, LOUD, QUIET_SHARE, SHUT_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, QUIET_SHARE, SHUT_S, SILENT_S
 from hopsight.messages import DELIVERED, SCATTERED, SLOW_HOST, UNDELIVERED, UNMARKED
 from hopsight.records import Reason
 from hopsight.topology.fabric import EGRESS_NONE
@@ -71,7 +71,7 @@ class Notices:
     def _of_refusals(self, now: float) -> Found:
         """Loopbacks must be seen to reach it, since those that die above say nothing of it; and routed probes must pass it."""
         evidence = self._evidence
-        is_mute = np.append(np.zeros(self._site.fabric.first_tor, bool), evidence.baselines.is_short_of_replies(LOUD))
+        is_mute = np.append(np.zeros(self._site.fabric.first_tor, bool), evidence.baselines.is_short_of_replies(1 / 3))
         self._refused_at[evidence.refusing] = now
         for node in evidence.refusing:
             own = evidence.links.table[self._links_of(node)]
