@@ -45,6 +45,7 @@ class Tallies(NamedTuple):
     def take(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """The `crossings`, `looped` and `tallies` of messages.Evidence. All counts are 0 afterwards."""
         first_port = len(self.graph.level) * TALLIES
+        self.touched[1 : 1 + self.touched[0]].sort()  # a localizer then meets each switch's counts in a row
         crossings, tallies = _take(self.counts, self.touched, first_port + len(self.graph.peer))
         ports = tallies["key"] - first_port
         return crossings, ports[ports >= 0], tallies[ports < 0]
@@ -87,13 +88,17 @@ def count_hops(tallies, row, trace, prober, first_hop, last_hop, probes):
 
 
 @inner
+def count_passed(tallies, port):
+    _add(tallies, len(tallies.graph.level) * TALLIES + port, int(port != NONE), 0.0)
+
+
+@inner
 def count_links(tallies, trace, prober, reach):
     """Those that a run of loopbacks got over."""
     graph, behind = tallies.graph, prober
     for hop in range((reach >> 1) + 1):
         node = signed(trace["path"][hop]) if hop < trace["hops"] else prober
-        port = port_towards(graph, behind, int(graph.level[node] > graph.level[behind]), node)
-        _add(tallies, len(graph.level) * TALLIES + port, int(port != NONE), 0.0)
+        count_passed(tallies, port_towards(graph, behind, int(graph.level[node] > graph.level[behind]), node))
         behind = node
 
 

@@ -17,8 +17,8 @@ from hopsight.localizer.search.room import ZIGZAG_VISITS, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
 from hopsight.localizer.search.trial import Stage
-from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, QUIET_RATE, RECENT_S, SILENT_S, WATCH_RATE
+from hopsight.localizer.search.trials import Trials, leisure_rate
+from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
 from hopsight.messages import LARGE, SORTS
 from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
 from hopsight.topology.graph import NONE
@@ -44,11 +44,14 @@ class Dispatcher:
         self._rows, self._left = list[tuple](), site.rates.marked
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
+        leisure = leisure_rate(site)
+        watches = [stream for each in watched[: int(leisure / WATCH_RATE)] for stream in streams.of_watch(*each)]
+        given = self._give(watches, STEADY_SHARE / 2, self._left / FEW)
         self._give_by_need(urgent, fade)
-        self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, self._left / 2)
-        watches = [stream for each in watched[: QUIET_RATE // WATCH_RATE] for stream in streams.of_watch(*each)]
-        self._give(watches, 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
-        self._give(by_stage[Stage.quiet], 1, min(self._left, QUIET_RATE))
+        self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, min(self._left / 2, leisure))
+        rest = [stream._replace(rate=stream.rate - rate) for stream, rate in zip(watches, given, strict=True)]
+        self._give([stream for stream in rest if stream.rate > 1], 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
+        self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
         rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start)
         racks = np.flatnonzero(np.isfinite(caps))
@@ -76,9 +79,9 @@ class Dispatcher:
         return given
 
     def _segment(self, stream: Stream) -> tuple:
-        site, (kind, node, rate, cell, run, port) = self._site, stream
+        site, (kind, node, rate, cell, run, port, marked) = self._site, stream
         runs, every = int(rate / run + self._random.random()), 1 if run == SHORT_RUN and rate > 2 * WATCH_RATE else EVERY_MS
-        shape = {"traffic": cell // SORTS, "large": bool(cell & LARGE), "run": run, "every": every}
+        shape = {"traffic": cell // SORTS, "large": bool(cell & LARGE), "run": run, "every": every, "marked": marked}
         if kind == ROUTED and port != NONE:
             return segment(NICS, int(site.graph.peer[port]) - site.nodes, runs, **shape)
         if kind == ROUTED:
