@@ -71,7 +71,7 @@ class Events:
             return "congestion"
         if 2 * np.count_nonzero(proof.rows["loss"]["flags"] & CORRUPTED) > len(proof.rows):
             return "corruption"
-        if fault["rate"] > 0.5 and fault["mode"] == EATEN and fault["port"] == NONE:
+        if fault["rate"] > 0.5 and (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY):
             passed_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
             if passed_at < silent_since - RECENT_S / 2 and evidence.mirrors.passed_at[node] < silent_since:
                 return "down"
