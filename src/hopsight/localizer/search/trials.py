@@ -252,7 +252,7 @@ class Trials(dict[int, Trial]):
         trial.odds = _odds(trial, probed, sought)
         trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
         if trial.odds > before and trial.clean < CLEAR_ODDS:
-            is_going_on = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought / 2  # beyond background
+            is_going_on = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought  # beyond background
             trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on)
         if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
             known.set(trial.node, trial.fault if trial.is_active(now) else None)
