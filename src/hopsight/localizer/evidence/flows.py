@@ -9,8 +9,8 @@ from hopsight.localizer.evidence.known import Known, acts_at, known_rate, unname
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, take
 from hopsight.localizer.evidence.places import LEAVING
-from hopsight.localizer.tuning import FEW, LOUD, SILENT_S
-from hopsight.messages import DEAD_FLOW, UNMARKED
+from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, SILENT_S
+from hopsight.messages import DEAD_FLOW, PINNED, UNMARKED
 from hopsight.topology.graph import NONE
 
 ROWS_KEPT = 1 << 13
@@ -21,6 +21,7 @@ HINDSIGHT_S = 1.0  # measured: a loud neighbour, which kills flows in the same p
 @dataclass
 class _Tally:
     until: float
+    asks_until: float = 0.0
     repeated: float = 0.0
     died: float = 0.0
     links: set[int] = field(default_factory=set)  # that they died on
@@ -35,12 +36,17 @@ class Flows:
 
     def count_afresh(self, node: int, now: float) -> None:
         """For a fault that has just become known."""
-        self._tallies[node] = _Tally(now - 2 * SILENT_S)
+        self._tallies[node] = _Tally(now - 2 * SILENT_S, now + ACTIVE_S)
+
+    def needs_repeats(self, node: int, now: float) -> bool:
+        return node in self._tallies and now < self._tallies[node].asks_until and self._tallies[node].died < 2 * FEW
 
     def is_black_hole(self, fault: np.void, by_runs: bool, now: float) -> bool:
         """Unless the fault takes whole runs, flows that all die on one link may be dying at its far end."""
         rows, rate = self._log.since(0), float(fault["rate"])
         tally = self._tallies.setdefault(int(fault["node"]), _Tally(now - SILENT_S))
+        fault = np.array([fault])[0]
+        fault["sort"] &= ~PINNED  # the trial may have sent only loopbacks
         until = max(tally.until, now - HINDSIGHT_S * (rate < LOUD))
         repeated, died, links = _count(self._known, fault, rows, tally.until, until)
         tally.until, tally.repeated, tally.died = until, tally.repeated + repeated, tally.died + died

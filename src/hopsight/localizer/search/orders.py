@@ -80,9 +80,9 @@ class Dispatcher:
         return given
 
     def _segment(self, stream: Stream) -> tuple:
-        site, (kind, node, rate, cell, run, port) = self._site, stream
+        site, (kind, node, rate, cell, run, port, marked) = self._site, stream
         runs, every = int(rate / run + self._random.random()), 1 if run == SHORT_RUN and rate > 2 * WATCH_RATE else EVERY_MS
-        shape: dict[str, Any] = {"traffic": cell // SORTS, "large": bool(cell & LARGE), "run": run, "every": every}
+        shape: dict[str, Any] = {"traffic": cell // SORTS, "large": bool(cell & LARGE), "run": run, "every": every, "marked": marked}
         if kind == ROUTED and port != NONE:
             return segment(NICS, int(site.graph.peer[port]) - site.nodes, runs, **shape)
         if kind == ROUTED:

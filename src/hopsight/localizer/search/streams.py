@@ -9,7 +9,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.search.trials import Trials
@@ -42,6 +42,7 @@ class Stream(NamedTuple):
     cell: int
     run: int = RUN
     port: int = NONE
+    marked: bool = True
 
 
 class Streams:
@@ -50,7 +51,7 @@ class Streams:
 
     def of_trial(self, trial: Trial, now: float) -> list[Stream]:
         if trial.stage is Stage.followed:
-            return [self._following(trial, now)]
+            return [self._following(trial, now), *self._for_repeats(trial, now)]
         lead, aim, rate = trial.lead, trial.aim, self._rate(trial, now)
         is_whole = lead is not None and lead["events"] > 0.5 and lead["pattern"] in (OUTAGE, FLOWS)
         is_whole &= lead is not None and (lead["pattern"] == OUTAGE or not aim.cell & PINNED)
@@ -68,7 +69,7 @@ class Streams:
             streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)
         if trial.is_promising and not self._is_everyday(trial) and (trial.fault is None or trial.wait is Wait.rival):
             streams += self._controls(trial, rate / 2, run)
-        return streams
+        return streams + self._for_repeats(trial, now)
 
     def _is_everyday(self, trial: Trial) -> bool:
         """A large fleet always has full queues, which need only enough probes to show a fault beside them."""
@@ -94,6 +95,13 @@ class Streams:
         rate = max(rate, ENOUGH * run / FEW) * (run if run == SHORT_RUN else 1)
         aim = trial.fault_aim or trial.aim
         return self._aimed(trial.node, aim, rate * (1 + (aim.port != NONE) / 2), run)
+
+    def _for_repeats(self, trial: Trial, now: float) -> list[Stream]:
+        """Only unmarked probes are sent again when lost, and a quiet fault takes too few of the baseline's."""
+        fault, aim = trial.fault, trial.fault_aim or trial.aim
+        if fault is None or fault["pattern"] == QUEUE or not self._evidence.flows.needs_repeats(trial.node, now):
+            return []
+        return [self._aimed(trial.node, aim, min(WATCH_RATE, 2 / fault["rate"]), 1)._replace(marked=False)]
 
     def _is_tor(self, node: int) -> bool:
         return self._site.fabric.first_tor <= node < len(self._site.fabric)
