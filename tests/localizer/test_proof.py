@@ -175,6 +175,15 @@ def test_a_full_queue_is_congestion_and_no_fault(new_bench, erspan, held_ticks):
     assert isinstance(congestion, Proof) and not congestion.is_critical
 
 
+@pytest.mark.parametrize("run", [1, 2, 4])
+def test_a_full_queue_does_not_page_when_runs_are_too_short_to_show_it(bench, run):
+    """Larkfield's worst ports: they lose 0.2%."""
+    bench.drop(TOR, 0.002 / 0.3, ahead=HOST, shape="queue", held_ticks=10)
+    for _ in range(6):
+        bench.probe(bench.to_hosts(TOR), seconds=0.5, rate=8000, run=run)
+        assert not (isinstance(proof := bench.verdict(TOR), Proof) and proof.is_critical)
+
+
 def test_congestion_of_a_quarter_of_its_threshold_is_not_warned_of(bench):
     bench.drop(TOR, bench.site.alerting.congestion / 4 / 0.3, ahead=HOST, shape="queue", held_ticks=10)
     bench.probe(bench.to_hosts(TOR), seconds=4, rate=200_000)
