@@ -8,6 +8,7 @@ import numpy as np
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Aim, Stage, Trial
@@ -20,6 +21,7 @@ from hopsight.localizer.tuning import (
     FEW,
     FOCUS,
     FULL_RATE,
+    LARGE_FLEET,
     QUIET_S,
     TEST_RATE,
     WATCH_RATE,
@@ -64,13 +66,19 @@ class Streams:
             other = Aim(BOUNCE if aim.way != BOUNCE and self._is_tor(trial.node) else ACROSS, cell)
             other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
             streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)
-        if trial.is_promising and (trial.fault is None or trial.wait is Wait.rival):
+        if trial.is_promising and not self._is_everyday(trial) and (trial.fault is None or trial.wait is Wait.rival):
             streams += self._controls(trial, rate / 2, run)
         return streams
 
+    def _is_everyday(self, trial: Trial) -> bool:
+        """A large fleet always has full queues, which need only enough probes to show a fault beside them."""
+        return trial.is_congested and len(self._site.fabric) > LARGE_FLEET
+
     def _rate(self, trial: Trial, now: float) -> float:
+        if self._is_everyday(trial):
+            return FULL_RATE / FEW
         if trial.stage is Stage.quiet:
-            return FULL_RATE / (1 if trial.is_promising else FEW)
+            return FULL_RATE / (1 if trial.is_promising else 2)
         if not trial.is_promising or trial.lead is None:
             return FULL_RATE / (FEW if trial.stage is Stage.lingering else 1)
         enough = 2 * ENOUGH / trial.lead["rate"] + 2 * WATCH_RATE if trial.lead["events"] > FEW else np.inf
@@ -95,8 +103,8 @@ class Streams:
 
     def _aimed(self, node: int, aim: Aim, rate: float, run: int) -> Stream:
         graph = self._site.graph
-        if node >= len(self._site.fabric):
-            is_looped = self._evidence.can_loop[: self._site.fabric.first_tor].any()
+        if node >= len(self._site.fabric):  # only probes over all of its links tell it from one border
+            is_looped = np.isinf(self._evidence.policers.limits[LOOPBACKS, graph.peer[ports_of(graph, node, LOWER)]]).all()
             return Stream(BOUNCED, node, rate, aim.cell, run) if is_looped else Stream(ROUTED, self._tor_below(0), rate, aim.cell, run)
         if not self._can_loop(node) or (self._is_tor(node) and aim.way != BOUNCE):
             is_at_host = aim.port != NONE and graph.far_port[aim.port] == NONE

@@ -11,7 +11,7 @@ from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import rows_near
-from hopsight.localizer.inference.patterns import QUEUE, RANDOM
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, Wait, check
 from hopsight.localizer.inference.weigh import Weighing, best_weighing
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
@@ -23,6 +23,7 @@ from hopsight.localizer.tuning import (
     ENOUGH,
     FEW,
     FULL_RATE,
+    LARGE_FLEET,
     PRECISE_ODDS,
     QUEUE_DROPS,
     QUIET_RATE,
@@ -33,11 +34,17 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.messages import LARGE, PINNED
 from hopsight.plan import RUN
-from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, side_of, width
+from hopsight.site import Site
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, ports_of, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 
 log = structlog.get_logger()
+
+
+def leisure_rate(site: Site) -> float:
+    """The marked probes for each need that is in no hurry. In a large fleet background would take them all, always."""
+    return QUIET_RATE / (FEW if len(site.fabric) > LARGE_FLEET else 1)
 
 
 class Trials(dict[int, Trial]):
@@ -49,13 +56,17 @@ class Trials(dict[int, Trial]):
         self.changes = 0  # of what is known
 
     def advance(self, now: float, is_review: bool) -> None:
+        is_crowded = len(self._site.fabric) > LARGE_FLEET
         for trial in sorted(self.values(), key=lambda trial: -self._evidence.news[trial.node]):
             if self.get(trial.node) is not trial:
                 continue
             if trial.first_row < self._evidence.log.first:
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
-            is_waiting = news and trial.stage in (Stage.suspect, Stage.proved) and now - trial.weighed_at > RECENT_S / 2
+            is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_congested)
+            if is_crowded and not is_urgent and news > trial.weighed and now - trial.weighed_at < 1 + trial.is_congested / 2:
+                continue  # nor is it cleared, by probes whose losses have not been weighed
+            is_waiting = news and is_urgent and now - trial.weighed_at > RECENT_S / 2
             if is_due and (news > MORE_NEWS * trial.weighed or is_waiting or (news > trial.weighed and now - trial.weighed_at > 1)):
                 self._weigh(trial, now)
             if is_due:
@@ -95,7 +106,7 @@ class Trials(dict[int, Trial]):
         fresh = sum(trial.stage is Stage.suspect and not trial.is_promising for trial in self.values())
         for node, way, cell in self._screen.suspects(LOUDER, now - 1):
             fresh += fresh < 1 + rates.marked / FULL_RATE and self._suspect(node, Aim(way, cell), now)
-        room = int(min(QUIET_RATE, rates.marked / 2) / WATCH_RATE) - sum(t.stage is Stage.quiet for t in self.values())
+        room = int(min(leisure_rate(self._site), rates.marked / 2) / WATCH_RATE) - sum(t.stage is Stage.quiet for t in self.values())
         for node, way, cell in self._screen.suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
             if room > 0 and node not in self and now - self._cleared_at[node, QUIETER] > ACTIVE_S:
                 self.count_afresh(Trial(node, Stage.quiet, Aim(way, cell), now), now)
@@ -162,6 +173,8 @@ class Trials(dict[int, Trial]):
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
             self._drop_bystanders(trial.node)
+        if is_new:
+            self._lift_doubts(trial.node, now)
         self._evidence.known.set(trial.node, fault)
         if is_new:
             self._evidence.flows.count_afresh(trial.node, now)
@@ -172,6 +185,14 @@ class Trials(dict[int, Trial]):
             self.count_afresh(trial, now)
 
     # Ending
+
+    def _lift_doubts(self, node: int, now: float) -> None:
+        """Its fault may explain what its neighbours seemed to lose. If not, they are doubted again at once."""
+        for peer in self._site.graph.peer[ports_of(self._site.graph, node)].tolist():
+            if peer < self._site.nodes:
+                self.doubted_at[peer] = min(self.doubted_at[peer], now - ACTIVE_S + RECENT_S)
+            if peer in self:
+                self[peer].weighed = 0
 
     def _drop_bystanders(self, node: int) -> None:
         for other in self._screen.forget_loud(node).tolist():
@@ -221,13 +242,18 @@ class Trials(dict[int, Trial]):
     def _follow(self, trial: Trial, now: float) -> None:
         """A cumulative-sum test of whether its fault has ended."""
         assert trial.fault is not None
+        if not self._evidence.can_loop[trial.node] or now - max(trial.probed[1], trial.lost_at) > ACTIVE_S:
+            trial.fault = np.array([trial.fault])[0]
+            trial.fault["sort"] &= ~PINNED  # routed probes must do
         known, before, probed = self._evidence.known, trial.odds, probed_by(self._evidence.places, trial.fault)
         if probed > trial.probed[0]:
             trial.clean_s, trial.probed = trial.clean_s + min(now - trial.probed[1], 1), (probed, now)
-        trial.odds = _odds(trial, probed, self.sought_of(trial.fault))
+        sought = self.sought_of(trial.fault)
+        trial.odds = _odds(trial, probed, sought)
         trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
         if trial.odds > before and trial.clean < CLEAR_ODDS:
-            trial.lost_at, trial.clean_s = now, trial.clean_s * (trial.clean > 0)
+            is_going_on = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought / 2  # beyond background
+            trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on)
         if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
             known.set(trial.node, trial.fault if trial.is_active(now) else None)
             self.changes += trial.is_active(now)
@@ -243,6 +269,8 @@ class Trials(dict[int, Trial]):
 
 def _odds(trial: Trial, probed: float, sought: float) -> float:
     events = 0 if trial.lead is None else trial.lead["events"]
+    if trial.lead is not None and trial.fault is not None and (trial.fault["pattern"], trial.lead["pattern"]) == (OUTAGE, RANDOM):
+        events /= RUN  # these are of single probes, and are set against runs
     return float(events * math.log(sought / BACKGROUND) - probed * (sought - BACKGROUND))
 
 
