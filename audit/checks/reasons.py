@@ -15,6 +15,7 @@ REASONS = {
         "too_few_probes",
         "mirror_lossy",
         "hosts_not_answering",
+        "hosts_not_probed",
         "last_hop_loss",
         "loss_not_located",
         "congested",

@@ -157,6 +157,7 @@ class Reason(IntEnum):
     out_of_service = 12
     congested = 13
     masked = 14
+    hosts_not_probed = 15
 
     @property
     def coverage(self) -> str:
@@ -183,6 +184,7 @@ _REASONS = {
     Reason.out_of_service: ("unobserved", "all of its links are shut"),
     Reason.congested: ("partial", "its full queues drop enough to hide a fault"),
     Reason.masked: ("partial", "a neighbour's fault or missing mirror would hide a fault of its own"),
+    Reason.hosts_not_probed: ("partial", "it is above the racks, and the hosts on its own ports are not probed"),
 }
 
 

@@ -7,6 +7,7 @@ import yaml
 
 from hopsight.inputs import BadInput
 from hopsight.topology.check import check_files
+from hopsight.topology.load import fabric_of
 
 SOUND = """\
 probers: {station: 10.0.0.1}
@@ -109,3 +110,18 @@ def test_the_configuration_and_the_topology_are_reported_together(tmp_path: Path
         *2 * ["hopsight.yaml:8"],
         "topology.yaml:8",
     ]
+
+
+def test_what_cannot_be_probed_is_left_out_and_each_remaining_port_keeps_its_own_details(tmp_path: Path) -> None:
+    file = yaml.safe_load(SOUND)
+    spine, rack_a, rack_b = file["switches"]
+    file["hosts"]["db-1"] = ["10.3.0.1", "10.2.1.1"]
+    spine.update(ports=["db-1", "station", "new", "rack A", "rack B"], chips=[0, 1, 2, 3, 4], interfaces=list("abcde"))
+    file["switches"].append(rack_b | {"name": "new", "address": "10.1.0.4", "ports": ["spine"]})
+    rack_a["ports"].append("rack B"), rack_b["ports"].append("rack A")
+    (tmp_path / "t.yaml").write_text(yaml.safe_dump(file))
+    fabric = fabric_of(check_files(tmp_path / "t.yaml", None)[1])
+    assert (fabric.names, fabric.left_out) == (["spine", "rack A", "rack B"], ["new"])
+    assert (fabric.port_name[fabric.ports(0)], fabric.port_chip[fabric.ports(0)].tolist()) == (list("bde"), [1, 3, 4])
+    assert fabric.nic_address.tolist() == [0x0A020001, 0x0A020002, 0x0A020101]
+    assert [sentence.rpartition(": ")[2] for sentence in fabric.untested] == ["new", "spine", "rack A to rack B"]

@@ -44,6 +44,8 @@ def check(
         print(f"  without a mirror session, and so unobserved: {', '.join(outline.unmirrored)}")
     if tors := outline.tors_without_egress_mirror:
         print(f"  ToRs without egress copies, whose loss towards hosts cannot be told from the hosts' own: {tors}")
+    for sentence in outline.untested:
+        print(f"  not tested: {sentence}")
 
 
 @app.command("import-containerlab", rich_help_panel=PANEL)

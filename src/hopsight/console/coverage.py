@@ -66,9 +66,12 @@ class Picture:
         self.stale = view is not reading.coverage
         self.blindness = [NO_FRESH_VIEW, *filter(None, [advice])] if self.stale else _blindness(view, probers)
         self.blind = bool(self.blindness)
-        self.notices, self.suspects, self.untested = view.notices, view.suspects, view.untested
+        self.notices, self.suspects, self.untested = view.notices, view.suspects, view.untested + fabric.untested
         self._fabric, self._view = fabric, view
         self.reasons = view.reasons.copy()
+        for number in map(fabric.number.__getitem__, fabric.with_unprobed_hosts):
+            if self.reasons[number] == Reason.watched:
+                self.reasons[number] = Reason.hosts_not_probed
         if self.blind:
             self.reasons[self.reasons == Reason.watched] = Reason.blind
         self.reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
@@ -78,10 +81,10 @@ class Picture:
         return CoverageReport(
             stale=self.stale,
             blind=self.blind,
-            switches=len(self._fabric),
+            switches=len(self._fabric) + len(self._fabric.left_out),
             healthy=self._counts()["healthy"],
             faulty=self._named("faulty"),
-            unobserved=self._named("unobserved"),
+            unobserved=self._named("unobserved") + self._fabric.left_out,
             partial=self._named("partial"),
             notices=self.notices,
             suspects=self.suspects,
@@ -133,7 +136,9 @@ class Picture:
         return dict(zip(Reason, np.bincount(self.reasons, minlength=len(Reason)).tolist(), strict=True))
 
     def _counts(self) -> dict[State, int]:
-        return dict(zip(STATES, np.bincount(self._states, minlength=len(STATES)).tolist(), strict=True))
+        counts = dict(zip(STATES, np.bincount(self._states, minlength=len(STATES)).tolist(), strict=True))
+        counts["unobserved"] += len(self._fabric.left_out)
+        return counts
 
     def _named(self, state: State) -> list[str]:
         return [self._fabric.names[number] for number in np.flatnonzero(self._states == STATES.index(state)).tolist()]

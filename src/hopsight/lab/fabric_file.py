@@ -11,6 +11,7 @@ from hopsight.inputs import Strict
 from hopsight.topology.check import check_files
 from hopsight.topology.rules import levels_of
 from hopsight.topology.schema import Switch, TopologyFile
+from hopsight.topology.watchable import Watchable, watchable
 
 # The checks' words for the levels, whatever the file calls them.
 TIERS = {2: ("border", "tor"), 3: ("border", "leaf", "tor"), 4: ("border", "spine", "leaf", "tor")}
@@ -21,39 +22,47 @@ class FabricFile(Strict):
 
     @cached_property
     def topology(self) -> TopologyFile:
-        """Its switches are in order of level. Its probers take the names of the lab's machines, prober-0 onwards."""
+        """Its probers take the names of the lab's machines, prober-0 onwards."""
         described = check_files(self.file, None)[1]
         machines = {name: f"prober-{number}" for number, name in enumerate(described.probers)}
         described.probers = {machines[name]: address for name, address in described.probers.items()}
         for switch in described.switches:
             switch.ports = [machines.get(peer, peer) for peer in switch.ports]
-        level = levels_of(described)
-        described.switches.sort(key=lambda switch: level[switch.name])
         return described
 
     @cached_property
+    def _part(self) -> Watchable:
+        """The lab has only what probes can reach."""
+        return watchable(self.topology)
+
+    @property
+    def never_healthy(self) -> list[str]:
+        return self._part.with_unprobed_hosts
+
+    @cached_property
     def _switches(self) -> dict[str, Switch]:
-        return {switch.name: switch for switch in self.topology.switches}
+        level = levels_of(self._part.clos)
+        return {switch.name: switch for switch in sorted(self._part.clos.switches, key=lambda s: level[s.name])}
 
     @cached_property
     def _tiers(self) -> dict[str, str]:
-        level = levels_of(self.topology)
+        level = levels_of(self._part.clos)
         words = TIERS[max(level.values()) + 1]
-        others = dict.fromkeys(self.topology.hosts, "host") | dict.fromkeys(self.topology.probers, "prober")
+        others = dict.fromkeys(self._part.clos.hosts, "host") | dict.fromkeys(self._part.clos.probers, "prober")
         return {name: words[depth] for name, depth in level.items()} | others
 
     @cached_property
     def _racks(self) -> dict[str, list[str]]:
         """For each host, the ToR of each of its NICs."""
         racks = defaultdict(list)
-        for switch in self.topology.switches:
-            for host in filter(self.topology.hosts.__contains__, switch.ports):
+        for switch in self._part.clos.switches:
+            for host in filter(self._part.clos.hosts.__contains__, switch.ports):
                 racks[host].append(switch.name)
         return racks
 
     @cached_property
     def unmirrored(self) -> list[str]:
-        return [switch.name for switch in self.topology.switches if switch.mirror is None]
+        return [switch.name for switch in self._part.clos.switches if switch.mirror is None]
 
     @cached_property
     def mirror_egress(self) -> bool:
@@ -72,14 +81,14 @@ class FabricFile(Strict):
     def egress_copies(self, tier: str) -> int:
         """Of a probe to a host and its reply, at the switch of that tier which makes the fewest."""
         copies = {"none": 0, "edge": int(tier in ("border", "tor")), "all": 2}
-        mirrors = (switch.mirror for switch in self.topology.switches if self._tiers[switch.name] == tier)
+        mirrors = (switch.mirror for switch in self._part.clos.switches if self._tiers[switch.name] == tier)
         return min((copies[mirror.egress] for mirror in mirrors if mirror), default=0)
 
     def switches(self) -> list[str]:
         return list(self._switches)
 
     def has(self, name: str) -> bool:
-        return name in self._switches or name in self.topology.hosts
+        return name in self._switches or name in self._part.clos.hosts
 
     def tier_of(self, name: str) -> str:
         return self._tiers.get(name, "")

@@ -11,6 +11,7 @@ from hopsight.inputs import BadInput, read_data
 from hopsight.mistakes import Mistake, Source, did_you_mean, schema_mistakes
 from hopsight.topology.rules import mistakes_in
 from hopsight.topology.schema import Switch, TopologyFile
+from hopsight.topology.watchable import watchable
 
 FIELDS = {name: TypeAdapter(kind) for name, kind in get_type_hints(Switch).items() if name in Switch.model_fields}
 
@@ -35,7 +36,7 @@ def check_files(topology: Path | None, config_file: Path | None) -> tuple[Path, 
     except BadInput as error:
         raise BadInput("\n".join([*lines, str(error)])) from error
     if config and config_file and described:
-        lines += Source(config_file).report(_misfits(config, described))
+        lines += Source(config_file).report(_misfits(config, described if mistakes else watchable(described).clos))
     lines += Source(topology).report(mistakes)
     if lines or not described:
         raise BadInput("\n".join(lines))

@@ -35,6 +35,10 @@ class Fabric:
     nic_host: list[str]
     prober_names: list[str]
     prober_address: np.ndarray  # uint32
+    # What the file has besides, as in `watchable.py`.
+    left_out: list[str]
+    with_unprobed_hosts: list[str]
+    untested: list[str]
 
     def __len__(self) -> int:
         return len(self.names)

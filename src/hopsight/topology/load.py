@@ -11,6 +11,7 @@ from hopsight.inputs import BadInput, read_model
 from hopsight.topology.fabric import TO_NIC, TO_PROBER, TO_SWITCH, Fabric
 from hopsight.topology.rules import levels_of, mistakes_in
 from hopsight.topology.schema import TopologyFile
+from hopsight.topology.watchable import watchable
 
 
 def load_fabric(path: Path) -> Fabric:
@@ -34,7 +35,8 @@ def build_fabric(described: TopologyFile) -> Fabric:
 
 def fabric_of(described: TopologyFile) -> Fabric:
     """For a topology that is known to keep the rules."""
-    level = levels_of(described)
+    part = watchable(described)
+    described, level = part.clos, levels_of(part.clos)
     switches = sorted(described.switches, key=lambda switch: level[switch.name])
     peers = {switch.name: (TO_SWITCH, number) for number, switch in enumerate(switches)}
     peers |= {name: (TO_PROBER, number) for number, name in enumerate(described.probers)}
@@ -68,6 +70,9 @@ def fabric_of(described: TopologyFile) -> Fabric:
         nic_host=[host for host, _, _ in nics],
         prober_names=list(described.probers),
         prober_address=_addresses(described.probers.values()),
+        left_out=part.left_out,
+        with_unprobed_hosts=part.with_unprobed_hosts,
+        untested=part.untested,
     )
 
 

@@ -16,6 +16,7 @@ class Outline(BaseModel):
     probers: list[str]
     unmirrored: list[str]
     tors_without_egress_mirror: int
+    untested: list[str] = []
 
     @classmethod
     def of(cls, fabric: Fabric) -> "Outline":
@@ -27,6 +28,7 @@ class Outline(BaseModel):
             probers=fabric.prober_names,
             unmirrored=[fabric.names[switch] for switch in np.flatnonzero(fabric.erspan == 0)],
             tors_without_egress_mirror=int(np.count_nonzero(fabric.egress[fabric.first_tor :] == EGRESS_NONE)),
+            untested=fabric.untested,
         )
 
 

@@ -35,6 +35,13 @@ def levels_of(described: TopologyFile) -> dict[str, int]:
     return level
 
 
+def rack_level(described: TopologyFile, level: dict[str, int]) -> int:
+    """The level that has the most switches with hosts."""
+    racks = (s.name for s in described.switches if s.name in level and not described.hosts.keys().isdisjoint(s.ports))
+    counts = Counter(map(level.__getitem__, racks)) or Counter(level.values())
+    return max(counts, key=lambda depth: (counts[depth], depth))
+
+
 def _names(described: TopologyFile) -> Iterator[Mistake]:
     kind_of = dict.fromkeys(described.hosts, "host")
     for name in described.probers:
@@ -111,6 +118,8 @@ def _port_details(switch: Switch, number: int) -> Iterator[Mistake]:
 
 def _hosts(described: TopologyFile) -> Iterator[Mistake]:
     wired = Counter(peer for switch in described.switches for peer in switch.ports)
+    if described.hosts and not any(described.hosts.values()) and not wired.keys() & described.hosts.keys():
+        yield Mistake(("hosts",), "none has an address", "Give each its NICs' addresses")
     for host, addresses in described.hosts.items():
         if (ports := wired[host]) == len(addresses):
             continue
@@ -124,15 +133,12 @@ def _hosts(described: TopologyFile) -> Iterator[Mistake]:
 
 
 def _shape(described: TopologyFile) -> Iterator[Mistake]:
-    """It must be a Clos, with the probers above its top level and the hosts below its lowest."""
+    """It must hold a Clos, with the probers above its top level and most racks at its lowest."""
     level = levels_of(described)
     if not level:
         yield Mistake(("probers",), "no switch links to a prober", "Add each to the `ports` of every top-level switch")
         return
-    has_hosts = {s.name for s in described.switches if not described.hosts.keys().isdisjoint(s.ports)}
-    # Where most racks are, so that one switch out of place is one mistake.
-    racks = Counter(level[name] for name in has_hosts if name in level) or Counter(level.values())
-    lowest = max(racks, key=lambda depth: (racks[depth], depth))
+    lowest = rack_level(described, level)
     if not 2 <= lowest + 1 <= MAX_LEVELS:
         problem = f"{lowest + 1} levels from the probers to the hosts, where 2 to {MAX_LEVELS} are needed"
         yield Mistake(("switches",), problem, "Link the probers to the top level, and to no other")
@@ -144,15 +150,5 @@ def _shape(described: TopologyFile) -> Iterator[Mistake]:
         if own == 0 and (absent := described.probers.keys() - switch.ports):
             problem = "a switch that links to one prober must link to all"
             yield Mistake(place, problem, f"Cable {', '.join(sorted(absent))} to it too")
-        for peer in dict.fromkeys(switch.ports):
-            if level.get(peer) == own and peer <= switch.name:
-                problem = f"the link to {peer} must join two levels"
-                cure = "A peer link cannot be watched yet: leave it out at both ends"
-                yield Mistake((*place, switch.ports.index(peer)), problem, cure)
-        if switch.name in has_hosts and own != lowest:
-            problem = f"only the lowest level may have hosts, and this is level {own + 1} of {lowest + 1}"
-            yield Mistake(place, problem, "Leave its hosts out, or check its uplinks and where the probers are")
-        elif switch.name not in has_hosts and own >= lowest:
-            yield Mistake(place, "it is at the bottom, but has no hosts", "Leave it out until it has one")
-        elif own < lowest and all(level.get(peer, 0) <= own for peer in switch.ports):
-            yield Mistake(place, "no path leads from it down to a host", "List its downlinks, or leave it out")
+        if switch.name in switch.ports:
+            yield Mistake((*place, switch.ports.index(switch.name)), "it is linked to itself", "Leave that port out")

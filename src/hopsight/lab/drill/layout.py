@@ -23,6 +23,7 @@ class Layout:
         self.number = {name: number for number, name in enumerate(self.switches)}
         self.tiers = {tier: list(names) for tier, names in groupby(self.switches, self.tier_of)}
         self.unmirrored = frozenset(name for glob in shape.unmirrored for name in shape.matching(glob))
+        self.never_healthy = frozenset(shape.never_healthy if isinstance(shape, FabricFile) else ())
         self.smallest_rack_nics = shape.smallest_rack_nics
 
     def neighbours(self, switch: str) -> list[str]:

@@ -117,6 +117,7 @@ def healthy_when_quiet(record: Record) -> Iterator[str]:
     changes = [(at, _unsettled(record, e)) for e in record.of_kind(*CONDITIONS) for at in (e.start, e.end)]
     reach = [(episode, _disturbed(record, episode), _starved(record, episode)) for episode in record.episodes]
     in_view = set(record.layout.switches) - record.layout.around(record.layout.unmirrored)
+    in_view -= record.layout.never_healthy
     readings: Counter[str] = Counter()
     by_switch: Counter[str] = Counter()
     for reading in record.coverage:

@@ -108,7 +108,7 @@ def _wrong_rate(alert: Alert, fault: SwitchFault) -> str | None:
 
 
 def _chip_of_link(record: Record, alert: Alert) -> int:
-    switch = topology_of(record.scenario).switches[record.layout.number[alert.switch]]
+    switch = next(switch for switch in topology_of(record.scenario).switches if switch.name == alert.switch)
     return dict(zip(switch.ports, switch.chips, strict=False)).get(alert.peer or "", 0)
 
 
