@@ -9,7 +9,7 @@ BYTECODE := $(BIN)/python -m compileall -qq -j 0 .venv/lib src || true
 # Many tests run a whole cluster against the clock, so each worker gets ten cores.
 TEST_WORKERS ?= $(shell expr $$(nproc) / 10)
 
-.PHONY: setup runtime demo lint test bench score chaos audit fuzz linux-lab store-failures store-search
+.PHONY: setup runtime demo lint test bench score chaos audit fuzz linux-lab netbox store-failures store-search
 
 setup: runtime .venv/dev-installed
 	$(BIN)/hopsight compile
@@ -45,6 +45,10 @@ linux-lab: runtime
 	@sh scripts/linux-lab-packages.sh
 	@rm -rf out/linux-lab
 	@$(BIN)/hopsight lab linux --out out/linux-lab
+
+# Against a real NetBox. The first run installs and migrates it, which takes about ten minutes.
+netbox: setup
+	sh scripts/with-netbox.sh sh -c 'HOPSIGHT_TEST_NETBOX=$$NETBOX_URL $(BIN)/pytest tests/netbox'
 
 fuzz: runtime
 	@$(BIN)/python benchmarks/fuzz_parsers.py

@@ -9,6 +9,7 @@ from hopsight.cli import (
     drill,
     fleet,
     gear,
+    inventory,
     keys,
     lab,
     local,
@@ -32,6 +33,7 @@ app = typer.Typer(
 app.add_typer(queries.app)
 app.add_typer(maintenance.app, name="maintenance", rich_help_panel=queries.PANEL)
 app.add_typer(gear.app)
+app.add_typer(inventory.app)
 app.add_typer(switches.app)
 app.add_typer(local.app)
 app.add_typer(drill.app)

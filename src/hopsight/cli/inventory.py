@@ -1,0 +1,63 @@
+"""The command that keeps the topology file in step with NetBox."""
+
+import os
+import sys
+import time
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hopsight.cli.gear import PANEL
+from hopsight.inputs import BadInput
+
+app = typer.Typer()
+
+TOKEN_VARIABLE = "NETBOX_TOKEN"
+
+
+class Egress(StrEnum):
+    none = "none"
+    edge = "edge"
+    all = "all"
+
+
+@app.command("import-netbox", rich_help_panel=PANEL)
+def import_netbox(
+    out: Annotated[Path, typer.Argument(help="The topology file to write or replace.")],
+    url: Annotated[str, typer.Option(envvar="NETBOX_URL", help=f"Its token comes from ${TOKEN_VARIABLE}.")],
+    site: Annotated[list[str], typer.Option(help="A site's slug; may be repeated.")],
+    switch_role: Annotated[list[str], typer.Option(help="The slug of a role that switches have; may be repeated.")],
+    loopback: Annotated[str, typer.Option(help="The interface with a switch's own address.")] = "Loopback0",
+    erspan: Annotated[int, typer.Option(min=1, max=3, help="The type of the switches' copies.")] = 3,
+    egress: Annotated[Egress, typer.Option(help="Which leaving packets they copy.")] = Egress.none,
+    every: Annotated[float | None, typer.Option(min=1, help="Keep in step, with this many seconds between.")] = None,
+    allow_removals: Annotated[bool, typer.Option("--allow-removals", help="Even over a tenth of the fleet.")] = False,
+) -> None:
+    """Write a topology from NetBox's devices, cables and addresses. A file that would be invalid is never written."""
+    from hopsight.topology import netbox
+    from hopsight.topology.replace import replace_topology
+    from hopsight.topology.schema import Mirror
+
+    if not (token := os.environ.get(TOKEN_VARIABLE)):
+        raise BadInput(f"${TOKEN_VARIABLE}: is needed; one that may only read is enough")
+    if every and allow_removals:
+        raise BadInput("--allow-removals: is for one import that a person has looked at, not with --every")
+    mirror = Mirror.model_validate({"erspan": erspan, "egress": egress.value})
+    selection, told = netbox.Selection(site, switch_role, loopback, mirror), set[str]()
+    while True:
+        try:
+            described, notes = netbox.import_netbox(url, token, selection)
+            for note in sorted(set(notes) - told):
+                print(f"left out: {note}", file=sys.stderr)
+            told = set(notes)
+            if replace_topology(out, described, allow_removals):
+                print(f"{out}: now has {len(described.switches)} switches and {len(described.hosts)} hosts", flush=True)
+        except BadInput as error:
+            if not every:
+                raise
+            print(error, file=sys.stderr)
+        if not every:
+            return
+        time.sleep(every)
