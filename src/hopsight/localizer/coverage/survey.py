@@ -32,6 +32,7 @@ class Surveyor:
         self._site, self._evidence, self._bounds, self._trials = evidence.site, evidence, bounds, trials
         self._started_at, self._swamped_at, self._silent_at = now, -np.inf, np.full(self._site.nodes, -np.inf)
         self._has_chips = np.bincount(self._site.graph.owner, self._site.graph.chip)[: len(self._site.fabric)] > 0
+        self._unwatched_at = self._silent_at.copy()
         self._inherited: list[tuple[str, int, str]] = []
         self._overflows: dict[str, float] = {}
         self.notices = Notices(evidence, trials)
@@ -65,7 +66,7 @@ class Surveyor:
         site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
         odds[0, self._with_chips_beside(avoided.spared)] = np.inf  # the baseline may not reach all of their chips
         reasons = self._reasons(odds, clean, alerted, maintenance, now)
-        self._choose_watched(odds, reasons, now)
+        self._choose_watched(odds, clean, reasons, now)
         found = [("blind", -1, BLIND.format(why))] if (why := self.blindness(now)) else self.notices.of(reasons, now)
         found = [*dict.fromkeys([*found, *self._inherited * (now - self._started_at < WINDOW_S + SILENT_S)])]
         floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
@@ -92,6 +93,7 @@ class Surveyor:
         evidence, trials, fabric, graph = self._evidence, self._trials, self._site.fabric, self._site.graph
         is_heard, shares = evidence.mirrors.is_heard(now), evidence.mirrors.shares
         self._silent_at[~is_heard & (now - self._started_at > SILENT_S)] = now
+        self._unwatched_at[[*np.flatnonzero(~evidence.baselines.is_probed).tolist(), *maintenance]] = now
         is_lossy = (shares[..., ANY_COPY] > LOSSY_SHARE).any(axis=1) & np.isinf(evidence.policers.limits[COPIES])
         is_lossy |= (shares[:, 0, LONE_COPY] > LOSSY_SHARE) | (now - self._swamped_at < SILENT_S)
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
@@ -102,7 +104,7 @@ class Surveyor:
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
             (Reason.loss_not_located, np.flatnonzero(unbounded)),
-            (Reason.too_few_probes, np.flatnonzero(~is_bounded(clean) | (now - self._started_at < SILENT_S))),
+            (Reason.too_few_probes, np.flatnonzero(~is_bounded(clean) | (now - np.maximum(self._started_at, self._unwatched_at)[: len(fabric)] < SILENT_S))),
             (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
             (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
             (Reason.masked, self._with_chips_beside(loud)),
@@ -121,11 +123,12 @@ class Surveyor:
             reasons[which] = reason
         return reasons[: len(fabric)]
 
-    def _choose_watched(self, odds: np.ndarray, reasons: np.ndarray, now: float) -> None:
+    def _choose_watched(self, odds: np.ndarray, clean: np.ndarray, reasons: np.ndarray, now: float) -> None:
         """Once begun, a watch goes on until its test has odds to spare. Those that will pass soonest come first."""
         ripe = min((now - self._started_at - 1) / WINDOW_S, 1)
         best, needed = best_of(odds), HEALTHY_ODDS * max(ripe, 0)
-        is_wanted = (odds[0] > -needed) & (best > -2 * needed) | (reasons == Reason.mirror_lossy)[:, None, None]
+        is_slipping = odds[0] > np.maximum(-1.5 * needed, clean[0] + HEALTHY_ODDS * 2 / 3)  # a watch needs a head start
+        is_wanted = ((odds[0] > -needed) | is_slipping) & (best > -2 * needed) | (reasons == Reason.mirror_lossy)[:, None, None]
         is_wanted &= (~UNOBSERVED[reasons] & (reasons != Reason.alert_open) & (ripe > 0))[:, None, None]
         tests = np.argwhere(is_wanted)[np.argsort(np.where(best > -needed, best, 1e4 - best)[is_wanted], kind="stable")[:MOST_NOTICES]]
         ways = np.where(tests[:, 0] < self._site.fabric.first_tor, ACROSS, np.array([DOWN, DOWN, BOUNCE])[tests[:, 2]])

@@ -92,7 +92,9 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     if is_congestion and (odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW):
         return Wait.losses
     is_dead = bool(_dead_ports(evidence, int(fault["node"])))
-    if weighing.margin < RIVAL_ODDS or (not is_congestion and weighing.supposed_rate > FEW * rate):
+    # There are dozens of hosts' ports to each switch, and each has a queue and a host of its own to be taken for a fault.
+    is_at_host = fault["port"] != NONE and site.graph.far_port[fault["port"]] == NONE
+    if weighing.margin < RIVAL_ODDS * (1 + is_at_host) or (not is_congestion and weighing.supposed_rate > FEW * rate):
         return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing)  # the rest may be errors in others' rates
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
