@@ -6,12 +6,15 @@ Each fault must be alerted within 10 s, or else its switch must not read healthy
 """
 
 import argparse
+import logging
 import os
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from itertools import product
 from pathlib import Path
+
+import structlog
 
 from hopsight.cli.sandbox import on_topology
 from hopsight.lab.scenario import Scenario
@@ -40,6 +43,7 @@ def main() -> None:
     parser.add_argument("files", type=Path, nargs="+")
     parser.add_argument("--seed", type=int, default=0, help="the first; each fault has its own")
     arguments, failed = parser.parse_args(), False
+    structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.ERROR))
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for file in arguments.files:
             faults = [

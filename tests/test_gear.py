@@ -166,6 +166,13 @@ def test_the_containerlab_example_imports(tmp_path: Path) -> None:
     assert (fabric.names, fabric.nic_host) == (["spine", "leaf1", "leaf2"], ["client1", "client2"])
 
 
+def test_check_says_what_is_not_probed_and_warns_of_a_top_switch_that_lacks_a_rack() -> None:
+    examples = Path(__file__).parents[1] / "drills" / "topologies"
+    assert "warning: some racks are not below spine1," in hopsight("check", examples / "one-uplink-missing.yaml")
+    said = hopsight("check", examples / "empty-rack.yaml")
+    assert "and their links: leaf5" in said and "warning" not in said
+
+
 def test_a_lab_that_is_no_clos_is_refused(tmp_path: Path) -> None:
     flat = {"nodes": {"a": {"kind": "ceos"}, "b": {"kind": "linux"}}, "links": [{"endpoints": ["a:eth1", "b:eth1"]}]}
     with pytest.raises(BadInput, match="is not a Clos: switches: 1 levels"):

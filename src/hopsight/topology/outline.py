@@ -17,6 +17,7 @@ class Outline(BaseModel):
     unmirrored: list[str]
     tors_without_egress_mirror: int
     untested: list[str] = []
+    tops_without_every_rack: list[str] = []
 
     @classmethod
     def of(cls, fabric: Fabric) -> "Outline":
@@ -29,7 +30,17 @@ class Outline(BaseModel):
             unmirrored=[fabric.names[switch] for switch in np.flatnonzero(fabric.erspan == 0)],
             tors_without_egress_mirror=int(np.count_nonzero(fabric.egress[fabric.first_tor :] == EGRESS_NONE)),
             untested=fabric.untested,
+            tops_without_every_rack=_tops_without_every_rack(fabric),
         )
+
+
+def _tops_without_every_rack(fabric: Fabric) -> list[str]:
+    """The top-level switches from which some rack cannot be reached by going only down."""
+    tops: list[frozenset[int]] = []
+    for switch, above in enumerate(fabric.above):
+        tops.append(frozenset().union(*(tops[upper] for upper in above)) or frozenset([switch]))
+    over_all = frozenset.intersection(*tops[fabric.first_tor :])
+    return [fabric.names[top] for top in np.flatnonzero(fabric.level == 0).tolist() if top not in over_all]
 
 
 def check_prober(config: Config, name: str, fabric: Fabric) -> None:

@@ -1,0 +1,59 @@
+# Ordinary networks
+
+hopsight probes the Clos that lies inside a topology file, and reports the rest of the file as not probed, instead of refusing it.
+The lab routes such a file by a table of distances, beside the arithmetic that it keeps for generated fabrics.
+Servers bonded to two ToRs, and probers under different switches, are still refused.
+
+## The problem
+
+Of nine topologies written as a new user would, `hopsight check` refused five, one mistake at a time and without a line number.
+The lab could run none of the nine: it worked out each next hop from the switches' numbers, and needed dense addresses.
+
+## What to accept
+
+| option | for | against |
+| --- | --- | --- |
+| teach the prober and localizer each shape | tests peer links, and hosts on any level | both divide by a rack's size and pass over links within a level; not tried |
+| drop the odd parts silently | no work | an operator would take them for watched |
+| **drop them, and say so in coverage** (`topology/watchable.py`) | no shortest path from a prober to a probed host crosses them, so no probe moves | they are not watched |
+
+An empty rack is `unobserved`. A switch above the racks that has hosts is `partial`, since it could drop all of their traffic
+unseen. The ends of a peer link may be `healthy`, with the link listed as untested, like traffic within a rack. A bonded server cannot
+be handled so: in the sample every server is one, and nothing would be left.
+
+Not shown: what happens when real routing falls back on a peer link. The lab never takes a longer path, so it cannot tell us.
+
+## The lab's routing
+
+A table for every fabric would have meant one code path, but the quick way for unmarked trains depends on the arithmetic, and
+Larkfield's drill on that. So only files use `dataplane/listed.py`: a byte for each pair of switches, and a scan of the ports at each hop.
+For generated fabrics, `benchmarks/lab_throughput.py core` gave a median of 298 ns a probe before and 314 after, in six runs each on a busy machine,
+where runs of the same code ranged from 256 to 605. No file of more than a dozen switches has been run.
+
+Running the samples showed one place where the lab is too kind. Its prober picks a top-level switch that has a shortest path to the host,
+and a real one picks any. That matters if a rack lacks a link to one of them, so `check` warns. It is not mended.
+
+## Measured
+
+`benchmarks/each_switch.py`, with the rewritten localizer: 0.1% loss in each of four ways on each switch, one simulated run each.
+No sound switch was named, and no fault that was not alerted read healthy.
+
+| file | faults | alerted in 10 s | slowest of those |
+| --- | --- | --- | --- |
+| `rail-with-spines` | 40 | 40 | 3.4 s |
+| `two-nics-two-ips` | 24 | 24 | 2.9 s |
+| `two-ips-peer-link` | 24 | 24 | 3.3 s |
+| `empty-rack` | 24 | 24 | 4.4 s |
+| `parallel-links` | 24 | 24 | 9.7 s |
+| `one-uplink-missing` | 24 | 23 | 9.9 s |
+| `prober-under-leaf` | 24 | 21 | 6.8 s |
+| containerlab's `clos01` | 12 | 2 | 1.0 s |
+
+The four misses in the samples are all egress faults on a switch whose egress towards other switches is not copied, where one end has a single uplink.
+`clos01` has one spine, one host in each rack and no egress copies. We did not trace these misses further.
+
+## NetBox
+
+The importer is a command that replaces the topology file, not a part of the nodes: they already reload a file, and a NetBox that is
+down or wrong then cannot reach them. It reads each interface's `connected_endpoints` rather than the cables, so that NetBox does the tracing.
+It has been tested against NetBox 4.7.3 with up to seven switches, and never with patch panels or at the size of a real site.
