@@ -45,8 +45,8 @@ a switch, one way through it, one side, one chip or one port. Probes are counted
 
 ## The check before `healthy`
 
-For each class and each of three tests, the likelihood ratio of 0.1% against 0.01% over 9 s must be under e⁻⁶. With no
-loss that takes 6 / (0.0009 × 9 s) = 740 probes a second. Only large probes whose path is certain count, so bit errors
+For each class and each of three tests, the likelihood ratio of 0.1% against 0.02% over 9 s must be under e⁻⁵, at which
+0.1% passes with a chance under e⁻⁶ ([why](large-fleet.md)). With no loss that takes 5 / (0.0008 × 9 s) = 700 probes a second. Only large probes whose path is certain count, so bit errors
 and faults that spare small packets cannot read healthy; [large-probes.md](large-probes.md) has what that costs. A loss
 counts against every switch that may have had it. Where unmarked probes cannot clear a switch, since a neighbour is
 losing them, it gets marked ones.

@@ -31,6 +31,7 @@ NICS_PER_WORKER = 20_000  # each counts once, and again for each class; these ke
 SPARE_WORKERS = (
     4  # for each prober, where there are cores for them: a marked probe is far more work than an unmarked one
 )
+BUSY_WORKERS = 6  # likewise for a busy prober: replies leave in turn, so workers spend much time waiting for each other
 GATEWAY_BYTES = 512 << 20  # more than the large probes that a prober may have unanswered
 ROWS_AT_ONCE = 1 << 20
 
@@ -43,6 +44,8 @@ class Director:
         probers = [name for name in fabric.prober_names if name in config.probers]
         nics_each = len(fabric.nic_host) * (1 + len(config.probing.classes)) / len(fabric.prober_names)
         spare = min(SPARE_WORKERS, len(os.sched_getaffinity(0)) // (2 * len(probers)))
+        if nics_each > NICS_PER_WORKER / 2:
+            spare = min(BUSY_WORKERS, 2 * len(os.sched_getaffinity(0)) // (3 * len(probers)))
         each = workers_per_prober or max(spare, math.ceil(nics_each / NICS_PER_WORKER))
         self._scenario, self._nics = scenario, len(fabric.nic_host)
         self._network = Network(scenario, fabric, config.probing.marks, time.monotonic(), each * len(probers))
