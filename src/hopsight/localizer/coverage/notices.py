@@ -45,7 +45,7 @@ class Notices:
         self._at_hosts[:, 1] += seconds * places.rates(places.first[:-1] + WAY + DOWN, now)[..., PROBES].sum(axis=1)
         for counts in (self._at_hosts, self._evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]):
             counts *= math.exp(-seconds / SILENT_S)
-        self._bounced *= math.exp(-seconds / ACTIVE_S)
+        self._bounced *= min(math.exp(-seconds / ACTIVE_S), 2 * ENOUGH / (self._bounced.sum() + 1))  # or a loud loss would linger
         lost, probed = self._at_hosts[: len(self._site.fabric)].T
         return lost > FEW + QUIET_SHARE * self._site.promise.loss * probed
 
@@ -107,7 +107,8 @@ class Notices:
                 if trial.is_active(now) or (is_stuck and trial.rival == node and not by_hosts):
                     yield "unobserved_loss", node, "probes are being lost here, but no mirror shows by which switch"
             elif is_stuck and trial.rival == NONE and trial.aim.side != NONE and trial.lead is not None:
-                if trial.lead["events"] > ENOUGH / 2 and trial.lead["pattern"] == RANDOM:
+                is_random = trial.lead["pattern"] == RANDOM
+                if is_random and trial.lead["events"] > ENOUGH / 2:
                     yield "ambiguous_loss", node, "probes are lost on its links, and its neighbours could all be the cause"
 
     def _of_probers(self, now: float) -> Found:
