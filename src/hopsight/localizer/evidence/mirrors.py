@@ -17,6 +17,7 @@ RATIOS = ((DUE, MISSED), (VOUCHED, STRAYED), (ENDINGS, CUT))
 class Mirrors:
     def __init__(self, site: Site) -> None:
         self.shares = np.full((site.nodes, 2, len(RATIOS)), 1 / FEW)  # until they are measured
+        self.shares[..., RUN_END] = 0  # or a switch that dies before its first trial would seem to have gaps
         self._sums = np.stack([np.full_like(self.shares, FEW), FEW * self.shares], axis=-1)
         self.shares[: len(site.fabric)][site.fabric.erspan == 0] = 1
         self.in_view = np.ones((site.nodes, 2))  # by size: the share of probes that no policer leaves uncopied

@@ -93,7 +93,7 @@ def grow(mixture, counts, most):
         bounds[cause], is_fresh[cause] = gain - mixture.costs[cause], True
     while failures < 3 and np.count_nonzero(counts) < most:
         cause = bounds.argmax()
-        if bounds[cause] < -mixture.costs[cause] / 2:
+        if bounds[cause] < -min(mixture.costs[cause], 100.0) / 2:
             break
         if not is_fresh[cause]:
             gain, guesses[cause] = gain_of(mixture, cause, rates)
@@ -133,6 +133,24 @@ def _replace(mixture, with_it):
 
 
 @kernel
+def _split(mixture, with_it):
+    """The best that can be had without the cause that shares most of cause 0's losses. A wide cause is the best single
+    step, and then leaves no room for the several narrow ones that would fit better together."""
+    is_own, shared, counts = np.zeros(len(mixture.floors)), np.zeros(len(with_it)), with_it.copy()
+    is_own[mixture.rows[: mixture.starts[1]]] = 1
+    for cause in np.flatnonzero(with_it[1:]) + 1:
+        for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
+            shared[cause] += is_own[mixture.rows[at]] * with_it[cause] * mixture.chances[at]
+    wide = shared.argmax()
+    if wide == 0:
+        return -np.inf, counts
+    cost, mixture.costs[wide], counts[wide], counts[0] = mixture.costs[wide], 1e9, 0, counts[0] + 1
+    score = grow(mixture, counts, MOST_CAUSES)
+    mixture.costs[wide] = cost
+    return score, counts
+
+
+@kernel
 def compare(mixture):
     """By how much the best explanation with cause 0 beats the best without it; the counts of the two; and each row's
     rate in the first. Each is a start for the other, so that they differ only where cause 0 matters."""
@@ -141,6 +159,9 @@ def compare(mixture):
     with_it[0] = own
     prune(mixture, with_it)
     best_with = grow(mixture, with_it, MOST_CAUSES)
+    score, counts = _split(mixture, with_it)
+    if score > best_with:
+        best_with, with_it = score, counts
     score, counts = _replace(mixture, with_it)
     if score > best_without:
         best_without, without = score, counts

@@ -13,7 +13,7 @@ from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, list_rivals, probed_at
-from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S
+from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S, RIVAL_ODDS
 from hopsight.messages import PINNED, SCATTERED
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, width
 
@@ -62,6 +62,10 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
         return None
     mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
     margin, with_it, without, rates = compare(mixture)
+    own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
+    if 0 < margin < RIVAL_ODDS and (more := min(own_events, ENOUGH) / with_it[0]) > KNOWN_MARGIN:  # others took a share
+        mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
+        margin, with_it, without, rates = compare(mixture)
     own_rates = with_it[0] * mixture.chances[: len(own)]
     shares = own_rates / rates[own]
     _count_own(fault, rows, own, shares)
