@@ -134,20 +134,25 @@ def _replace(mixture, with_it):
 
 @kernel
 def _split(mixture, with_it):
-    """The best that can be had without the cause that shares most of cause 0's losses. A wide cause is the best single
+    """The best that can be had without the causes that share most of cause 0's losses. A wide cause is the best single
     step, and then leaves no room for the several narrow ones that would fit better together."""
-    is_own, shared, counts = np.zeros(len(mixture.floors)), np.zeros(len(with_it)), with_it.copy()
-    is_own[mixture.rows[: mixture.starts[1]]] = 1
-    for cause in np.flatnonzero(with_it[1:]) + 1:
-        for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
-            shared[cause] += is_own[mixture.rows[at]] * with_it[cause] * mixture.chances[at]
-    wide = shared.argmax()
-    if wide == 0:
-        return -np.inf, counts
-    cost, mixture.costs[wide], counts[wide], counts[0] = mixture.costs[wide], 1e9, 0, counts[0] + 1
-    score = grow(mixture, counts, MOST_CAUSES)
-    mixture.costs[wide] = cost
-    return score, counts
+    is_own, counts, costs = np.zeros(len(mixture.floors)), with_it.copy(), mixture.costs.copy()
+    is_own[mixture.rows[: mixture.starts[1]]], best, best_counts = 1, -np.inf, with_it
+    for _ in range(FIRST_TRIES):
+        shared = np.zeros(len(counts))
+        for cause in np.flatnonzero(counts):
+            for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
+                shared[cause] += is_own[mixture.rows[at]] * counts[cause] * mixture.chances[at]
+        shared[0] /= FIRST_TRIES
+        wide = shared.argmax()
+        if wide == 0:
+            break
+        mixture.costs[wide], counts[wide], counts[0] = 1e9, 0, counts[0] + 1
+        score = grow(mixture, counts, MOST_CAUSES)
+        if score > best:
+            best, best_counts = score, counts.copy()
+    mixture.costs[:] = costs
+    return best, best_counts
 
 
 @kernel

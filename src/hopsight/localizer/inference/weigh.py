@@ -8,7 +8,7 @@ import numpy as np
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, PROBES, RUNS, WAY, total_at
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, ENTERING, LEAVING, PROBES, RUNS, WAY, total_at
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
@@ -49,7 +49,24 @@ def best_weighing(known: Known, node: int, rows: np.ndarray, is_congestion: bool
         if found.fault["events"] > 0.75 * supposed["events"]:
             break
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
+    if weighing and weighing.margin < RIVAL_ODDS and not is_congestion and (link := _worst_link(known, weighing)):
+        found = weigh(known, link[0], rows)
+        return found if found and found.margin > RIVAL_ODDS else weighing
     return weighing
+
+
+def _worst_link(known: Known, weighing: Weighing) -> list[np.void]:
+    """Of a whole switch's links, one that has most of its losses, and so many that its far end has been given them."""
+    fault, graph, rows = np.array([weighing.fault])[0], known.places.graph, weighing.rows
+    stage, theirs = LEAVING if fault["mode"] == SHOWN else ENTERING, rows["loss"]["events"] * (1 - weighing.shares)
+    ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops, stage]
+    port = np.bincount(ports + 1, theirs).argmax() - 1
+    is_most = theirs[ports == port].sum() > max(rows["loss"]["events"].sum() / 2, ENOUGH / 2)
+    if fault["slot"] >= BY_CHIP or port == NONE or not is_most or graph.far_port[port] == NONE:
+        return []
+    fault["slot"], fault["port"], fault["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage
+    fault["rate"] = min(rows["loss"]["probes"][ports == port].sum() / max(probed_by(known.places, fault), 1), 1)
+    return [fault] * bool(fault["rate"] > FEW * weighing.fault["rate"] > 0 and weighing.fault["events"] > FEW)
 
 
 def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
@@ -63,7 +80,10 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
     margin, with_it, without, rates = compare(mixture)
     own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
-    if 0 < margin < RIVAL_ODDS and (more := min(own_events, ENOUGH) / with_it[0]) > KNOWN_MARGIN:  # others took a share
+    # Where all the causes are quiet, an error in one's rate is small beside another, and more losses may count.
+    is_quiet = fault["pattern"] == RANDOM and fault["rate"] < LOUD and with_it.sum() < FEW**2 * with_it[0]
+    more = min(own_events, ENOUGH * (FEW if is_quiet else 1)) / max(with_it[0], FEW)
+    if -RIVAL_ODDS < margin < RIVAL_ODDS * (FEW if is_quiet else 1) and with_it[0] > FEW and more > KNOWN_MARGIN:
         mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
         margin, with_it, without, rates = compare(mixture)
     own_rates = with_it[0] * mixture.chances[: len(own)]
