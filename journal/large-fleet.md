@@ -49,4 +49,5 @@ Not done: counting one class's large probes for another would halve them, but a 
 ## Wrong guess
 
 That `tenth-production` shed probes for want of cores. With cores idle, the lab's three workers for each prober were waiting for
-each other's replies to leave. The pace stayed near 59%; with six it rose to 100%.
+each other's replies to leave. The pace stayed near 59%; with six it reached 100% whenever nothing else ran on those cores.
+The drill still fails: one run had 36% of its quiet switches `partial`, and 5% to 20% of all switches even at full pace.
