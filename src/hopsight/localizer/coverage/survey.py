@@ -6,6 +6,7 @@ import numpy as np
 
 from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded
 from hopsight.localizer.coverage.notices import Notices
+from hopsight.localizer.evidence.baseline import MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
@@ -111,7 +112,7 @@ class Surveyor:
             (Reason.congested, [node for node, fault in proved.items() if fault["pattern"] == QUEUE]),
             (Reason.last_hop_loss, np.flatnonzero(unbounded & self.notices.has_last_hop_loss(now))),
             (Reason.hosts_not_answering, np.flatnonzero(is_short & unbounded)),
-            (Reason.hosts_not_answering, fabric.first_tor + np.flatnonzero(evidence.baselines.is_short_of_replies(1 / 3))),
+            (Reason.hosts_not_answering, fabric.first_tor + np.flatnonzero(evidence.baselines.is_short_of_replies(MUTE_SHARE))),
             (Reason.mirror_lossy, is_lossy),
             (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
             (Reason.not_probed, ~evidence.baselines.is_probed),

@@ -12,6 +12,7 @@ from hopsight.topology.graph import BOUNCE, DOWN, UP, WAYS
 from hopsight.topology.multipath import Multipath
 
 ANSWERING_SHARE = 0.75  # chosen: of a rack's probes; with fewer prompt replies its hosts are in trouble
+MUTE_SHARE = 1 / 3  # chosen: with fewer than this, its ToR is never called healthy
 SLOW_SHARE = 0.02  # measured: and with more slow ones than this, they are overloaded rather than off
 
 
@@ -74,6 +75,10 @@ class Baselines:
     def is_short_of_replies(self, share: float = ANSWERING_SHARE) -> np.ndarray:
         """For each rack."""
         return self.hosts[:, ANSWERED] < share * self.hosts[:, SENT] - 1
+
+    def is_mute(self, tor: int) -> bool:
+        hosts = self.hosts[tor - self._tors.start]
+        return bool(hosts[ANSWERED] < MUTE_SHARE * hosts[SENT] - 1)
 
     def is_slow(self) -> np.ndarray:
         return self.is_short_of_replies() | (self.hosts[:, ANSWERED_SLOWLY] > SLOW_SHARE * self.hosts[:, SENT])

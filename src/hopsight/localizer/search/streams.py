@@ -161,10 +161,12 @@ class Streams:
         return node
 
     def of_watch(self, node: int, way: int, traffic: int) -> list[Stream]:
-        """Single large probes, each of which counts in full towards `healthy`."""
+        """Single large probes, each of which counts in full towards `healthy`. A ToR whose hosts seldom answer cannot
+        earn that, and gets runs: in those its numbering of its copies shows a drop without any reply."""
         is_routed = self._is_tor(node) and way != BOUNCE
+        is_mute = is_routed and self._evidence.baselines.is_mute(node)
         aim = Aim(way, SORTS * traffic + LARGE + PINNED * (not is_routed))
-        return [self._aimed(node, aim, WATCH_RATE, 1)] if is_routed or self._can_loop(node) else []
+        return [self._aimed(node, aim, WATCH_RATE, RUN if is_mute else 1)] if is_routed or self._can_loop(node) else []
 
     def of_links(self) -> list[Stream]:
         """Each test goes down a link and back up it. Routed probes tell whether one that is blocked is dead."""
