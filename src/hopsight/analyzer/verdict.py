@@ -123,8 +123,11 @@ def _ending_near_host(sent, counts, egress, index, start, stop, later, is_large)
     point = to_host - (egress[tor] == EGRESS_NONE)  # the last before the host
     if last == point or (last == to_host - 1 and _number_is_missing(traces, index, stop, last)):
         return MAYBE_AT_HOST
-    may_not_fit = is_large and last < to_host - 1  # or else its own ingress copy shows that large ones arrive
-    if _would_have_copied(counts, traces, tor, point, start, stop, later, may_not_fit):
+    if _would_have_copied(counts, traces, tor, point, start, stop, later, is_large):
+        return SHORT_OF_HOST
+    # A ToR that passes nothing leaves no copy due. Ingress copies of this probe and a later one show its mirror at work.
+    is_between = last == to_host - 1 and later >> last & 1 != 0 and not _is_cut_off(traces, start, stop, point)
+    if is_between and not is_lossy(counts, tor, False):
         return SHORT_OF_HOST
     # If too few probes got as far as the ToR to test its mirror, then those of the switches above it must do.
     is_above = 0 <= to_host - 3 > last and not is_lossy(counts, tor, False)

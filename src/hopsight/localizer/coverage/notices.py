@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from hopsight.jit import hot, signed
+from hopsight.localizer.evidence.baseline import MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import HOST
@@ -71,7 +72,7 @@ class Notices:
     def _of_refusals(self, now: float) -> Found:
         """Loopbacks must be seen to reach it, since those that die above say nothing of it; and routed probes must pass it."""
         evidence = self._evidence
-        is_mute = np.append(np.zeros(self._site.fabric.first_tor, bool), evidence.baselines.is_short_of_replies(1 / 3))
+        is_mute = np.append(np.zeros(self._site.fabric.first_tor, bool), evidence.baselines.is_short_of_replies(MUTE_SHARE))
         self._refused_at[evidence.refusing] = now
         for node in evidence.refusing:
             own = evidence.links.table[self._links_of(node)]
