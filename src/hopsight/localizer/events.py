@@ -33,7 +33,7 @@ class Events:
             switch=site.name_of(node),
             seq=0,
             state="firing",
-            kind=self.kind(proof, proof.rows["at"].max() - silent_s, now),
+            kind=self.kind(proof, proof.lost_at - silent_s, now),
             severity="critical" if proof.is_critical else "warning",
             at=time.time(),
             servers_affected=self._servers_below(node),
@@ -76,9 +76,10 @@ class Events:
             if passed_at < silent_since - RECENT_S / 2 and evidence.mirrors.passed_at[node] < silent_since:
                 return "down"
         is_pinned, flags = proof.rows["loss"]["nic"] < 0, proof.rows["loss"]["flags"]
-        is_unlike = flags & np.where(is_pinned, WHOLE_RUN, SCATTERED)  # only loopbacks have a flow for each probe
+        # Only loopbacks have a flow for each probe, and a short run of them may be lost whole by chance.
+        is_unlike = (flags[~is_pinned] & SCATTERED).any() or np.count_nonzero(flags[is_pinned] & WHOLE_RUN) > is_pinned.sum() / 2
         is_black_hole = evidence.flows.is_black_hole(fault, fault["pattern"] != RANDOM, now)
-        return "blackhole" if is_black_hole and (fault["rate"] > 0.5 or not is_unlike.any()) else "loss"
+        return "blackhole" if is_black_hole and (fault["rate"] > 0.5 or not is_unlike) else "loss"
 
     def _lost_probe(self, row: np.void, at: int) -> LostProbe:
         """`at` counts the prober as 0."""

@@ -61,6 +61,7 @@ class Proof:
     critical_odds: float
     is_covered: bool  # if not, the loss is there but no alert may name the switch
     at: float
+    lost_at: float  # of the latest of its losses
 
     @property
     def is_critical(self) -> bool:
@@ -110,7 +111,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return wait
     critical_odds = -math.inf if is_congestion else _critical_odds(site.alerting.critical, rate, events)
     is_covered = _is_covered(evidence, int(fault["node"]), now)
-    return Proof(_widened(evidence, weighing), take(rows, best), weighing.hops[best], critical_odds, is_covered, now)
+    return Proof(_widened(evidence, weighing), take(rows, best), weighing.hops[best], critical_odds, is_covered, now, float(times[-1]))
 
 
 def _may_be_hosts(weighing: Weighing) -> np.ndarray:
