@@ -12,10 +12,10 @@ from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, PROBES, RUNS, W
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
-from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, list_rivals, probed_at
+from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, is_on_link, list_rivals, probed_at
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S
 from hopsight.messages import PINNED, SCATTERED
-from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, width
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, side_of, width
 
 MOST_TRIES = 3
 
@@ -153,13 +153,18 @@ def _read_runs(places, fault, rows):
 
 @inner
 def _unnamed_rate_of(graph, fault, row):
-    """A fault that eats copies also loses routed probes that no copy ties to it. They are no evidence either way."""
+    """A fault that eats copies, or is on a link, also loses routed probes that no copy ties to it. They are no evidence
+    either way."""
     last = row["path"][row["seen_at"]]
-    if fault["mode"] != EATEN or fault["slot"] >= BY_CHIP or row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"] != NONE:
+    if last["node"] == NONE or row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"] != NONE:
         return 0.0
-    node, side = signed(last["node"]), signed(last["way"]) & 1
-    is_next = is_hit(fault, last["cell"]) and port_towards(graph, node, side, fault["node"]) != NONE
-    return fault["rate"] / width(graph, node, side) if is_next else 0.0
+    node, side, is_next = signed(last["node"]), signed(last["way"]) & 1, False
+    if is_on_link(graph, fault):
+        port = signed(graph.far_port[fault["port"]]) if fault["mode"] == EATEN else signed(fault["port"])
+        is_next = graph.owner[port] == node and side_of(graph, port) == side
+    elif fault["mode"] == EATEN and fault["slot"] < BY_CHIP:
+        is_next = port_towards(graph, node, side, fault["node"]) != NONE
+    return fault["rate"] / width(graph, node, side) if is_next and is_hit(fault, last["cell"]) else 0.0
 
 
 @kernel
