@@ -9,7 +9,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, PROBES, WAY
-from hopsight.localizer.inference.patterns import QUEUE, RANDOM
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S
@@ -77,7 +77,8 @@ class Events:
                 return "down"
         is_pinned, flags = proof.rows["loss"]["nic"] < 0, proof.rows["loss"]["flags"]
         # Only loopbacks have a flow for each probe, and a short run of them may be lost whole by chance.
-        is_unlike = (flags[~is_pinned] & SCATTERED).any() or np.count_nonzero(flags[is_pinned] & WHOLE_RUN) > is_pinned.sum() / 2
+        is_telling = (proof.rows["loss"]["arrived"] >= FEW) | (fault["pattern"] == OUTAGE)
+        is_unlike = (flags & np.where(is_pinned, WHOLE_RUN * is_telling, SCATTERED)).any()
         is_black_hole = evidence.flows.is_black_hole(fault, fault["pattern"] != RANDOM, now)
         return "blackhole" if is_black_hole and (fault["rate"] > 0.5 or not is_unlike) else "loss"
 

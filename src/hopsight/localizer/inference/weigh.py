@@ -7,13 +7,14 @@ import numpy as np
 
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
+from hopsight.localizer.evidence.links import is_dead_from_above
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, PROBES, RUNS, WAY, total_at
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, is_on_link, list_rivals, probed_at
-from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S
+from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S, RIVAL_ODDS
 from hopsight.messages import PINNED, SCATTERED
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, side_of, width
 
@@ -60,8 +61,15 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     hops, chances = _read_runs(known.places, fault, rows)
     if not len(own := np.flatnonzero(hops != NONE)):
         return None
-    mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
+    entries = list_rivals(known.places, fault, rows, chances)
+    if is_dead_from_above(known.places.graph, known.links, int(fault["node"])):
+        entries = entries[(entries["node"] != fault["node"]) | (entries["key"] % KINDS != DECAP_POLICER)]
+    mixture, causes = _mix(known, fault, rows, hops, chances, entries)
     margin, with_it, without, rates = compare(mixture)
+    own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
+    if 0 < margin < RIVAL_ODDS and (more := min(own_events, ENOUGH) / with_it[0]) > KNOWN_MARGIN:  # others took a share
+        mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
+        margin, with_it, without, rates = compare(mixture)
     own_rates = with_it[0] * mixture.chances[: len(own)]
     shares = own_rates / rates[own]
     _count_own(fault, rows, own, shares)
