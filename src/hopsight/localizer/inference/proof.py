@@ -135,12 +135,26 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
         return is_located & is_far_end_clear(known, fault, rows, weighing.hops, events * is_shared, logged, is_tor)
     by_neighbour = np.sort(np.bincount(beside["node"] + 1, events * is_shared, 3)[1:])
-    is_located &= ~is_shared | unnamed | (fault["port"] != NONE or by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW))
+    is_spread = by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW)
+    if is_spread and fault["slot"] < BY_CHIP:
+        is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
+    is_located &= ~is_shared | unnamed | (fault["port"] != NONE or is_spread)
     for side in {*(own["way"][unnamed] & 1).tolist()}:
         those = np.flatnonzero(unnamed & (own["way"] & 1 == side))
         hop, since = own[those[-1]], rows["at"][those[0]]
         is_located[those] &= is_side_clear(known, evidence.mirrors.shares, fault, hop, events[those].sum(), logged, since)
     return is_located
+
+
+def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, step: int) -> bool:
+    """With several losses for each link, a fault of the whole switch would have shown on nearly all that are in use."""
+    graph, sides = evidence.site.graph, own["way"] & 1 if step > 0 else own["way"] >> 1
+    ports = np.array(ports_of(graph, own["node"][0], side := int(np.bincount(sides).argmax())))
+    peers = graph.peer[ports][evidence.links.table["state"][ports] < State.blocked]
+    peers = peers[peers < evidence.site.nodes]
+    peers = peers[evidence.can_loop[peers] & (evidence.known.faults["rate"][peers] == 0)]
+    lossy = beside["node"][sides == side]
+    return len(lossy) < (FEW - 1) * len(peers) or np.isin(peers, lossy).sum() >= (1 - 1 / FEW) * len(peers)
 
 
 def _is_like_a_policer(losses: np.ndarray) -> bool:
