@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.analyzer.join import is_planned, last_point
+from hopsight.analyzer.join import BEATS, is_planned, last_point
 from hopsight.jit import hot, signed, step
 from hopsight.plan import Plan
 from hopsight.topology.fabric import Fabric, mirrors_egress
@@ -24,6 +24,7 @@ LEAVES = (
 )  # the last row is for all the switches just above the ToRs, since a probe's plan does not say which it meets
 
 LEAST_COPIES = 3  # chosen: from a mirror in one batch, to show that it is on
+ARRIVING_BEATS = 3  # chosen: about as long as one copy of a packet may come after another
 HALF_LIFE_S = 2.0  # chosen: a few baseline batches of each prober
 # Chosen: an outcome may be wrong 1% of the time, and twice as often as copies are usually lost. These leave a margin.
 MISS_SHARE, TIMES_USUAL, MOST_USUAL = 0.005, 1.5, 0.15
@@ -48,10 +49,10 @@ class Mirrors:
         self._lately = np.zeros(self._batch.shape, np.float32)
         self._baseline, self._usual = np.zeros(2, np.int64), np.inf
 
-    def count(self, plan: Plan, traces: np.ndarray, unanswered: np.ndarray, is_baseline: bool) -> None:
-        """Adds a round to the batch."""
+    def count(self, plan: Plan, traces: np.ndarray, unanswered: np.ndarray, is_baseline: bool, beat: int = -1) -> None:
+        """Adds a round to the batch. `beat` is the time now, if copies may still be on their way."""
         fabric, usual = self._fabric, self._baseline if is_baseline else np.zeros(2, np.int64)
-        _count(self.counts, plan.segments, traces, unanswered, fabric.egress, fabric.first_tor, usual)
+        _count(self.counts, plan.segments, traces, unanswered, fabric.egress, fabric.first_tor, usual, int(beat))
 
     @property
     def counts(self) -> Counts:
@@ -81,7 +82,7 @@ def _add(count, due, seen):
 
 
 @step
-def _count_run(counts, row, traces, unanswered, start, hop, switch, points, usual):
+def _count_run(counts, row, traces, unanswered, start, hop, switch, points, usual, beat):
     """Counts the run's copies at one hop, from its last probe back."""
     batch, before, is_routed = counts.batch[switch], counts.lately[switch, LARGE], traces[start]["nic"] >= 0
     is_large, later = row["large"] != 0 and hop < traces[start]["outward_hops"], 0
@@ -89,7 +90,9 @@ def _count_run(counts, row, traces, unanswered, start, hop, switch, points, usua
     for index in range(start + signed(row["run"]) - 1, start - 1, -1):
         whole, kind = signed(traces[index]["seen"]), UNANSWERED * unanswered[index]
         due = points & ((1 << max(last_point(whole), 0)) - 1) >> 2 * hop if unanswered[index] else points
-        seen = whole >> 2 * hop
+        seen, is_reply = whole >> 2 * hop, is_routed and hop >= traces[start]["outward_hops"]
+        if is_reply and beat >= 0 and (beat - signed(traces[index]["reply_beat"])) % BEATS <= ARRIVING_BEATS:
+            due = 0  # a stalled host has only just answered, and the copies that are missing may yet come
         if is_large and is_routed:  # a loopback has shed its outer headers by here, and may fit where these do not
             _add(batch[LARGE], due, seen)
         if not is_too_large:
@@ -101,7 +104,7 @@ def _count_run(counts, row, traces, unanswered, start, hop, switch, points, usua
 
 
 @hot
-def _count(counts, segments, traces, unanswered, egress, first_tor, usual):
+def _count(counts, segments, traces, unanswered, egress, first_tor, usual, beat):
     """`usual` gets the small copies that no policer can have taken, which show what the way here loses."""
     start = 0
     for row in segments:
@@ -109,12 +112,12 @@ def _count(counts, segments, traces, unanswered, egress, first_tor, usual):
             trace = traces[start]
             hops, outward = signed(trace["hops"]), signed(trace["outward_hops"])
             if trace["nic"] >= 0 and outward > 1:
-                _count_run(counts, row, traces, unanswered, start, outward - 2, LEAVES, 1, usual)
+                _count_run(counts, row, traces, unanswered, start, outward - 2, LEAVES, 1, usual, beat)
             for hop in range(hops):
                 switch = signed(trace["path"][hop])
                 if is_planned(trace, hop) and switch >= first_tor:
                     points = 1 + 2 * mirrors_egress(egress[switch], hop, outward, hops)
-                    _count_run(counts, row, traces, unanswered, start, hop, switch, points, usual)
+                    _count_run(counts, row, traces, unanswered, start, hop, switch, points, usual, beat)
             start += signed(row["run"])
 
 
