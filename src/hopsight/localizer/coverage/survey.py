@@ -1,11 +1,13 @@
 """Gives each switch its coverage, and says which need marked probes to earn it."""
 
 from collections.abc import Iterable
+from itertools import compress
 
 import numpy as np
 
 from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded
 from hopsight.localizer.coverage.notices import Notices
+from hopsight.localizer.evidence.baseline import ANSWERING_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
@@ -13,7 +15,7 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, HEALTHY_ODDS, LOUD, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.localizer.tuning import ACTIVE_S, FEW, HEALTHY_ODDS, LOUD, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.messages import MirrorHealth
 from hopsight.plan import Avoided
 from hopsight.records import Coverage, Notice, Reason, Suspect, Tally
@@ -24,6 +26,7 @@ BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losi
 MOST_NOTICES = 1000
 BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
 DOUBTS = "last_hop_loss", "unobserved_loss", "ambiguous_loss"
+CURABLE = Reason.watched, Reason.too_few_probes, Reason.loss_not_located  # by more probes
 UNOBSERVED = np.array([reason.coverage == "unobserved" for reason in Reason])
 
 
@@ -99,8 +102,12 @@ class Surveyor:
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
         proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}
         faults = evidence.known.faults
-        loud = np.flatnonzero((faults["rate"] > LOUD) & (faults["port"] == NONE) & (faults["pattern"] != QUEUE)).tolist()
-        is_short = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies())
+        rates = faults["rate"] * ((faults["port"] == NONE) & (faults["pattern"] != QUEUE))
+        is_dead = ~is_heard & (rates > 1 / FEW)  # its links carry nothing, so no fault on them matters
+        loud = np.flatnonzero((rates > LOUD) & ~is_dead).tolist()
+        levels = fabric.level[: fabric.first_tor]
+        passing = np.prod(1 - np.bincount(levels, (rates * is_dead)[: fabric.first_tor].clip(max=1)) / np.bincount(levels).clip(1)) ** 2
+        is_short = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies(passing * ANSWERING_SHARE))
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
             (Reason.loss_not_located, np.flatnonzero(unbounded)),
@@ -111,7 +118,7 @@ class Surveyor:
             (Reason.congested, [node for node, fault in proved.items() if fault["pattern"] == QUEUE]),
             (Reason.last_hop_loss, np.flatnonzero(unbounded & self.notices.has_last_hop_loss(now))),
             (Reason.hosts_not_answering, np.flatnonzero(is_short & unbounded)),
-            (Reason.hosts_not_answering, fabric.first_tor + np.flatnonzero(evidence.baselines.is_short_of_replies(1 / 3))),
+            (Reason.hosts_not_answering, fabric.first_tor + np.flatnonzero(evidence.baselines.is_short_of_replies(passing / 3))),
             (Reason.mirror_lossy, is_lossy),
             (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
             (Reason.not_probed, ~evidence.baselines.is_probed),
@@ -132,7 +139,10 @@ class Surveyor:
         is_wanted &= (~UNOBSERVED[reasons] & (reasons != Reason.alert_open) & (ripe > 0))[:, None, None]
         tests = np.argwhere(is_wanted)[np.argsort(np.where(best > -needed, best, 1e4 - best)[is_wanted], kind="stable")[:MOST_NOTICES]]
         ways = np.where(tests[:, 0] < self._site.fabric.first_tor, ACROSS, np.array([DOWN, DOWN, BOUNCE])[tests[:, 2]])
-        self.watched = list(dict.fromkeys(zip(tests[:, 0].tolist(), ways.tolist(), tests[:, 1].tolist(), strict=True)))
+        watches = list(zip(tests[:, 0].tolist(), ways.tolist(), tests[:, 1].tolist(), strict=True))
+        # One that a loss or two would fail is listed again, to take what rate is spare, if marked probes are clearing it.
+        is_urgent = (best > -1.5 * needed) & (odds[1] < clean[1] / 2 + HEALTHY_ODDS / 2) & np.isin(reasons, CURABLE)[:, None, None]
+        self.watched = [*dict.fromkeys(watches), *[*dict.fromkeys(compress(watches, is_urgent[tuple(tests.T)]))] * (FEW - 1)]
 
     def _untested(self) -> list[str]:
         untested = [

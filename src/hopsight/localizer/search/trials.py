@@ -28,6 +28,7 @@ from hopsight.localizer.tuning import (
     QUEUE_DROPS,
     QUIET_RATE,
     QUIET_S,
+    QUIET_SHARE,
     RECENT_S,
     SOUGHT,
     WATCH_RATE,
@@ -148,7 +149,9 @@ class Trials(dict[int, Trial]):
             return
         trial.lost_at = max(trial.lost_at, weighing.rows["at"][weighing.shares > 0.5].max(initial=-math.inf))
         trial.promising_since, trial.rival = min(trial.promising_since, now), weighing.rival
-        self.doubted_at[node] = now if trial.is_doubted and now - trial.lost_at < ACTIVE_S else self.doubted_at[node]
+        is_harmless = weighing.fault["pattern"] == RANDOM and weighing.fault["rate"] < QUIET_SHARE * self._site.promise.loss
+        if trial.is_doubted and not is_harmless and now - trial.lost_at < ACTIVE_S:
+            self.doubted_at[node] = now
         if trial.stage is not Stage.followed:
             trial.aim = _aim_at(weighing)
         if trial.stage is Stage.lingering or (trial.stage is Stage.quiet and weighing.fault["rate"] > SOUGHT[LOUDER]):
