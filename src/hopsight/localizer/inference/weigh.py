@@ -7,15 +7,16 @@ import numpy as np
 
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
+from hopsight.localizer.evidence.links import is_dead_from_above
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, PROBES, RUNS, WAY, total_at
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, ENTERING, LEAVING, PROBES, RUNS, WAY, total_at
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
-from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, list_rivals, probed_at
+from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, is_on_link, list_rivals, probed_at
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S, RIVAL_ODDS
 from hopsight.messages import PINNED, SCATTERED
-from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, width
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, side_of, width
 
 MOST_TRIES = 3
 
@@ -49,7 +50,24 @@ def best_weighing(known: Known, node: int, rows: np.ndarray, is_congestion: bool
         if found.fault["events"] > 0.75 * supposed["events"]:
             break
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
+    if weighing and weighing.margin < RIVAL_ODDS and not is_congestion and (link := _worst_link(known, weighing)):
+        found = weigh(known, link[0], rows)
+        return found if found and found.margin > RIVAL_ODDS else weighing
     return weighing
+
+
+def _worst_link(known: Known, weighing: Weighing) -> list[np.void]:
+    """Of a whole switch's links, one that has most of its losses, and so many that its far end has been given them."""
+    fault, graph, rows = np.array([weighing.fault])[0], known.places.graph, weighing.rows
+    stage, theirs = LEAVING if fault["mode"] == SHOWN else ENTERING, rows["loss"]["events"] * (1 - weighing.shares)
+    ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops, stage]
+    port = np.bincount(ports + 1, theirs).argmax() - 1
+    is_most = theirs[ports == port].sum() > max(rows["loss"]["events"].sum() / 2, ENOUGH / 2)
+    if fault["slot"] >= BY_CHIP or port == NONE or not is_most or graph.far_port[port] == NONE:
+        return []
+    fault["slot"], fault["port"], fault["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage
+    fault["rate"] = min(rows["loss"]["probes"][ports == port].sum() / max(probed_by(known.places, fault), 1), 1)
+    return [fault] * bool(fault["rate"] > FEW * weighing.fault["rate"] > 0 and weighing.fault["events"] > FEW)
 
 
 def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
@@ -60,10 +78,16 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     hops, chances = _read_runs(known.places, fault, rows)
     if not len(own := np.flatnonzero(hops != NONE)):
         return None
-    mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
+    entries = list_rivals(known.places, fault, rows, chances)
+    if is_dead_from_above(known.places.graph, known.links, int(fault["node"])):
+        entries = entries[(entries["node"] != fault["node"]) | (entries["key"] % KINDS != DECAP_POLICER)]
+    mixture, causes = _mix(known, fault, rows, hops, chances, entries)
     margin, with_it, without, rates = compare(mixture)
     own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
-    if 0 < margin < RIVAL_ODDS and (more := min(own_events, ENOUGH) / with_it[0]) > KNOWN_MARGIN:  # others took a share
+    # Where all the causes are quiet, an error in one's rate is small beside another, and more losses may count.
+    is_quiet = fault["pattern"] == RANDOM and fault["rate"] < LOUD and with_it.sum() < FEW**2 * with_it[0]
+    more = min(own_events, ENOUGH * (FEW if is_quiet else 1)) / max(with_it[0], FEW)
+    if -RIVAL_ODDS < margin < RIVAL_ODDS * (FEW if is_quiet else 1) and with_it[0] > FEW and more > KNOWN_MARGIN:
         mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
         margin, with_it, without, rates = compare(mixture)
     own_rates = with_it[0] * mixture.chances[: len(own)]
@@ -157,13 +181,18 @@ def _read_runs(places, fault, rows):
 
 @inner
 def _unnamed_rate_of(graph, fault, row):
-    """A fault that eats copies also loses routed probes that no copy ties to it. They are no evidence either way."""
+    """A fault that eats copies, or is on a link, also loses routed probes that no copy ties to it. They are no evidence
+    either way."""
     last = row["path"][row["seen_at"]]
-    if fault["mode"] != EATEN or fault["slot"] >= BY_CHIP or row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"] != NONE:
+    if last["node"] == NONE or row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"] != NONE:
         return 0.0
-    node, side = signed(last["node"]), signed(last["way"]) & 1
-    is_next = is_hit(fault, last["cell"]) and port_towards(graph, node, side, fault["node"]) != NONE
-    return fault["rate"] / width(graph, node, side) if is_next else 0.0
+    node, side, is_next = signed(last["node"]), signed(last["way"]) & 1, False
+    if is_on_link(graph, fault):
+        port = signed(graph.far_port[fault["port"]]) if fault["mode"] == EATEN else signed(fault["port"])
+        is_next = graph.owner[port] == node and side_of(graph, port) == side
+    elif fault["mode"] == EATEN and fault["slot"] < BY_CHIP:
+        is_next = port_towards(graph, node, side, fault["node"]) != NONE
+    return fault["rate"] / width(graph, node, side) if is_next and is_hit(fault, last["cell"]) else 0.0
 
 
 @kernel

@@ -55,6 +55,7 @@ class Trial:
     odds: float = 0.0  # of the loss that is sought, against background
     wait: Wait = Wait.losses
     rival: int = NONE
+    is_explained: bool = False  # its lead, by other switches' known faults
     promising_since: float = math.inf
     # Once a fault has been proved
     fault: np.void | None = None

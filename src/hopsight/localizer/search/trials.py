@@ -14,6 +14,7 @@ from hopsight.localizer.inference.nearby import rows_near
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, Wait, check
 from hopsight.localizer.inference.weigh import Weighing, best_weighing
+from hopsight.localizer.search.doubt import is_explained
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import (
@@ -150,7 +151,8 @@ class Trials(dict[int, Trial]):
         trial.lost_at = max(trial.lost_at, weighing.rows["at"][weighing.shares > 0.5].max(initial=-math.inf))
         trial.promising_since, trial.rival = min(trial.promising_since, now), weighing.rival
         is_harmless = weighing.fault["pattern"] == RANDOM and weighing.fault["rate"] < QUIET_SHARE * self._site.promise.loss
-        if trial.is_doubted and not is_harmless and now - trial.lost_at < ACTIVE_S:
+        trial.is_explained = trial.is_doubted and is_explained(evidence.known, weighing)
+        if trial.is_doubted and not (is_harmless or trial.is_explained) and now - trial.lost_at < ACTIVE_S:
             self.doubted_at[node] = now
         if trial.stage is not Stage.followed:
             trial.aim = _aim_at(weighing)
@@ -263,7 +265,7 @@ class Trials(dict[int, Trial]):
         trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
         if trial.odds > before and trial.clean < CLEAR_ODDS:
             is_going_on = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought  # beyond background
-            trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on)
+            trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
         if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
             known.set(trial.node, trial.fault if trial.is_active(now) else None)
             self.changes += trial.is_active(now)
