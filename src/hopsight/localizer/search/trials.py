@@ -14,6 +14,7 @@ from hopsight.localizer.inference.nearby import rows_near
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, Wait, check
 from hopsight.localizer.inference.weigh import Weighing, best_weighing
+from hopsight.localizer.search.doubt import is_explained
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import (
@@ -28,6 +29,7 @@ from hopsight.localizer.tuning import (
     QUEUE_DROPS,
     QUIET_RATE,
     QUIET_S,
+    QUIET_SHARE,
     RECENT_S,
     SOUGHT,
     WATCH_RATE,
@@ -148,7 +150,10 @@ class Trials(dict[int, Trial]):
             return
         trial.lost_at = max(trial.lost_at, weighing.rows["at"][weighing.shares > 0.5].max(initial=-math.inf))
         trial.promising_since, trial.rival = min(trial.promising_since, now), weighing.rival
-        self.doubted_at[node] = now if trial.is_doubted and now - trial.lost_at < ACTIVE_S else self.doubted_at[node]
+        is_harmless = weighing.fault["pattern"] == RANDOM and weighing.fault["rate"] < QUIET_SHARE * self._site.promise.loss
+        trial.is_explained = trial.is_doubted and is_explained(evidence.known, weighing)
+        if trial.is_doubted and not (is_harmless or trial.is_explained) and now - trial.lost_at < ACTIVE_S:
+            self.doubted_at[node] = now
         if trial.stage is not Stage.followed:
             trial.aim = _aim_at(weighing)
         if trial.stage is Stage.lingering or (trial.stage is Stage.quiet and weighing.fault["rate"] > SOUGHT[LOUDER]):
@@ -260,7 +265,7 @@ class Trials(dict[int, Trial]):
         trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
         if trial.odds > before and trial.clean < CLEAR_ODDS:
             is_going_on = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought  # beyond background
-            trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on)
+            trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
         if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
             known.set(trial.node, trial.fault if trial.is_active(now) else None)
             self.changes += trial.is_active(now)
