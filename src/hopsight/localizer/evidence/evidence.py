@@ -7,7 +7,7 @@ from hopsight.jit import hot, kernel
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.flows import Flows
 from hopsight.localizer.evidence.known import Known, explain
-from hopsight.localizer.evidence.links import Links, State, is_dead_from_above, worst_link
+from hopsight.localizer.evidence.links import Links, State, worst_link
 from hopsight.localizer.evidence.losses import HOST, LossLog, near_hops, observe, take, weight_of
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import add_crossings, build_places
@@ -74,9 +74,6 @@ class Evidence:
         self.unreachable = self.links.cut_off(LOWER)
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
         self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)
-        graph = self.site.graph
-        beyond_dead = {*graph.peer[self.links.having(State.dead)].tolist()}
-        self.policers.forget([node for node in beyond_dead if is_dead_from_above(graph, self.links.table, node)])
         self.policers.review(now)
         self.can_loop[:] = self.policers.limits[LOOPBACKS] > TEST_RATE
         self.can_loop[self.unreachable + self.refusing] = False

@@ -15,7 +15,7 @@ from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
 from hopsight.localizer.tuning import ACTIVE_S, DEAD_ODDS, DEAD_SHARE, FEW, RECENT_S, SHUT_S, SILENT_S
 from hopsight.messages import CORRUPTED, PINNED, REPLIED, ROUTED, SCATTERED, SILENT_HOST, SORTS, TAIL, UNMARKED
 from hopsight.site import Site
-from hopsight.topology.graph import LOWER, NONE, UPPER, Graph, ancestry, is_above, ports_of, side_of, width
+from hopsight.topology.graph import LOWER, NONE, UPPER, ancestry, is_above, ports_of, side_of, width
 from hopsight.topology.multipath import Multipath
 
 
@@ -116,12 +116,6 @@ class Links:
             states = down if side == LOWER else np.maximum(up, down)
             found += [node] * bool(states.min() >= State.blocked and max(up.max(), down.max()) < State.dead)
         return sorted(found)
-
-
-def is_dead_from_above(graph: Graph, links: np.ndarray, node: int) -> bool:
-    """Routed probes die on every link down to it, as loopbacks do. A policer of IP-in-IP would spare them."""
-    far_ports = graph.far_port[ports_of(graph, node, UPPER)]
-    return bool(len(far_ports) and (links["state"][far_ports] == State.dead).all())
 
 
 @hot

@@ -57,10 +57,6 @@ class Policers:
         self.limits[LOOPBACKS, switches], self.policed_at[LOOPBACKS, switches] = LEAST_LIMITS[LOOPBACKS], now
         self._growth[LOOPBACKS, switches], self._most[LOOPBACKS, switches] = LIMIT_GROWTH[0], 0
 
-    def forget(self, switches: list[int]) -> None:
-        """What took their loopbacks was no policer."""
-        self.limits[LOOPBACKS, switches], self._lost[LOOPBACKS, switches] = np.inf, 0
-
     def review(self, now: float) -> None:
         """It clears the mirrors' tallies that it reads."""
         seconds, self._reviewed_at, lost, tallies = now - self._reviewed_at, now, self._lost, self._mirrors.tallies

@@ -7,7 +7,6 @@ import numpy as np
 
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
-from hopsight.localizer.evidence.links import is_dead_from_above
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, PROBES, RUNS, WAY, total_at
 from hopsight.localizer.inference.explain import Mixture, compare
@@ -61,10 +60,7 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     hops, chances = _read_runs(known.places, fault, rows)
     if not len(own := np.flatnonzero(hops != NONE)):
         return None
-    entries = list_rivals(known.places, fault, rows, chances)
-    if is_dead_from_above(known.places.graph, known.links, int(fault["node"])):
-        entries = entries[(entries["node"] != fault["node"]) | (entries["key"] % KINDS != DECAP_POLICER)]
-    mixture, causes = _mix(known, fault, rows, hops, chances, entries)
+    mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
     margin, with_it, without, rates = compare(mixture)
     own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
     if 0 < margin < RIVAL_ODDS and (more := min(own_events, ENOUGH) / with_it[0]) > KNOWN_MARGIN:  # others took a share
