@@ -7,8 +7,8 @@ import numpy as np
 
 from hopsight.jit import hot, kernel
 
-MOST_CAUSES, MOST_STEPS, FIRST_TRIES = 24, 40, 3
-SETTLED = 0.02  # about what one more step would add to the log likelihood
+MOST_CAUSES, MOST_STEPS, FIRST_TRIES = 24, 80, 3
+SETTLED = 0.005  # about what one more step would add to the log likelihood
 
 
 class Mixture(NamedTuple):
@@ -156,6 +156,17 @@ def _split(mixture, with_it):
 
 
 @kernel
+def _take_over(mixture, counts):
+    """Cause 0 takes the place of each cause that could have lost nothing else."""
+    is_own = np.zeros(len(mixture.floors), np.bool_)
+    is_own[mixture.rows[: mixture.starts[1]]] = True
+    for cause in np.flatnonzero(counts):
+        if is_own[mixture.rows[mixture.starts[cause] : mixture.starts[cause + 1]]].all():
+            counts[0], counts[cause] = counts[0] + counts[cause], 0
+    counts[0] = max(counts[0], gain_of(mixture, 0, mixture.floors)[1] / 2 + 1e-9)
+
+
+@kernel
 def compare(mixture):
     """By how much the best explanation with cause 0 beats the best without it; the counts of the two; and each row's
     rate in the first. Each is a start for the other, so that they differ only where cause 0 matters."""
@@ -164,15 +175,20 @@ def compare(mixture):
     with_it[0] = own
     prune(mixture, with_it)
     best_with = grow(mixture, with_it, MOST_CAUSES)
-    score, counts = _split(mixture, with_it)
-    if score > best_with:
-        best_with, with_it = score, counts
-    score, counts = _replace(mixture, with_it)
-    if score > best_without:
-        best_without, without = score, counts
-    counts = without.copy()
-    counts[0] = own
-    score = prune(mixture, counts)[0]
-    if score > best_with:
-        best_with, with_it = score, counts
+    for _ in range(FIRST_TRIES):
+        before = best_with + best_without
+        score, counts = _split(mixture, with_it)
+        if score > best_with:
+            best_with, with_it = score, counts
+        score, counts = _replace(mixture, with_it)
+        if score > best_without:
+            best_without, without = score, counts
+        counts = without.copy()
+        _take_over(mixture, counts)
+        prune(mixture, counts)
+        score = grow(mixture, counts, MOST_CAUSES)
+        if score > best_with:
+            best_with, with_it = score, counts
+        if best_with + best_without < before + 1 or not -3 * FIRST_TRIES < best_with - best_without < 20:
+            break
     return best_with - best_without, with_it, without, prune(mixture, with_it)[1]

@@ -134,7 +134,7 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
         return is_located & is_far_end_clear(known, fault, rows, weighing.hops, events * is_shared, logged, is_tor)
-    by_neighbour = np.sort(np.bincount(beside["node"] + 1, events * is_shared, 3)[1:])
+    by_neighbour = np.sort(np.bincount(beside["node"] + 1, rows["loss"]["events"] * weighing.shares * (weighing.shares > 1 / FEW) * is_shared, 3)[1:])
     is_spread = by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW)
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)

@@ -197,6 +197,8 @@ def _mix(known, fault, rows, hops, chances, entries):
     own, weights, floors = np.flatnonzero(hops != NONE), np.zeros(len(rows)), np.zeros(len(rows))
     for number, row in enumerate(rows):
         background, by_faults = floor_of(known, row, fault["node"])
+        if by_faults < LOUD:  # a quiet fault is fitted afresh from the least that it may be, at no cost
+            by_faults -= known_rate(known, row, fault["node"]) * (KNOWN_MARGIN - 1 / KNOWN_MARGIN**2)
         by_faults += _unnamed_rate_of(known.places.graph, fault, row)
         weights[number] = size_of(row["loss"], fault["pattern"])
         floors[number] = background * chances[number, RANDOM] + by_faults * (1 if by_faults > LOUD else chances[number, ANY_FAULT])
@@ -213,6 +215,10 @@ def _mix(known, fault, rows, hops, chances, entries):
     fault["probed"], scale = probed_by(known.places, fault), min(events, ENOUGH) / size
     span = scale * max(fault["probed"] * events / lately, 1.0)
     starts = np.flatnonzero(np.concatenate((np.ones(1, np.bool_), entries["key"][1:] != entries["key"][:-1])))[: len(entries)]
+    for start in starts:
+        entry, theirs = entries[start], known.faults[entries[start]["node"]]
+        if entry["node"] != NONE and theirs["rate"] and entry["key"] == theirs["place"] * KINDS + theirs["mode"]:
+            entry["cost"] = NARROW_COST
     mixture = Mixture(
         np.concatenate((np.zeros(1, np.int64), len(own) + starts, np.full(1, len(own) + len(entries)))),
         np.concatenate((own, entries["row"])),
