@@ -105,6 +105,7 @@ class Surveyor:
         rates = faults["rate"] * ((faults["port"] == NONE) & (faults["pattern"] != QUEUE))
         is_dead = ~is_heard & (rates > 1 / FEW)  # its links carry nothing, so no fault on them matters
         loud = np.flatnonzero((rates > LOUD) & ~is_dead).tolist()
+        troubled = troubled[~np.isin([graph.owner[troubled], graph.peer[troubled]], np.flatnonzero(is_dead)).any(axis=0)]
         levels = fabric.level[: fabric.first_tor]
         passing = np.prod(1 - np.bincount(levels, (rates * is_dead)[: fabric.first_tor].clip(max=1)) / np.bincount(levels).clip(1)) ** 2
         is_short = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies(passing * ANSWERING_SHARE))
@@ -134,7 +135,9 @@ class Surveyor:
         """Once begun, a watch goes on until its test has odds to spare. Those that will pass soonest come first."""
         ripe = min((now - self._started_at - 1) / WINDOW_S, 1)
         best, needed = best_of(odds), HEALTHY_ODDS * max(ripe, 0)
-        is_slipping = odds[0] > np.maximum(-1.5 * needed, clean[0] + HEALTHY_ODDS * 2 / 3)  # a watch needs a head start
+        # A watch needs a head start, and the more so where the usual test has lost a probe to background.
+        usual = min(float(np.median(odds[0] - clean[0])), HEALTHY_ODDS / 3)
+        is_slipping = odds[0] > np.maximum(-1.5 * needed - usual, clean[0] + HEALTHY_ODDS * 2 / 3 - 3 * usual)
         is_wanted = ((odds[0] > -needed) | is_slipping) & (best > -2 * needed) | (reasons == Reason.mirror_lossy)[:, None, None]
         is_wanted &= (~UNOBSERVED[reasons] & (reasons != Reason.alert_open) & (ripe > 0))[:, None, None]
         tests = np.argwhere(is_wanted)[np.argsort(np.where(best > -needed, best, 1e4 - best)[is_wanted], kind="stable")[:MOST_NOTICES]]

@@ -12,7 +12,7 @@ from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, PROBES, RUNS, S
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import rows_near
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
-from hopsight.localizer.inference.proof import Proof, Wait, check
+from hopsight.localizer.inference.proof import Proof, Wait, check, odds_against
 from hopsight.localizer.inference.weigh import Weighing, best_weighing
 from hopsight.localizer.search.doubt import is_explained
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
@@ -150,7 +150,8 @@ class Trials(dict[int, Trial]):
             return
         trial.lost_at = max(trial.lost_at, weighing.rows["at"][weighing.shares > 0.5].max(initial=-math.inf))
         trial.promising_since, trial.rival = min(trial.promising_since, now), weighing.rival
-        is_harmless = weighing.fault["pattern"] == RANDOM and weighing.fault["rate"] < QUIET_SHARE * self._site.promise.loss
+        lead, harmless = weighing.fault, QUIET_SHARE * self._site.promise.loss
+        is_harmless = lead["pattern"] == RANDOM and odds_against(lead["rate"], harmless, lead["events"]) < CLEAR_ODDS
         trial.is_explained = trial.is_doubted and is_explained(evidence.known, weighing)
         if trial.is_doubted and not (is_harmless or trial.is_explained) and now - trial.lost_at < ACTIVE_S:
             self.doubted_at[node] = now
