@@ -102,12 +102,9 @@ class Surveyor:
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
         proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}
         faults = evidence.known.faults
-        rates = faults["rate"] * ((faults["port"] == NONE) & (faults["pattern"] != QUEUE))
-        is_dead = ~is_heard & (rates > 1 / FEW)  # its links carry nothing, so no fault on them matters
-        loud = np.flatnonzero((rates > LOUD) & ~is_dead).tolist()
+        is_dead, passing = evidence.is_dead(now), evidence.baselines.passing  # no fault on a dead switch's links matters
+        loud = np.flatnonzero((faults["rate"] > LOUD) & (faults["port"] == NONE) & (faults["pattern"] != QUEUE) & ~is_dead).tolist()
         troubled = troubled[~np.isin([graph.owner[troubled], graph.peer[troubled]], np.flatnonzero(is_dead)).any(axis=0)]
-        levels = fabric.level[: fabric.first_tor]
-        passing = np.prod(1 - np.bincount(levels, (rates * is_dead)[: fabric.first_tor].clip(max=1)) / np.bincount(levels).clip(1)) ** 2
         is_short = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies(passing * ANSWERING_SHARE))
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands

@@ -23,6 +23,7 @@ class Baselines:
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
         self.hosts = np.zeros((len(site.fabric) - site.fabric.first_tor, 3))  # as in Baseline, fading
         self.is_probed = np.zeros(site.nodes, bool)
+        self.passing = 1.0  # the share of routed probes that get past dead switches, both ways
         self.looped = np.zeros(site.nodes)  # loopbacks a second
         # By node, way, class and size: a second; and the loopbacks and the probes to its own hosts, since last cleared.
         self.rates, self.counts = np.zeros((2, site.nodes, WAYS, site.classes, 2), np.float32)
@@ -78,7 +79,7 @@ class Baselines:
 
     def is_mute(self, tor: int) -> bool:
         hosts = self.hosts[tor - self._tors.start]
-        return bool(hosts[ANSWERED] < MUTE_SHARE * hosts[SENT] - 1)
+        return bool(hosts[ANSWERED] < self.passing * MUTE_SHARE * hosts[SENT] - 1)
 
     def is_slow(self) -> np.ndarray:
         return self.is_short_of_replies() | (self.hosts[:, ANSWERED_SLOWLY] > SLOW_SHARE * self.hosts[:, SENT])

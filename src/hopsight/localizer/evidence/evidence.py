@@ -13,7 +13,7 @@ from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import add_crossings, build_places
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
-from hopsight.localizer.tuning import SILENT_S, TEST_RATE
+from hopsight.localizer.tuning import FEW, SILENT_S, TEST_RATE
 from hopsight.messages import SILENT_HOST, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
@@ -64,12 +64,20 @@ class Evidence:
         is_shut = (self.links.table["state"][graph.far_port[ports]] == State.shut).all()
         return bool(is_shut and self.can_loop[graph.peer[ports]].any() and self.mirrors.passed_at[node] < now - SILENT_S)
 
+    def is_dead(self, now: float) -> np.ndarray:
+        """For each node: whether it has been proved to lose much of all that reaches it, and sends no copies."""
+        faults = self.known.faults
+        return ~self.mirrors.is_heard(now) & (faults["rate"] > 1 / FEW) & (faults["port"] == NONE)
+
     def take_background(self, seconds: float) -> list[float]:
         """The losses and crossings of the last ten or so calls, each that long after the one before."""
         self._background = 0.9 * self._background + (0, seconds * self.baselines.rates[: len(self.site.fabric)].sum())
         return self._background.tolist()
 
     def review(self, now: float) -> None:
+        levels = self.site.fabric.level[: self.site.fabric.first_tor]
+        dying = (self.known.faults["rate"].clip(max=1) * self.is_dead(now))[: len(levels)]
+        self.baselines.passing = float(np.prod(1 - np.bincount(levels, dying) / np.bincount(levels).clip(1)) ** 2)
         self.links.review(self.mirrors.tallies, now)
         self.unreachable = self.links.cut_off(LOWER)
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
