@@ -18,7 +18,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import RUNS
 from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, HEALTHY_ODDS, KNOWN_MARGIN, LOUD, QUIET_SHARE, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.messages import LARGE, SLOW_HOST, SORTS, UNMARKED
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, UPPER, WAYS, ports_of
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, WAYS
 
 PERIODS, REVISED = round(WINDOW_S / RECENT_S), round(SILENT_S / RECENT_S)
 # Derived from Poisson's tail: a likelihood ratio is cautious. With its odds scaled by this, the promised loss still
@@ -42,23 +42,25 @@ class LossBounds:
 
     def add_losses(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
         rows = rows if is_steady.all() else take(rows, np.flatnonzero(is_steady))
-        rows = self._allow_for_leaves(rows) if (rows["explained"] > LOUD).any() else rows
+        rows = self._allow_for_copies(rows) if (rows["explained"] > LOUD).any() else rows
         _add_gains(rows, *self._rates, 1.0, self._gains[self._period % PERIODS])
         if self._kept < MOST_REVISED:
             self._kept += len(rows)
             self._rows.setdefault(self._period, []).append(rows)
 
-    def _allow_for_leaves(self, rows: np.ndarray) -> np.ndarray:
-        """A probe that a loud fault may have lost far above its rack reached the ToR only if the copy before went missing."""
+    def _allow_for_copies(self, rows: np.ndarray) -> np.ndarray:
+        """A probe that a loud fault may have lost far above its rack reached the ToR only if the copies before went missing."""
         rows, mirrors, graph = take(rows, np.arange(len(rows))), self._evidence.mirrors, self._evidence.site.graph
         outward, path = rows["loss"]["outward_hops"].astype(int), rows["path"]
         far = np.flatnonzero((rows["loss"]["nic"] >= 0) & (rows["explained"] > LOUD) & (rows["seen_at"] < outward - 1))
-        far = far[path["node"][far, outward[far] - 1] == NONE]
         shares = np.where(mirrors.is_heard(rows["at"][0]), mirrors.shares[..., ANY_COPY].max(axis=1), 1)
-        tors, which = np.unique(path["node"][far, outward[far]], return_inverse=True)
-        worst = np.array([shares[graph.peer[ports_of(graph, tor, UPPER)]].max(initial=0) for tor in tors.tolist()])
-        for at in (outward[far], outward[far] + 1):
-            path["weights"][far, at] *= np.minimum(COPY_MARGIN * worst + 1 / COPIES_KEPT, 1)[which, None]
+        worst = np.zeros(graph.level.max() + 1)  # the lossiest mirror of each level
+        np.maximum.at(worst, graph.level[graph.level >= 0], shares[graph.level >= 0])
+        for above in (1, 2):
+            far = far[(rows["seen_at"][far] < outward[far] - above) & (path["node"][far, outward[far] - above] == NONE)]
+            missing = np.minimum(COPY_MARGIN * worst[outward[far] - above - 1] + 1 / COPIES_KEPT, 1)
+            for at in (outward[far], outward[far] + 1):
+                path["weights"][far, at] *= missing[:, None]
         return rows
 
     def revise(self) -> None:
