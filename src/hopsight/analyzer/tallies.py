@@ -135,7 +135,11 @@ def _take(counts, touched, first_crossing):
     for key in touched[1 : touched[0] + 1]:
         is_crossing = key >= first_crossing
         entry, low, high = found[low if is_crossing else high - 1], low + is_crossing, high - (not is_crossing)
-        entry["key"], entry["probes"], entry["runs"] = key - first_crossing * is_crossing, counts[key, 0], counts[key, 1]
+        entry["key"], entry["probes"], entry["runs"] = (
+            key - first_crossing * is_crossing,
+            counts[key, 0],
+            counts[key, 1],
+        )
         counts[key] = 0
     touched[0] = 0
     return found[:low], found[low:]

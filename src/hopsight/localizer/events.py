@@ -28,7 +28,10 @@ class Events:
 
     def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:
         site, graph, fault, node = self._site, self._site.graph, proof.fault, int(proof.fault["node"])
-        interval, hop = Loss.measured(fault["events"], fault["events"] / fault["rate"]), proof.rows[-1]["path"][proof.hops[-1]]
+        interval, hop = (
+            Loss.measured(fault["events"], fault["events"] / fault["rate"]),
+            proof.rows[-1]["path"][proof.hops[-1]],
+        )
         event = AlertEvent(
             switch=site.name_of(node),
             seq=0,
@@ -40,7 +43,9 @@ class Events:
             traffic_class=None if fault["traffic"] == ANY else list(site.probing.classes)[fault["traffic"]],
             large_packets=bool(fault["sort"] & LARGE),
             congestion_ruled_out=bool(fault["pattern"] != QUEUE),
-            loss=interval.model_copy(update={"lost": round(fault["rate"] * fault["probed"]), "of": round(fault["probed"])}),
+            loss=interval.model_copy(
+                update={"lost": round(fault["rate"] * fault["probed"]), "of": round(fault["probed"])}
+            ),
             evidence=[self._lost_probe(row, at) for row, at in zip(proof.rows, proof.hops.tolist(), strict=True)],
             ruled_out=["its neighbours, hosts, probers and policers: they lose far less where it is not on the path"],
             signature=[*(int(fault[name]) for name in SIGNED), aim.way, aim.cell, aim.port, site.fabric.fingerprint],
@@ -50,7 +55,10 @@ class Events:
             event.chip = int(graph.chip[hop["ports"][fault["slot"] & 1]])
         if (port := int(fault["port"])) != NONE:
             peer, listed = int(graph.peer[port]), int(site.listed[port])
-            event.peer, event.servers_affected = site.name_of(peer), self._servers_below(peer if side_of(graph, port) else node)
+            event.peer, event.servers_affected = (
+                site.name_of(peer),
+                self._servers_below(peer if side_of(graph, port) else node),
+            )
             event.interface = site.fabric.port_name[listed] or f"port {listed - site.fabric.port_start[node]}"
         return event
 

@@ -60,7 +60,10 @@ TOGETHER = {
         {("hosts_off", "tor-0-1"), ("hosts_silent", "tor-0-1")},
     ),
     "a prober's bad NIC, and borders that police their mirrors": (
-        [ROUTINE["a prober's bad NIC"][0], {"kind": "mirror_limit", "switch": "border-*", "per_second": 10_000, "burst": 250}],
+        [
+            ROUTINE["a prober's bad NIC"][0],
+            {"kind": "mirror_limit", "switch": "border-*", "per_second": 10_000, "burst": 250},
+        ],
         {("prober_loss", "prober-1")},
     ),
 }

@@ -16,7 +16,17 @@ from hopsight.localizer.evidence.known import explain
 from hopsight.localizer.evidence.losses import HOST, is_placed, take, weight_of
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import RUNS
-from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, HEALTHY_ODDS, KNOWN_MARGIN, LOUD, QUIET_SHARE, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.localizer.tuning import (
+    COPIES_KEPT,
+    COPY_MARGIN,
+    HEALTHY_ODDS,
+    KNOWN_MARGIN,
+    LOUD,
+    QUIET_SHARE,
+    RECENT_S,
+    SILENT_S,
+    WINDOW_S,
+)
 from hopsight.messages import LARGE, SLOW_HOST, SORTS, UNMARKED
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, WAYS
 
@@ -114,7 +124,9 @@ def _add_gains(rows, promised, harmless, sign, gains):
             hop, by_host = row["path"][at], row["path"][outward]["weights"][HOST]
             weight = max(weight_of(hop), by_host) if is_placed(row) else 1.0
             if (hop["cell"] & LARGE or at > outward) and (weight or not is_marked):
-                gain = math.log((promised * weight + others + harmless / 100) / (harmless * weight + others + harmless / 100))
+                gain = math.log(
+                    (promised * weight + others + harmless / 100) / (harmless * weight + others + harmless / 100)
+                )
                 if is_marked and weight < 0.5:  # then background elsewhere is likelier than harmless loss here
                     gain = math.log1p(promised * weight / (others + harmless / 2))
                 if not is_marked or at <= row["seen_at"] + 1:  # a marked one is counted only a hop beyond its last copy

@@ -46,7 +46,9 @@ class Notices:
         self._at_hosts[:, 1] += seconds * places.rates(places.first[:-1] + WAY + DOWN, now)[..., PROBES].sum(axis=1)
         for counts in (self._at_hosts, self._evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]):
             counts *= math.exp(-seconds / SILENT_S)
-        self._bounced *= min(math.exp(-seconds / ACTIVE_S), 2 * ENOUGH / (self._bounced.sum() + 1))  # or a loud loss would linger
+        self._bounced *= min(
+            math.exp(-seconds / ACTIVE_S), 2 * ENOUGH / (self._bounced.sum() + 1)
+        )  # or a loud loss would linger
         lost, probed = self._at_hosts[: len(self._site.fabric)].T
         return lost > FEW + QUIET_SHARE * self._site.promise.loss * probed
 
@@ -72,7 +74,9 @@ class Notices:
     def _of_refusals(self, now: float) -> Found:
         """Loopbacks must be seen to reach it, since those that die above say nothing of it; and routed probes must pass it."""
         evidence = self._evidence
-        is_mute = np.append(np.zeros(self._site.fabric.first_tor, bool), evidence.baselines.is_short_of_replies(MUTE_SHARE))
+        is_mute = np.append(
+            np.zeros(self._site.fabric.first_tor, bool), evidence.baselines.is_short_of_replies(MUTE_SHARE)
+        )
         self._refused_at[evidence.refusing] = now
         for node in evidence.refusing:
             own = evidence.links.table[self._links_of(node)]
@@ -85,12 +89,20 @@ class Notices:
         evidence, graph, table, found = self._evidence, self._site.graph, self._evidence.links.table, set()
         is_policed = now - evidence.policers.policed_at[LOOPBACKS] < 2 * ACTIVE_S
         for port in evidence.links.having(State.shut).tolist():
-            node, peer, link, back = int(graph.owner[port]), int(graph.peer[port]), table[port], table[graph.far_port[port]]
+            node, peer, link, back = (
+                int(graph.owner[port]),
+                int(graph.peer[port]),
+                table[port],
+                table[graph.far_port[port]],
+            )
             if max(node, peer) >= len(self._site.fabric) or max(link["dead_at"], back["dead_at"]) > now - 2 * ACTIVE_S:
                 continue
             since = max(link["died_at"], back["passed_at"], self._refused_at[node])
             is_lasting = link["shown_at"] > max(since + SILENT_S * (1 + is_policed[node]), now - ACTIVE_S)
-            left_at, arrived_at = (table["passed_at"][ports].max() for ports in (self._links_of(node), graph.far_port[self._links_of(peer)]))
+            left_at, arrived_at = (
+                table["passed_at"][ports].max()
+                for ports in (self._links_of(node), graph.far_port[self._links_of(peer)])
+            )
             if is_lasting and min(left_at, arrived_at) > since + SHUT_S:
                 found.add((min(node, peer), max(node, peer)))
         for upper, lower in sorted(found):
@@ -110,7 +122,11 @@ class Notices:
             elif is_stuck and trial.rival == NONE and trial.aim.side != NONE and trial.lead is not None:
                 is_random = trial.lead["pattern"] == RANDOM
                 if is_random and trial.lead["events"] > ENOUGH / 2:
-                    yield "ambiguous_loss", node, "probes are lost on its links, and its neighbours could all be the cause"
+                    yield (
+                        "ambiguous_loss",
+                        node,
+                        "probes are lost on its links, and its neighbours could all be the cause",
+                    )
 
     def _of_probers(self, now: float) -> Found:
         """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers do,
@@ -126,7 +142,11 @@ class Notices:
     def _of_hosts(self) -> Found:
         fabric = self._site.fabric
         for node in (fabric.first_tor + np.flatnonzero(self._evidence.baselines.is_overloaded())).tolist():
-            yield "hosts_overloaded", node, "its hosts answer late or not at all, so loss at their ports is found slowly"
+            yield (
+                "hosts_overloaded",
+                node,
+                "its hosts answer late or not at all, so loss at their ports is found slowly",
+            )
         for nic, tor in self._moved().items():
             listed = fabric.names[fabric.nic_switch[nic]]
             yield "host_moved", tor, f"{fabric.nic_host[nic]} is under it, but the topology has it under {listed}"
@@ -135,7 +155,12 @@ class Notices:
         return {nic: tor for found in self.moved.values() for nic, tor in found}
 
     def _of_silent_hosts(self, now: float) -> Found:
-        evidence, fabric, moved, silent = self._evidence, self._site.fabric, self._moved(), defaultdict[int, list[int]](list)
+        evidence, fabric, moved, silent = (
+            self._evidence,
+            self._site.fabric,
+            self._moved(),
+            defaultdict[int, list[int]](list),
+        )
         nics = evidence.baselines.silent_nics(now)
         for nic, tor in zip(nics.tolist(), fabric.nic_switch[nics].tolist(), strict=True):
             silent[moved.get(nic, tor)].append(nic)

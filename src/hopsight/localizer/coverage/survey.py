@@ -43,7 +43,9 @@ class Surveyor:
 
     def hear(self, analyzer: str, health: MirrorHealth, now: float) -> None:
         overflows = health.counters.get("copies_overflowed", 0)
-        if health.counters.get("capture_behind_seconds", 0) > BEHIND_S or overflows > self._overflows.get(analyzer, np.inf):
+        if health.counters.get("capture_behind_seconds", 0) > BEHIND_S or overflows > self._overflows.get(
+            analyzer, np.inf
+        ):
             self._swamped_at = now
         self._overflows[analyzer], self.notices.moved[analyzer] = overflows, health.moved
 
@@ -65,7 +67,9 @@ class Surveyor:
             return "no mirror copy reaches any analyzer"
         return None
 
-    def report(self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], avoided: Avoided, now: float) -> Coverage:
+    def report(
+        self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], avoided: Avoided, now: float
+    ) -> Coverage:
         site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
         odds[0, self._with_chips_beside(avoided.spared)] = np.inf  # the baseline may not reach all of their chips
         reasons = self._reasons(odds, clean, alerted, maintenance, now)
@@ -75,13 +79,17 @@ class Surveyor:
         floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
         return Coverage(
             reasons,
-            np.where(UNOBSERVED[reasons] | (reasons == Reason.loss_not_located), 1, floors.clip(max=1)).astype(np.float32),
+            np.where(UNOBSERVED[reasons] | (reasons == Reason.loss_not_located), 1, floors.clip(max=1)).astype(
+                np.float32
+            ),
             [Notice(kind=kind, switch=site.name_of(n) * (n >= 0), text=text) for kind, n, text in found][:MOST_NOTICES],
             rechecks={site.name_of(node): Tally(*trials[node].tally.tolist()) for node in alerted if node in trials},
             clean_s={site.name_of(node): trials[node].clean_s for node in alerted if node in trials},
             peers=Tally(*self._evidence.take_background(RECENT_S)),
             topology=site.fabric.fingerprint,
-            suspects=[Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()],
+            suspects=[
+                Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()
+            ],
             untested=self._untested(),
         )
 
@@ -102,26 +110,47 @@ class Surveyor:
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
         proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}
         faults = evidence.known.faults
-        is_dead, passing = evidence.is_dead(now), evidence.baselines.passing  # no fault on a dead switch's links matters
-        loud = np.flatnonzero((faults["rate"] > LOUD) & (faults["port"] == NONE) & (faults["pattern"] != QUEUE) & ~is_dead).tolist()
-        troubled = troubled[~np.isin([graph.owner[troubled], graph.peer[troubled]], np.flatnonzero(is_dead)).any(axis=0)]
-        is_short = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies(passing * ANSWERING_SHARE))
+        is_dead, passing = (
+            evidence.is_dead(now),
+            evidence.baselines.passing,
+        )  # no fault on a dead switch's links matters
+        loud = np.flatnonzero(
+            (faults["rate"] > LOUD) & (faults["port"] == NONE) & (faults["pattern"] != QUEUE) & ~is_dead
+        ).tolist()
+        troubled = troubled[
+            ~np.isin([graph.owner[troubled], graph.peer[troubled]], np.flatnonzero(is_dead)).any(axis=0)
+        ]
+        is_short = np.append(
+            np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies(passing * ANSWERING_SHARE)
+        )
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
             (Reason.loss_not_located, np.flatnonzero(unbounded)),
-            (Reason.too_few_probes, np.flatnonzero(~is_bounded(clean) | (now - np.maximum(self._started_at, self._unwatched_at)[: len(fabric)] < SILENT_S))),
+            (
+                Reason.too_few_probes,
+                np.flatnonzero(
+                    ~is_bounded(clean)
+                    | (now - np.maximum(self._started_at, self._unwatched_at)[: len(fabric)] < SILENT_S)
+                ),
+            ),
             (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
             (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
             (Reason.masked, self._with_chips_beside(loud)),
             (Reason.congested, [node for node, fault in proved.items() if fault["pattern"] == QUEUE]),
             (Reason.last_hop_loss, np.flatnonzero(unbounded & self.notices.has_last_hop_loss(now))),
             (Reason.hosts_not_answering, np.flatnonzero(is_short & unbounded)),
-            (Reason.hosts_not_answering, fabric.first_tor + np.flatnonzero(evidence.baselines.is_short_of_replies(passing * MUTE_SHARE))),
+            (
+                Reason.hosts_not_answering,
+                fabric.first_tor + np.flatnonzero(evidence.baselines.is_short_of_replies(passing * MUTE_SHARE)),
+            ),
             (Reason.mirror_lossy, is_lossy),
             (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
             (Reason.not_probed, ~evidence.baselines.is_probed),
             (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
-            (Reason.out_of_service, [node for node in evidence.unreachable if not is_heard[node] and evidence.is_away(node, now)]),
+            (
+                Reason.out_of_service,
+                [node for node in evidence.unreachable if not is_heard[node] and evidence.is_away(node, now)],
+            ),
             (Reason.maintenance, maintenance),
             (Reason.alert_open, alerted),
         ):
@@ -135,14 +164,25 @@ class Surveyor:
         # A watch needs a head start, and the more so where the usual test has lost a probe to background.
         usual = min(float(np.median(odds[0] - clean[0])), HEALTHY_ODDS / 3)
         is_slipping = odds[0] > np.maximum(-1.5 * needed - usual, clean[0] + HEALTHY_ODDS * 2 / 3 - 3 * usual)
-        is_wanted = ((odds[0] > -needed) | is_slipping) & (best > -2 * needed) | (reasons == Reason.mirror_lossy)[:, None, None]
+        is_wanted = ((odds[0] > -needed) | is_slipping) & (best > -2 * needed) | (reasons == Reason.mirror_lossy)[
+            :, None, None
+        ]
         is_wanted &= (~UNOBSERVED[reasons] & (reasons != Reason.alert_open) & (ripe > 0))[:, None, None]
-        tests = np.argwhere(is_wanted)[np.argsort(np.where(best > -needed, best, 1e4 - best)[is_wanted], kind="stable")[:MOST_NOTICES]]
+        tests = np.argwhere(is_wanted)[
+            np.argsort(np.where(best > -needed, best, 1e4 - best)[is_wanted], kind="stable")[:MOST_NOTICES]
+        ]
         ways = np.where(tests[:, 0] < self._site.fabric.first_tor, ACROSS, np.array([DOWN, DOWN, BOUNCE])[tests[:, 2]])
         watches = list(zip(tests[:, 0].tolist(), ways.tolist(), tests[:, 1].tolist(), strict=True))
         # One that a loss or two would fail is listed again, to take what rate is spare, if marked probes are clearing it.
-        is_urgent = (best > -1.5 * needed) & (odds[1] < clean[1] / 2 + HEALTHY_ODDS / 2) & np.isin(reasons, CURABLE)[:, None, None]
-        self.watched = [*dict.fromkeys(watches), *[*dict.fromkeys(compress(watches, is_urgent[tuple(tests.T)]))] * (FEW - 1)]
+        is_urgent = (
+            (best > -1.5 * needed)
+            & (odds[1] < clean[1] / 2 + HEALTHY_ODDS / 2)
+            & np.isin(reasons, CURABLE)[:, None, None]
+        )
+        self.watched = [
+            *dict.fromkeys(watches),
+            *[*dict.fromkeys(compress(watches, is_urgent[tuple(tests.T)]))] * (FEW - 1),
+        ]
 
     def _untested(self) -> list[str]:
         untested = [
@@ -151,4 +191,6 @@ class Surveyor:
             "the ports of hosts that are off, and links that are shut",
             f"classes of traffic other than {', '.join(self._site.probing.classes)}",
         ]
-        return untested + ["east-west traffic at and beside switches that loopbacks cannot visit"] * (not self._evidence.can_loop.all())
+        return untested + ["east-west traffic at and beside switches that loopbacks cannot visit"] * (
+            not self._evidence.can_loop.all()
+        )

@@ -62,7 +62,9 @@ class Evidence:
         """Of a switch that loopbacks cannot reach: whether routing goes round it, as far as can be seen."""
         graph, ports = self.site.graph, ports_of(self.site.graph, node, UPPER)
         is_shut = (self.links.table["state"][graph.far_port[ports]] == State.shut).all()
-        return bool(is_shut and self.can_loop[graph.peer[ports]].any() and self.mirrors.passed_at[node] < now - SILENT_S)
+        return bool(
+            is_shut and self.can_loop[graph.peer[ports]].any() and self.mirrors.passed_at[node] < now - SILENT_S
+        )
 
     def is_dead(self, now: float) -> np.ndarray:
         """For each node: whether it has been proved to lose much of all that reaches it, and sends no copies."""

@@ -74,6 +74,8 @@ def _count(known, fault, rows, since, until):
             port = last["ports"][LEAVING]
             is_troubled = fault["rate"] < LOUD and port != NONE and known.links[port]["state"] != State.passing
             is_here = hop["weights"][fault["mode"]] == 1 and hop["weights"][HOST] < 0.5 and not is_troubled
-            if is_here and max(others + unnamed_rate(known, row), row["explained"] / FEW) < max(fault["rate"], LOUD / FEW):
+            if is_here and max(others + unnamed_rate(known, row), row["explained"] / FEW) < max(
+                fault["rate"], LOUD / FEW
+            ):
                 repeated, links[died], died = repeated + 1, hop["ports"][stage], died + 1
     return repeated, died, links[:died]

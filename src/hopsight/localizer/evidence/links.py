@@ -32,7 +32,10 @@ class State(IntEnum):
 # leave possible; `shown_at` is the latest whose last copy was from this link's own switch.
 LINK = np.dtype(
     [("state", "i8")]
-    + [(name, "f8") for name in ("passed_at", "died_at", "deaths", "blocked_at", "dead_at", "shown_at", "dying", "odds", "lost")]
+    + [
+        (name, "f8")
+        for name in ("passed_at", "died_at", "deaths", "blocked_at", "dead_at", "shown_at", "dying", "odds", "lost")
+    ]
 )
 
 
@@ -89,7 +92,9 @@ class Links:
         down, up = (self._multipath.spread(racks[:, what])[lower] for what in (ROUTED, REPLIED))
         expected = np.where(side == LOWER, down, up) / widths[2 * lower + UPPER]
         is_pinned = np.arange(SORTS * self._site.classes) & PINNED > 0
-        looped = RECENT_S * places.rates(places.first[owner] + SIDE + 2 * LEAVING + side, now)[:, is_pinned, RUNS].sum(1)
+        looped = RECENT_S * places.rates(places.first[owner] + SIDE + 2 * LEAVING + side, now)[:, is_pinned, RUNS].sum(
+            1
+        )
         on_these = np.bincount(2 * owner + side, links["lost"], len(self._lost))[2 * owner + side]
         elsewhere = (self._lost[2 * owner + side] - on_these) / np.maximum(looped - on_these, FEW)
         share = np.minimum(DEAD_SHARE + elsewhere.clip(0) * widths[2 * lower + UPPER], 1)
@@ -97,12 +102,16 @@ class Links:
 
     def has_newly_blocked(self, node: int, now: float) -> bool:
         ports = self.having(State.blocked, State.shut)
-        return bool(((self._site.graph.owner[ports] == node) & (self.table["died_at"][ports] > now - 2 * ACTIVE_S)).any())
+        return bool(
+            ((self._site.graph.owner[ports] == node) & (self.table["died_at"][ports] > now - 2 * ACTIVE_S)).any()
+        )
 
     def is_unsettled(self, node: int) -> bool:
         """Whether a link to or from it may yet turn out to be dead."""
         ports, graph = self.having(State.doubted, State.blocked), self._site.graph
-        ports = ports[(self.table["deaths"][ports] >= FEW) & (self.table["passed_at"][ports] < self._reviewed_at - RECENT_S / 2)]
+        ports = ports[
+            (self.table["deaths"][ports] >= FEW) & (self.table["passed_at"][ports] < self._reviewed_at - RECENT_S / 2)
+        ]
         return bool((graph.owner[ports] == node).any() or (graph.peer[ports] == node).any())
 
     def cut_off(self, side: int) -> list[int]:
@@ -189,7 +198,10 @@ def _note_deaths(graph, links, lost, ancestors, rows, sent_at, hits):
         if loss["nic"] < 0 and not loss["flags"] & UNMARKED:
             lost[2 * last["node"] + (last["way"] & 1)] += loss["runs"]
         for at in near_hops(row) if _is_run_of_loopbacks(row) else range(0):
-            port, onward = row["path"][at]["ports"][LEAVING], row["path"][min(at + 1, row["hops"] - 2)]["ports"][LEAVING]
+            port, onward = (
+                row["path"][at]["ports"][LEAVING],
+                row["path"][min(at + 1, row["hops"] - 2)]["ports"][LEAVING],
+            )
             link = links[port]
             if not _may_end_on_link(row, at) or link["passed_at"] >= sent_at:
                 continue

@@ -161,5 +161,3 @@ def observe(graph, egress, shares, losses, at, sent_by):
 def layer_ahead(places, behind):
     """The place by which a probe enters the next hop, whichever switch that is."""
     return places.of_layer[behind["node"], behind["way"] & 1, 1] if behind["node"] != NONE else NONE
-
-

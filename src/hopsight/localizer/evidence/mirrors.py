@@ -4,7 +4,19 @@ import numpy as np
 
 from hopsight.jit import hot, inner, signed
 from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, SILENT_S
-from hopsight.messages import CUT, DELIVERED, DUE, ENDINGS, FOR_LARGE, MISSED, SLOW_HOST, STRAYED, TAIL, TALLIES, VOUCHED
+from hopsight.messages import (
+    CUT,
+    DELIVERED,
+    DUE,
+    ENDINGS,
+    FOR_LARGE,
+    MISSED,
+    SLOW_HOST,
+    STRAYED,
+    TAIL,
+    TALLIES,
+    VOUCHED,
+)
 from hopsight.plan import RUN
 from hopsight.site import Site
 

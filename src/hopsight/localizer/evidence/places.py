@@ -151,7 +151,18 @@ def add_crossings(places, crossings, in_view, now):
         else:
             continue
         for stage in stages:
-            add_at(places, node, way, stage, port, cell, crossing["probes"], crossing["runs"], in_view[node, cell & LARGE], now)
+            add_at(
+                places,
+                node,
+                way,
+                stage,
+                port,
+                cell,
+                crossing["probes"],
+                crossing["runs"],
+                in_view[node, cell & LARGE],
+                now,
+            )
             places.by_way[node, way, cell, PROBES] += crossing["probes"] * (stage == ENTERING)
             places.by_way[node, way, cell, RUNS] += crossing["runs"] * (stage == ENTERING)
 

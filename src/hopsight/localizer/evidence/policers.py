@@ -23,7 +23,19 @@ from hopsight.localizer.tuning import (
     SILENT_S,
     STRAY_SHAPE,
 )
-from hopsight.messages import CUT_SHORT, ENDINGS, FOR_LARGE, HEALTH_S, LOOPED, PINNED, SCATTERED, SLOW_HOST, SORTS, TAIL, UNMARKED
+from hopsight.messages import (
+    CUT_SHORT,
+    ENDINGS,
+    FOR_LARGE,
+    HEALTH_S,
+    LOOPED,
+    PINNED,
+    SCATTERED,
+    SLOW_HOST,
+    SORTS,
+    TAIL,
+    UNMARKED,
+)
 from hopsight.site import Site
 from hopsight.topology.graph import UP
 
@@ -34,7 +46,13 @@ TAILS, OTHERS = range(2)  # runs that lost their ends, and those that lost other
 
 class Policers:
     def __init__(self, site: Site, baselines: Baselines, mirrors: Mirrors, places: Places, now: float) -> None:
-        self._site, self._baselines, self._mirrors, self._places, self._reviewed_at = site, baselines, mirrors, places, now
+        self._site, self._baselines, self._mirrors, self._places, self._reviewed_at = (
+            site,
+            baselines,
+            mirrors,
+            places,
+            now,
+        )
         self.limits, self.policed_at = np.full((3, site.nodes), np.inf), np.full((3, site.nodes), -np.inf)
         self._lost, self._growth = np.zeros((3, site.nodes, 2)), np.ones((3, site.nodes))
         self._most = np.zeros((3, site.nodes))  # that has been seen to pass, fading
@@ -80,8 +98,12 @@ class Policers:
         self._most = np.maximum(self._most * math.exp(-seconds / LIMIT_S), passing)
         ceiling = np.maximum(np.maximum(LIMIT_GROWTH[0] * self._most, self._least), self.limits)
         self.limits[:] = np.minimum(self.limits * self._growth**seconds, ceiling)
-        self.limits[is_policing] = np.maximum(np.minimum(self._most[is_policing], before), passing[is_policing]) * LIMIT_SHARE
-        self._most[is_policing] = np.minimum(self._most[is_policing], np.maximum(2 * passing[is_policing], self._least[is_policing]))
+        self.limits[is_policing] = (
+            np.maximum(np.minimum(self._most[is_policing], before), passing[is_policing]) * LIMIT_SHARE
+        )
+        self._most[is_policing] = np.minimum(
+            self._most[is_policing], np.maximum(2 * passing[is_policing], self._least[is_policing])
+        )
         self.limits[:] = np.maximum(self.limits, self._least)
         is_again = np.isfinite(before) & (passing[is_policing] > LIMIT_SHARE**2 * before)
         self._growth[is_policing], self.policed_at[is_policing] = np.array(LIMIT_GROWTH)[is_again * 1], now
@@ -102,7 +124,11 @@ class Policers:
 def _count(lost, shares, rows):
     for row in rows:
         loss, last = row["loss"], row["path"][row["seen_at"]]
-        if loss["flags"] & UNMARKED or loss["flags"] >= SLOW_HOST or not (loss["nic"] < 0 or last["weights"][HOST] == 1):
+        if (
+            loss["flags"] & UNMARKED
+            or loss["flags"] >= SLOW_HOST
+            or not (loss["nic"] < 0 or last["weights"][HOST] == 1)
+        ):
             continue
         counts = lost[LOOPBACKS if loss["nic"] < 0 else REPLIES, last["node"]]
         is_told = True  # or a mirror's policer may have cut its copies short, before it was lost elsewhere

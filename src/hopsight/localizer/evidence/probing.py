@@ -4,8 +4,26 @@ import numpy as np
 
 from hopsight.jit import hot, inner, signed
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.losses import ANY_SIZE, NEAR_HOPS, NEGLIGIBLE, heaviest, layer_ahead, near_hops, place_at
-from hopsight.localizer.evidence.places import BY_LAYER, BY_PORT, BY_WAY, LEAVING, PROBES, RUNS, SLOTS, add_at, note_recent
+from hopsight.localizer.evidence.losses import (
+    ANY_SIZE,
+    NEAR_HOPS,
+    NEGLIGIBLE,
+    heaviest,
+    layer_ahead,
+    near_hops,
+    place_at,
+)
+from hopsight.localizer.evidence.places import (
+    BY_LAYER,
+    BY_PORT,
+    BY_WAY,
+    LEAVING,
+    PROBES,
+    RUNS,
+    SLOTS,
+    add_at,
+    note_recent,
+)
 from hopsight.localizer.tuning import SILENT_S
 from hopsight.messages import LARGE
 from hopsight.topology.graph import NONE, width
@@ -36,7 +54,12 @@ def note_probing(places, links, rows, now):
             counted = min(counted, signed(loss["outward_hops"]))
         for hop in row["path"][counted + 1 : min(row["seen_at"] + NEAR_HOPS, row["hops"])]:
             for stage in range(2 * (hop["node"] != NONE and heaviest(hop) >= NEGLIGIBLE)):
-                node, way, port, cell = signed(hop["node"]), signed(hop["way"]), signed(hop["ports"][stage]), signed(hop["cell"])
+                node, way, port, cell = (
+                    signed(hop["node"]),
+                    signed(hop["way"]),
+                    signed(hop["ports"][stage]),
+                    signed(hop["cell"]),
+                )
                 add_at(places, node, way, stage, port, cell, loss["probes"], loss["runs"], 0.0, now)
     for row in rows:
         for at in near_hops(row):

@@ -26,7 +26,9 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
     for port in range(first, first + links):
         place = place_of(places, node, signed(hop["way"]), port, BY_PORT + LEAVING)
         looped = total_at(places, place, cell | LARGE, unit) + total_at(places, place, cell, unit) * (not cell & LARGE)
-        peer = min(places.graph.peer[port], len(shares) - 1)  # loopbacks go round a loud fault, and routed probes do not
+        peer = min(
+            places.graph.peer[port], len(shares) - 1
+        )  # loopbacks go round a loud fault, and routed probes do not
         by_known += known.beside[peer, side] * shares[peer, 0, ANY_COPY] / links
         for onward in range(places.graph.sides[2 * peer + side], places.graph.sides[2 * peer + side + 1]):
             by_known += fault["pattern"] != RANDOM and known.links[onward]["state"] >= State.blocked
@@ -38,16 +40,32 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
         last, is_routed, odds = row["path"][row["seen_at"]], row["loss"]["nic"] >= 0, 1.0
         if is_routed and last["way"] == hop["way"] and last["node"] != node and not known_rate(known, row, node):
             is_alike = port_towards(places.graph, signed(last["node"]), side, signed(places.graph.peer[first])) != NONE
-            alike[last["node"]] += row["loss"]["events"] * (is_alike and row["path"][row["seen_at"] + 1]["node"] == NONE)
-        if not is_routed and last["node"] == node and last["way"] & 1 == side and last["cell"] // SORTS == cell // SORTS:
+            alike[last["node"]] += row["loss"]["events"] * (
+                is_alike and row["path"][row["seen_at"] + 1]["node"] == NONE
+            )
+        if (
+            not is_routed
+            and last["node"] == node
+            and last["way"] & 1 == side
+            and last["cell"] // SORTS == cell // SORTS
+        ):
             lost += row["loss"]["events"] * (not cell & LARGE or last["cell"] & LARGE != 0)
         for at in range(row["seen_at"], max(row["seen_at"] - FEW, 0) if is_routed else row["seen_at"], -1):
             missing = shares[row["path"][at]["node"], row["path"][at]["cell"] & LARGE, ANY_COPY]
             odds *= missing / (1.01 - missing) if row["path"][at]["node"] != NONE else 1.0
-            echoes += row["loss"]["events"] * odds * (row["path"][at - 1]["node"] == node and row["path"][at - 1]["way"] == hop["way"])
+            echoes += (
+                row["loss"]["events"]
+                * odds
+                * (row["path"][at - 1]["node"] == node and row["path"][at - 1]["way"] == hop["way"])
+            )
     echoes += (alike.sum() - alike.max()) / 2
     expected = least * links * fault["rate"]
-    return expected > FEW + FEW * lost and lost < events / FEW + 1 and events > FEW * echoes and fault["rate"] > FEW * by_known
+    return (
+        expected > FEW + FEW * lost
+        and lost < events / FEW + 1
+        and events > FEW * echoes
+        and fault["rate"] > FEW * by_known
+    )
 
 
 @kernel
@@ -56,7 +74,12 @@ def lost_at_hosts(fault, logged, since):
     lost = 0.0
     for row in logged:
         hop = row["path"][row["loss"]["outward_hops"]]
-        if row["at"] >= since - RECENT_S and hop["node"] == fault["node"] and hop["weights"][HOST] > 0.5 and is_hit(fault, hop["cell"]):
+        if (
+            row["at"] >= since - RECENT_S
+            and hop["node"] == fault["node"]
+            and hop["weights"][HOST] > 0.5
+            and is_hit(fault, hop["cell"])
+        ):
             lost += row["loss"]["probes"] * (fault["port"] == NONE or fault["port"] == hop["ports"][LEAVING])
     return lost
 
@@ -81,14 +104,23 @@ def is_far_end_clear(known, fault, rows, hops, events, logged, is_tor):
     for number, row in enumerate(rows):
         if 0 <= hops[number] + step - row["seen_at"] < len(row["probed"]):
             unit = unit_of(fault["pattern"], True)
-            expected += events[number] * _other_links(row, hops[number] + step, stage, unit, is_routed_too and fault["sort"] < PINNED)
+            expected += events[number] * _other_links(
+                row, hops[number] + step, stage, unit, is_routed_too and fault["sort"] < PINNED
+            )
     for row in logged:
         if row["at"] < rows[0]["at"] - RECENT_S:
             continue
         for at in near_hops(row):
             hop = row["path"][at]
             port = hop["ports"][stage]
-            if hop["node"] == peer and hop["weights"][mode] > 0.5 and NONE != port != far_port and side_of(graph, port) == side:
-                is_anothers = known_rate(known, row, peer) > LOUD or (worst_link(known.links, row) and fault["rate"] < 1 / FEW)
+            if (
+                hop["node"] == peer
+                and hop["weights"][mode] > 0.5
+                and NONE != port != far_port
+                and side_of(graph, port) == side
+            ):
+                is_anothers = known_rate(known, row, peer) > LOUD or (
+                    worst_link(known.links, row) and fault["rate"] < 1 / FEW
+                )
                 lost += row["loss"]["events"] * (is_hit(fault, hop["cell"]) and not is_anothers)
     return width(graph, peer, side) == 1 or expected > FEW + 1 + FEW * lost

@@ -101,7 +101,11 @@ def best_fault(places, node, rows, others, is_congestion):
                 fault["slot"], fault["place"], fault["port"] = slot, place_at(places, hop, slot), port
                 if fault["place"] == NONE or (is_congestion and slot != BY_SIDE + LEAVING):
                     continue
-                if port != NONE and graph.far_port[port] != NONE and min(graph.level[graph.peer[port]], graph.level[node]) < 0:
+                if (
+                    port != NONE
+                    and graph.far_port[port] != NONE
+                    and min(graph.level[graph.peer[port]], graph.level[node]) < 0
+                ):
                     continue  # a prober's link is not told from its NIC
                 for option in range(16 if has_classes else 8):
                     fault["mode"], fault["sort"] = EATEN if option & 1 else SHOWN, option >> 1 & (LARGE | PINNED)

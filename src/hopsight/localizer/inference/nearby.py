@@ -66,7 +66,11 @@ def _pick(known, node, rows):
         if not row["is_deniable"] or worst_link(known.links, row):
             kind = (loss["flags"] & ~SCATTERED) * 8 + (loss["last"] & 1) * 4 + (loss["limit"] < 2 * loss["hops"]) * 2
             numbers.append(number)
-            kinds.append((signed(last["node"]) * 4 + last["way"]) * 32768 + 2 * (kind + may_be_at(row, node)) + row["is_deniable"])
+            kinds.append(
+                (signed(last["node"]) * 4 + last["way"]) * 32768
+                + 2 * (kind + may_be_at(row, node))
+                + row["is_deniable"]
+            )
     return np.array(numbers), np.array(kinds)
 
 

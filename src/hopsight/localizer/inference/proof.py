@@ -90,7 +90,9 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.losses
     if odds_against(rate, BACKGROUND, events) < ALERT_ODDS + math.log(site.nodes) or rate < site.alerting.warning / 2:
         return Wait.losses
-    if is_congestion and (odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW):
+    if is_congestion and (
+        odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW
+    ):
         return Wait.losses
     is_dead = bool(_dead_ports(evidence, int(fault["node"])))
     # There are dozens of hosts' ports to each switch, and each has a queue and a host of its own to be taken for a fault.
@@ -104,14 +106,28 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_like_gear = not is_dead and _is_like_a_policer(rows["loss"][(weighing.shares > SURE) & ~_may_be_hosts(weighing)])
     if not len(best := _surest(weighing, is_sure)) or (is_like_gear and _may_be_policed(evidence, weighing, now)):
         return Wait.rival
-    least_s = SILENT_S / 2 if is_congestion or is_like_gear else SHUT_S if fault["pattern"] == OUTAGE and not is_dead else RECENT_S / 2
+    least_s = (
+        SILENT_S / 2
+        if is_congestion or is_like_gear
+        else SHUT_S
+        if fault["pattern"] == OUTAGE and not is_dead
+        else RECENT_S / 2
+    )
     if times[-1] - times[0] < least_s:
         return Wait.losses  # one burst, or a link in the moment of being shut
     if wait := _doubt_about_link(evidence, weighing, now):
         return wait
     critical_odds = -math.inf if is_congestion else _critical_odds(site.alerting.critical, rate, events)
     is_covered = _is_covered(evidence, int(fault["node"]), now)
-    return Proof(_widened(evidence, weighing), take(rows, best), weighing.hops[best], critical_odds, is_covered, now, float(times[-1]))
+    return Proof(
+        _widened(evidence, weighing),
+        take(rows, best),
+        weighing.hops[best],
+        critical_odds,
+        is_covered,
+        now,
+        float(times[-1]),
+    )
 
 
 def _may_be_hosts(weighing: Weighing) -> np.ndarray:
@@ -123,18 +139,30 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     against a whole switch only if they lie on several of its links, or if `controls` clears those links."""
     fault, rows, every = weighing.fault, weighing.rows, np.arange(len(weighing.rows))
     step, events = -1 if fault["mode"] == EATEN else 1, rows["loss"]["events"].astype(float) * (weighing.shares > SURE)
-    own, beside = rows["path"][every, weighing.hops], rows["path"][every, np.minimum(weighing.hops + step, rows["hops"] - 1)]
+    own, beside = (
+        rows["path"][every, weighing.hops],
+        rows["path"][every, np.minimum(weighing.hops + step, rows["hops"] - 1)],
+    )
     is_shared = (beside["weights"][:, :HOST].max(axis=1) > 0.5) & (beside["node"] != own["node"])
     is_located, unnamed = ~_may_be_hosts(weighing), is_shared & (beside["node"] == NONE)
     known, logged = evidence.known, evidence.log.since(0)
     if (by_host := is_located & (own["weights"][:, HOST] > 0)).any():
-        at_hosts, lost = lost_at_hosts(fault, logged, rows["at"][0]), (rows["loss"]["probes"] * weighing.shares)[by_host].sum()
+        at_hosts, lost = (
+            lost_at_hosts(fault, logged, rows["at"][0]),
+            (rows["loss"]["probes"] * weighing.shares)[by_host].sum(),
+        )
         is_down = fault["pattern"] != RANDOM and at_hosts > lost  # then no reply vouches for whole runs of copies
-        is_located[by_host] = lost > FEW / 2 * at_hosts * own["weights"][by_host, HOST].mean() and not (is_down and fault["rate"] > LOUD)
+        is_located[by_host] = lost > FEW / 2 * at_hosts * own["weights"][by_host, HOST].mean() and not (
+            is_down and fault["rate"] > LOUD
+        )
     if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
         return is_located & is_far_end_clear(known, fault, rows, weighing.hops, events * is_shared, logged, is_tor)
-    by_neighbour = np.sort(np.bincount(beside["node"] + 1, rows["loss"]["events"] * weighing.shares * (weighing.shares > 1 / FEW) * is_shared, 3)[1:])
+    by_neighbour = np.sort(
+        np.bincount(
+            beside["node"] + 1, rows["loss"]["events"] * weighing.shares * (weighing.shares > 1 / FEW) * is_shared, 3
+        )[1:]
+    )
     is_spread = by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW)
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
@@ -142,7 +170,9 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     for side in {*(own["way"][unnamed] & 1).tolist()}:
         those = np.flatnonzero(unnamed & (own["way"] & 1 == side))
         hop, since = own[those[-1]], rows["at"][those[0]]
-        is_located[those] &= is_side_clear(known, evidence.mirrors.shares, fault, hop, events[those].sum(), logged, since)
+        is_located[those] &= is_side_clear(
+            known, evidence.mirrors.shares, fault, hop, events[those].sum(), logged, since
+        )
     return is_located
 
 

@@ -47,7 +47,9 @@ def probed_at(row, at, slot, fault):
     """Lately; in the fault's units, and of loopbacks alone if it hits only those."""
     routed, pinned = row["probed"][at - row["seen_at"], slot, 0], row["probed"][at - row["seen_at"], slot, 1]
     own = 1.0 if row["loss"]["arrived"] < 2 else 0.1  # the lost probe's, in case it was not counted
-    probed = pinned[unit_of(fault["pattern"], True)] + routed[unit_of(fault["pattern"], False)] * (fault["sort"] < PINNED)
+    probed = pinned[unit_of(fault["pattern"], True)] + routed[unit_of(fault["pattern"], False)] * (
+        fault["sort"] < PINNED
+    )
     return max(probed, own)
 
 
@@ -87,7 +89,9 @@ def _put_faults(places, fault, row, number, at, chances, entries, filled):
         for mode in (SHOWN, EATEN):
             weight = hop["weights"][mode] * (hop["weights"][mode] > NEGLIGIBLE)
             node = NONE if slot >= BY_LAYER else signed(hop["node"])
-            filled = _put(entries, filled, place, mode, parent if mode == EATEN else NONE, number, node, weight * share, cost)
+            filled = _put(
+                entries, filled, place, mode, parent if mode == EATEN else NONE, number, node, weight * share, cost
+            )
     return filled
 
 
@@ -97,7 +101,11 @@ def _put_sound_gear(places, fault, row, number, at, chances, entries, filled):
     hop, node, cost = row["path"][at], signed(row["path"][at]["node"]), FAULT_COST - RARE_COST
     shown = hop["weights"][SHOWN] * (hop["weights"][SHOWN] > NEGLIGIBLE and places.graph.level[node] >= 0)
     for slot in (BY_SIDE + LEAVING, BY_PORT + LEAVING):
-        place, probed, extra = place_at(places, hop, slot), probed_at(row, at, slot, fault), RARE_COST / 2 * (slot > BY_PORT)
+        place, probed, extra = (
+            place_at(places, hop, slot),
+            probed_at(row, at, slot, fault),
+            RARE_COST / 2 * (slot > BY_PORT),
+        )
         by_host = hop["weights"][HOST] * chances[ANYTHING] / probed
         filled = _put(entries, filled, place, HOST, NONE, number, node, by_host, cost + extra)
         by_queue = shown * chances[QUEUE] / probed * (fault["pattern"] != QUEUE or node != fault["node"])
@@ -108,7 +116,9 @@ def _put_sound_gear(places, fault, row, number, at, chances, entries, filled):
     for slot in (BY_ALL, BY_SIDE + ENTERING):
         if row["loss"]["nic"] < 0 and (slot == BY_ALL or hop["way"] >> 1 == UPPER):
             by_policer = shown * chances[POLICER] / max(probed[slot, unit] * of_any_size, 0.1)
-            filled = _put(entries, filled, place_at(places, hop, slot), DECAP_POLICER, NONE, number, node, by_policer, cost)
+            filled = _put(
+                entries, filled, place_at(places, hop, slot), DECAP_POLICER, NONE, number, node, by_policer, cost
+            )
     return filled
 
 

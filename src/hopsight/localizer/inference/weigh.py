@@ -13,7 +13,17 @@ from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, is_on_link, list_rivals, probed_at
-from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S, RIVAL_ODDS
+from hopsight.localizer.tuning import (
+    BACKGROUND,
+    ENOUGH,
+    FAULT_COST,
+    FEW,
+    KNOWN_MARGIN,
+    LOUD,
+    NARROW_COST,
+    RECENT_S,
+    RIVAL_ODDS,
+)
 from hopsight.messages import PINNED, SCATTERED
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, side_of, width
 
@@ -34,7 +44,9 @@ class Weighing(NamedTuple):
     others: np.ndarray  # each one's rate by other causes, on the fault's own scale
 
 
-def best_weighing(known: Known, node: int, rows: np.ndarray, is_congestion: bool = False, least: float = 0) -> Weighing | None:
+def best_weighing(
+    known: Known, node: int, rows: np.ndarray, is_congestion: bool = False, least: float = 0
+) -> Weighing | None:
     """Of the fault that fits best, once other causes have had their share. `rows` are from `nearby.rows_near`.
     `least` is the rate of the likeliest fault, where congestion is supposed instead."""
     others, weighing = _floors(known, node, rows), None
@@ -92,7 +104,19 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     others = (rates[own] - own_rates).clip(1e-12) / chances[own, fault["pattern"]]
     rival = causes[(without - with_it)[1:].argmax()] if len(causes) else {"node": NONE, "key": 0}
     is_policer = bool(rival["key"] % KINDS == DECAP_POLICER)
-    return Weighing(fault, float(supposed["rate"]), margin, int(rival["node"]), is_policer, _spares_loopbacks(known.places, fault, rows), numbers[own], take(rows, own), hops[own], shares, others)
+    return Weighing(
+        fault,
+        float(supposed["rate"]),
+        margin,
+        int(rival["node"]),
+        is_policer,
+        _spares_loopbacks(known.places, fault, rows),
+        numbers[own],
+        take(rows, own),
+        hops[own],
+        shares,
+        others,
+    )
 
 
 @kernel
@@ -102,7 +126,9 @@ def _spares_loopbacks(places, fault, rows):
     for way in (DOWN, BOUNCE):
         is_inside = False
         for row in rows:
-            is_inside |= row["path"][row["seen_at"]]["way"] == way and acts_at(places, fault, row["path"][row["seen_at"]])
+            is_inside |= row["path"][row["seen_at"]]["way"] == way and acts_at(
+                places, fault, row["path"][row["seen_at"]]
+            )
         for cell in range(places.total.shape[1]):
             is_spared = cell & PINNED != 0 and not (is_inside and is_hit(fault, cell))
             probed += total_at(places, places.first[fault["node"]] + WAY + way, cell, RUNS) * is_spared
@@ -127,7 +153,9 @@ def floor_of(known, row, but):
     shown = 0.0
     for at in near_hops(row):
         shown += row["path"][at]["weights"][SHOWN]
-    return BACKGROUND / FEW * max(shown, 1 / FEW), KNOWN_MARGIN * (known_rate(known, row, but) + unnamed_rate(known, row)) + row["beyond"]
+    return BACKGROUND / FEW * max(shown, 1 / FEW), KNOWN_MARGIN * (
+        known_rate(known, row, but) + unnamed_rate(known, row)
+    ) + row["beyond"]
 
 
 @kernel
@@ -155,7 +183,9 @@ def _read_runs(places, fault, rows):
         if hops[number] == NONE:  # it is another place's, and may be loud
             rate = max((row["loss"]["together"] - 1) / row["loss"]["arrived"] / FEW, fault["rate"])
         elif fault["pattern"] == QUEUE:  # a fault on either of its ports would do as well, if it is as loud
-            rate = max(_local_rate(fault, rows, hops, number, BY_PORT), _local_rate(fault, rows, hops, number, BY_PORT + 1))
+            rate = max(
+                _local_rate(fault, rows, hops, number, BY_PORT), _local_rate(fault, rows, hops, number, BY_PORT + 1)
+            )
         else:
             rate = _local_rate(fault, rows, hops, number, fault["slot"])
         at = hops[number]
@@ -201,7 +231,9 @@ def _mix(known, fault, rows, hops, chances, entries):
             by_faults -= known_rate(known, row, fault["node"]) * (KNOWN_MARGIN - 1 / KNOWN_MARGIN**2)
         by_faults += _unnamed_rate_of(known.places.graph, fault, row)
         weights[number] = size_of(row["loss"], fault["pattern"])
-        floors[number] = background * chances[number, RANDOM] + by_faults * (1 if by_faults > LOUD else chances[number, ANY_FAULT])
+        floors[number] = background * chances[number, RANDOM] + by_faults * (
+            1 if by_faults > LOUD else chances[number, ANY_FAULT]
+        )
     own_chances, events, size, lately = np.zeros(len(own)), 1e-9, 1e-9, 1e-9
     for at in range(len(own)):
         number = signed(own[at])
@@ -214,7 +246,9 @@ def _mix(known, fault, rows, hops, chances, entries):
     # Losses that came together count as one, and all counts are scaled to make them rates.
     fault["probed"], scale = probed_by(known.places, fault), min(events, ENOUGH) / size
     span = scale * max(fault["probed"] * events / lately, 1.0)
-    starts = np.flatnonzero(np.concatenate((np.ones(1, np.bool_), entries["key"][1:] != entries["key"][:-1])))[: len(entries)]
+    starts = np.flatnonzero(np.concatenate((np.ones(1, np.bool_), entries["key"][1:] != entries["key"][:-1])))[
+        : len(entries)
+    ]
     for start in starts:
         entry, theirs = entries[start], known.faults[entries[start]["node"]]
         if entry["node"] != NONE and theirs["rate"] and entry["key"] == theirs["place"] * KINDS + theirs["mode"]:

@@ -13,7 +13,9 @@ def is_explained(known: Known, weighing: Weighing) -> bool:
     # A reply that a dead switch takes further up seems to die here if the copies between go missing.
     is_dead_above = bool(known.faults["rate"][level < level[node] - 1].max(initial=0.0) > 1 / FEW)
     least = float(weighing.fault["rate"]) / KNOWN_MARGIN if weighing.margin < 0 else math.inf
-    return bool(_unexplained(known, node, weighing.rows, weighing.shares, is_dead_above, least) < weighing.shares.sum() / 2)
+    return bool(
+        _unexplained(known, node, weighing.rows, weighing.shares, is_dead_above, least) < weighing.shares.sum() / 2
+    )
 
 
 @kernel

@@ -38,7 +38,9 @@ class Dispatcher:
         """`watched` has the node, way and class of each test that unmarked probes cannot pass, in order of need."""
         site, streams, by_stage = self._site, self._streams, {stage: list[Stream]() for stage in Stage}
         fade, self._ordered_at = math.exp(max(self._ordered_at - now, -RECENT_S) / SILENT_S), now
-        urgent = {node: list[Stream]() for node, trial in self._trials.items() if trial.stage in (Stage.suspect, Stage.proved)}
+        urgent = {
+            node: list[Stream]() for node, trial in self._trials.items() if trial.stage in (Stage.suspect, Stage.proved)
+        }
         for node, trial in self._trials.items():
             urgent.get(node, by_stage[trial.stage]).extend(streams.of_trial(trial, now))
         self._room.reset([node for node in urgent if self._trials[node].is_promising])
@@ -67,7 +69,9 @@ class Dispatcher:
         order = sorted(wanted, key=lambda node: trials[node].spent / (1 + trials[node].is_promising))
         for turn in np.array_split(order, max(1, min(FEW, len(order)))):
             streams = [stream for node in turn for stream in wanted[node]]
-            given = iter(self._give(streams, 1 - STEADY_SHARE * (len(order) > 1), (self._left - least_left) * (1 - STEADY_SHARE)))
+            given = iter(
+                self._give(streams, 1 - STEADY_SHARE * (len(order) > 1), (self._left - least_left) * (1 - STEADY_SHARE))
+            )
             for node in turn:
                 trials[node].spent = fade * trials[node].spent + (1 - fade) * sum(islice(given, len(wanted[node])))
 
@@ -82,8 +86,17 @@ class Dispatcher:
 
     def _segment(self, stream: Stream) -> tuple:
         site, (kind, node, rate, cell, run, port, marked) = self._site, stream
-        runs, every = int(rate / run + self._random.random()), 1 if run == SHORT_RUN and rate > 2 * WATCH_RATE else EVERY_MS
-        shape: dict[str, Any] = {"traffic": cell // SORTS, "large": bool(cell & LARGE), "run": run, "every": every, "marked": marked}
+        runs, every = (
+            int(rate / run + self._random.random()),
+            1 if run == SHORT_RUN and rate > 2 * WATCH_RATE else EVERY_MS,
+        )
+        shape: dict[str, Any] = {
+            "traffic": cell // SORTS,
+            "large": bool(cell & LARGE),
+            "run": run,
+            "every": every,
+            "marked": marked,
+        }
         if kind == ROUTED and port != NONE:
             return segment(NICS, int(site.graph.peer[port]) - site.nodes, runs, **shape)
         if kind == ROUTED:
@@ -92,7 +105,9 @@ class Dispatcher:
             return segment(SWITCHES, 0, runs, span=int(self._levels[0]), visits=1, **shape)
         if kind == ZIGZAG and site.graph.level[node] == 0:
             return segment(SWITCHES, 0, runs, span=int(self._levels[0]), visits=1, **shape)
-        return segment(SWITCHES, node, runs, visits={CROSSING: 0, ZIGZAG: ZIGZAG_VISITS}.get(kind, 1), via=port, **shape)
+        return segment(
+            SWITCHES, node, runs, visits={CROSSING: 0, ZIGZAG: ZIGZAG_VISITS}.get(kind, 1), via=port, **shape
+        )
 
     def boosts(self) -> np.ndarray:
         """A rack is boosted by its prober, at once. A route waits for this, since it may cross a policer."""
@@ -109,7 +124,10 @@ class Dispatcher:
     def _avoided(self, now: float) -> Avoided:
         """What would only lose loopbacks, and so hide other faults. The baseline also spares what it would hinder."""
         evidence, graph, switches = self._evidence, self._site.graph, len(self._site.fabric)
-        ports, limits = {*evidence.links.having(State.blocked, State.shut, State.dead).tolist()}, evidence.policers.limits
+        ports, limits = (
+            {*evidence.links.having(State.blocked, State.shut, State.dead).tolist()},
+            evidence.policers.limits,
+        )
         nodes = {*evidence.unreachable, *np.flatnonzero(limits[LOOPBACKS] < WATCH_RATE / 2).tolist()}
         spared = {*np.flatnonzero(limits[LOOPBACKS] < FULL_RATE / 2).tolist()}
         for node, trial in self._trials.items():

@@ -141,7 +141,12 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
             suspected += _weight(row, hop) * tables.suspected[hop["node"]]
         is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < SOUGHT[LOUDER]
         for tier in range(len(SOUGHT)):
-            noise, best = most if tier == LOUDER else min(max(least, BACKGROUND), SOUGHT[QUIETER] / 2) + most * (most > SOUGHT[LOUDER] / 2), -np.inf
+            noise, best = (
+                most
+                if tier == LOUDER
+                else min(max(least, BACKGROUND), SOUGHT[QUIETER] / 2) + most * (most > SOUGHT[LOUDER] / 2),
+                -np.inf,
+            )
             for turn in range(2):  # only the likeliest on its path become suspects
                 for hop in path:
                     node, way, traffic, weight = hop["node"], hop["way"], hop["cell"] // SORTS, _weight(row, hop)
@@ -155,7 +160,10 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
                         # A busy test has more chances to pass any threshold.
                         rates = tables.rates[node, way, traffic]
                         chances = max(SOUGHT[tier] * (rates[LARGE] + rates[0] * (not size)), 1)
-                        excess, found = test["odds"][tier] - tables.needed - math.log(chances), tables.suspicions[node, tier]
+                        excess, found = (
+                            test["odds"][tier] - tables.needed - math.log(chances),
+                            tables.suspicions[node, tier],
+                        )
                         best = max(best, excess)
                         if turn and excess > max(best - 1, found["excess"] * (found["at"] > now - 1)):
                             found["excess"], found["way"], found["at"] = excess, way, now

@@ -60,7 +60,9 @@ class Streams:
             aim = Aim(aim.way, aim.cell, NONE, aim.side)  # more by that port would only outweigh the controls
         if self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:  # its large copies do not arrive
             aim = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side)
-        streams = self._through(trial.node, aim, (1 - short) * rate, RUN) + self._through(trial.node, aim, short * rate, SHORT_RUN)
+        streams = self._through(trial.node, aim, (1 - short) * rate, RUN) + self._through(
+            trial.node, aim, short * rate, SHORT_RUN
+        )
         run = SHORT_RUN if is_whole else RUN
         if trial.stage is not Stage.quiet or not trial.is_promising:  # other probes show whether it spares them
             cell = self._random.randrange(self._site.classes) * SORTS + (not aim.cell & LARGE)
@@ -112,8 +114,14 @@ class Streams:
     def _aimed(self, node: int, aim: Aim, rate: float, run: int) -> Stream:
         graph = self._site.graph
         if node >= len(self._site.fabric):  # only probes over all of its links tell it from one border
-            is_looped = np.isinf(self._evidence.policers.limits[LOOPBACKS, graph.peer[ports_of(graph, node, LOWER)]]).all()
-            return Stream(BOUNCED, node, rate, aim.cell, run) if is_looped else Stream(ROUTED, self._tor_below(0), rate, aim.cell, run)
+            is_looped = np.isinf(
+                self._evidence.policers.limits[LOOPBACKS, graph.peer[ports_of(graph, node, LOWER)]]
+            ).all()
+            return (
+                Stream(BOUNCED, node, rate, aim.cell, run)
+                if is_looped
+                else Stream(ROUTED, self._tor_below(0), rate, aim.cell, run)
+            )
         if not self._can_loop(node) or (self._is_tor(node) and aim.way != BOUNCE):
             is_at_host = aim.port != NONE and graph.far_port[aim.port] == NONE
             is_pinned = aim.port != NONE and not is_at_host and self._can_loop(node)
@@ -136,7 +144,10 @@ class Streams:
         streams, rival = [], trial.rival
         if aim.port != NONE and aim.side != NONE and graph.far_port[aim.port] != NONE:
             far_port = graph.far_port[aim.port]
-            peer, others = int(graph.owner[far_port]), [*ports_of(graph, graph.owner[far_port], side_of(graph, far_port))]
+            peer, others = (
+                int(graph.owner[far_port]),
+                [*ports_of(graph, graph.owner[far_port], side_of(graph, far_port))],
+            )
             port = self._random.choice([port for port in others if port != far_port] or [NONE])
             if peer < switches:
                 streams.append(self._aimed(peer, Aim(ACROSS, aim.cell | PINNED, port), rate, run))
@@ -171,7 +182,11 @@ class Streams:
     def of_links(self) -> list[Stream]:
         """Each test goes down a link and back up it. Routed probes tell whether one that is blocked is dead."""
         graph, links, streams = self._site.graph, self._evidence.links, list[Stream]()
-        lower_ends = np.where(links.troubled >= graph.sides[2 * graph.owner[links.troubled] + 1], graph.far_port[links.troubled], links.troubled)
+        lower_ends = np.where(
+            links.troubled >= graph.sides[2 * graph.owner[links.troubled] + 1],
+            graph.far_port[links.troubled],
+            links.troubled,
+        )
         is_unsettled = links.table["state"][links.troubled] <= State.blocked
         unsettled, traffic = {*lower_ends[is_unsettled].tolist()}, self._random.randrange(self._site.classes)
         for port in np.unique(lower_ends).tolist():

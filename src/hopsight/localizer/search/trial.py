@@ -94,4 +94,9 @@ class Trial:
         return self.fault is not None and now - self.lost_at < min(ACTIVE_S, 1 + 0.01 / self.fault["rate"]) + 1
 
     def is_over(self, now: float) -> bool:
-        return self.clean_s > QUIET_S and self.clean >= 3 * CLEAR_ODDS and now - self.probed[1] < 1 and not self.is_promising
+        return (
+            self.clean_s > QUIET_S
+            and self.clean >= 3 * CLEAR_ODDS
+            and now - self.probed[1] < 1
+            and not self.is_promising
+        )

@@ -66,10 +66,17 @@ class Trials(dict[int, Trial]):
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
             is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_congested)
-            if is_crowded and not is_urgent and news > trial.weighed and now - trial.weighed_at < 1 + trial.is_congested / 2:
+            if (
+                is_crowded
+                and not is_urgent
+                and news > trial.weighed
+                and now - trial.weighed_at < 1 + trial.is_congested / 2
+            ):
                 continue  # nor is it cleared, by probes whose losses have not been weighed
             is_waiting = news and is_urgent and now - trial.weighed_at > RECENT_S / 2
-            if is_due and (news > MORE_NEWS * trial.weighed or is_waiting or (news > trial.weighed and now - trial.weighed_at > 1)):
+            if is_due and (
+                news > MORE_NEWS * trial.weighed or is_waiting or (news > trial.weighed and now - trial.weighed_at > 1)
+            ):
                 self._weigh(trial, now)
             if is_due:
                 self._follow(trial, now) if trial.fault is not None else self._clear(trial, now)
@@ -86,7 +93,12 @@ class Trials(dict[int, Trial]):
             trial.tally[1] += probed_by(evidence.places, trial.fault)
         trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
         trial.probed = 0.0, trial.probed[1]
-        self[node], evidence.places.is_tried[node], evidence.places.own(node)[:], evidence.news[node] = trial, True, 0, 0
+        self[node], evidence.places.is_tried[node], evidence.places.own(node)[:], evidence.news[node] = (
+            trial,
+            True,
+            0,
+            0,
+        )
 
     def end(self, node: int) -> None:
         if self.pop(node).fault is not None:
@@ -111,7 +123,9 @@ class Trials(dict[int, Trial]):
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
             fresh += fresh < 1 + rates.marked / FULL_RATE and self._suspect(node, Aim(way, cell), now)
-        room = int(min(leisure_rate(self._site), rates.marked / 2) / WATCH_RATE) - sum(t.stage is Stage.quiet for t in self.values())
+        room = int(min(leisure_rate(self._site), rates.marked / 2) / WATCH_RATE) - sum(
+            t.stage is Stage.quiet for t in self.values()
+        )
         for node, way, cell in self._screen.suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
             if room > 0 and node not in self and now - self._cleared_at[node, QUIETER] > ACTIVE_S:
                 self.count_afresh(Trial(node, Stage.quiet, Aim(way, cell), now), now)
@@ -139,8 +153,12 @@ class Trials(dict[int, Trial]):
         weighing = best_weighing(evidence.known, node, rows) if len(rows) else None
         may_be_congested = trial.fault is None or trial.fault["pattern"] == QUEUE
         if weighing and may_be_congested and weighing.margin < 0 and (rows["loss"]["together"] > 1).any():
-            queue = best_weighing(evidence.known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW))
-            is_heavy = queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
+            queue = best_weighing(
+                evidence.known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW)
+            )
+            is_heavy = (
+                queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
+            )
             weighing = queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
         if weighing and weighing.is_policer and weighing.margin < 0 and weighing.fault["events"] > ENOUGH / 2:
             evidence.policers.note_policing(weighing.rival)
@@ -159,7 +177,9 @@ class Trials(dict[int, Trial]):
             trial.aim = _aim_at(weighing)
         if trial.stage is Stage.lingering or (trial.stage is Stage.quiet and weighing.fault["rate"] > SOUGHT[LOUDER]):
             trial.move(Stage.suspect, now)
-        self._screen.tables.suspected[node] = weighing.fault["rate"] * (trial.fault is None and trial.stage is not Stage.quiet)
+        self._screen.tables.suspected[node] = weighing.fault["rate"] * (
+            trial.fault is None and trial.stage is not Stage.quiet
+        )
         match check(evidence, weighing, now):
             case Wait() as wait:
                 trial.wait = wait
@@ -176,7 +196,9 @@ class Trials(dict[int, Trial]):
             return
         is_new = trial.fault is None or not 1 / FEW < fault["rate"] / trial.fault["rate"] < FEW
         if is_new:
-            log.info("proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds)
+            log.info(
+                "proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds
+            )
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean = fault, aim, 0, 0
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
@@ -265,7 +287,9 @@ class Trials(dict[int, Trial]):
         trial.odds = _odds(trial, probed, sought)
         trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
         if trial.odds > before and trial.clean < CLEAR_ODDS:
-            is_going_on = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought  # beyond background
+            is_going_on = (
+                trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
+            )  # beyond background
             trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
         if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
             known.set(trial.node, trial.fault if trial.is_active(now) else None)
@@ -275,14 +299,20 @@ class Trials(dict[int, Trial]):
             self._screen.clear(trial.node, LOUDER)
             self._screen.tables.suspected[trial.node] = 0
             trial.move(Stage.followed, now)
-        is_old = now - max(trial.lost_at, trial.began_at) > ACTIVE_S * SOUGHT[LOUDER] / min(SOUGHT[LOUDER], trial.fault["rate"])
+        is_old = now - max(trial.lost_at, trial.began_at) > ACTIVE_S * SOUGHT[LOUDER] / min(
+            SOUGHT[LOUDER], trial.fault["rate"]
+        )
         if trial.odds < -CLEAR_ODDS or is_old or self._has_enough(trial, now):
             self.count_afresh(trial, now)
 
 
 def _odds(trial: Trial, probed: float, sought: float) -> float:
     events = 0 if trial.lead is None else trial.lead["events"]
-    if trial.lead is not None and trial.fault is not None and (trial.fault["pattern"], trial.lead["pattern"]) == (OUTAGE, RANDOM):
+    if (
+        trial.lead is not None
+        and trial.fault is not None
+        and (trial.fault["pattern"], trial.lead["pattern"]) == (OUTAGE, RANDOM)
+    ):
         events /= RUN  # these are of single probes, and are set against runs
     return float(events * math.log(sought / BACKGROUND) - probed * (sought - BACKGROUND))
 
@@ -295,8 +325,13 @@ def _aim_at(weighing: Weighing) -> Aim:
     way, cell = int(hop["way"]), int(hop["cell"])
     if fault["slot"] >= BY_SIDE and cell & PINNED and way >> 1 - stage & 1 == UPPER:
         way = BOUNCE  # which is enough to test the side that faces the probers
-    is_large = np.average(weighing.rows["loss"]["large"], weights=weighing.shares + 1e-9) > 0.75 or fault["sort"] & LARGE
+    is_large = (
+        np.average(weighing.rows["loss"]["large"], weights=weighing.shares + 1e-9) > 0.75 or fault["sort"] & LARGE
+    )
     side = int(hop["way"]) >> 1 if fault["mode"] == EATEN else int(hop["way"]) & 1
-    is_shared = row["path"][at + (-1 if fault["mode"] == EATEN else 1) if at < row["hops"] - 1 else at]["weights"][:2].max() > 0.5
+    is_shared = (
+        row["path"][at + (-1 if fault["mode"] == EATEN else 1) if at < row["hops"] - 1 else at]["weights"][:2].max()
+        > 0.5
+    )
     port = int(hop["ports"][stage]) if fault["slot"] >= BY_CHIP and fault["events"] > FEW - 1 else NONE
     return Aim(way, cell if is_large else cell & ~LARGE, port, side if is_shared else NONE)
