@@ -125,7 +125,8 @@ def _ending_near_host(sent, counts, egress, index, start, stop, later, is_large)
         return MAYBE_AT_HOST
     if _would_have_copied(counts, traces, tor, point, start, stop, later, is_large):
         return SHORT_OF_HOST
-    # A ToR that passes nothing leaves no copy due. Ingress copies of this probe and a later one show its mirror at work.
+    # A ToR that passes nothing leaves no copy due. Ingress copies of this probe and a later one show its mirror at
+    # work.
     is_between = last == to_host - 1 and later >> last & 1 != 0 and not _is_cut_off(traces, start, stop, point)
     if is_between and not is_lossy(counts, tor, False):
         return SHORT_OF_HOST

@@ -32,7 +32,7 @@ SPARE_WORKERS = (
     4  # for each prober, where there are cores for them: a marked probe is far more work than an unmarked one
 )
 BUSY_WORKERS = 6  # likewise for a busy prober: replies leave in turn, so workers spend much time waiting for each other
-GATEWAY_BYTES = 512 << 20  # more than the large probes that a prober may have unanswered
+GATEWAY_BYTES = 512 << 20  # more than the large probes that a busy prober may have unanswered
 ROWS_AT_ONCE = 1 << 20
 
 
@@ -52,8 +52,9 @@ class Director:
         for elsewhere in set(scenario.cluster.names()) - {*config.probers, *config.analyzers}:
             self._network.set_cut(elsewhere, True)
         self._network.steer(config.analyzers)
+        gateway_bytes = GATEWAY_BYTES // (1 if nics_each > NICS_PER_WORKER / 2 else 4)
         self._gateways = [
-            TrainReceiver(str(config.probers[name].gateway), GATEWAY_BYTES, TRAINS_AT_ONCE) for name in probers
+            TrainReceiver(str(config.probers[name].gateway), gateway_bytes, TRAINS_AT_ONCE) for name in probers
         ]
         _load_socket_kernels(self._gateways[0])
         turns = [Turns(each) for _ in probers]

@@ -45,7 +45,8 @@ class LossBounds:
     def __init__(self, evidence: Evidence, now: float) -> None:
         site, self._evidence, self._period = evidence.site, evidence, int(now / RECENT_S)
         self._rates = site.promise.loss, site.promise.loss * QUIET_SHARE
-        # By period, whether marked, node, way and class. A marked run counts as one probe, since an outage takes it whole.
+        # By period, whether marked, node, way and class. A marked run counts as one probe, since an outage takes it
+        # whole.
         self._gains, self._probes = np.zeros((2, PERIODS, 2, site.nodes, WAYS, site.classes), np.float32)
         self._rows: dict[int, list[np.ndarray]] = {}  # the latest, which a fault that is proved later may explain
         self._kept = 0
@@ -59,7 +60,8 @@ class LossBounds:
             self._rows.setdefault(self._period, []).append(rows)
 
     def _allow_for_copies(self, rows: np.ndarray) -> np.ndarray:
-        """A probe that a loud fault may have lost far above its rack reached the ToR only if the copies before went missing."""
+        """A probe that a loud fault may have lost far above its rack reached the ToR only if the copies before went
+        missing."""
         rows, mirrors, graph = take(rows, np.arange(len(rows))), self._evidence.mirrors, self._evidence.site.graph
         outward, path = rows["loss"]["outward_hops"].astype(int), rows["path"]
         far = np.flatnonzero((rows["loss"]["nic"] >= 0) & (rows["explained"] > LOUD) & (rows["seen_at"] < outward - 1))
@@ -94,7 +96,8 @@ class LossBounds:
         self._rows = {period: parts for period, parts in self._rows.items() if period > self._period - REVISED}
 
     def odds(self) -> tuple[np.ndarray, np.ndarray]:
-        """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been lost."""
+        """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been
+        lost."""
         fabric = self._evidence.site.fabric
         clean = (self._rates[1] - self._rates[0]) * self._probes.sum(axis=0)
         by_way = np.float32(SHARPNESS) * np.stack([clean + self._gains.sum(axis=0), clean]).swapaxes(-1, -2)

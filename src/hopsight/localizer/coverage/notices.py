@@ -72,7 +72,8 @@ class Notices:
         return ports[self._site.graph.far_port[ports] != NONE]
 
     def _of_refusals(self, now: float) -> Found:
-        """Loopbacks must be seen to reach it, since those that die above say nothing of it; and routed probes must pass it."""
+        """Loopbacks must be seen to reach it, since those that die above say nothing of it; and routed probes must
+        pass it."""
         evidence = self._evidence
         is_mute = np.append(
             np.zeros(self._site.fabric.first_tor, bool), evidence.baselines.is_short_of_replies(MUTE_SHARE)
@@ -129,8 +130,8 @@ class Notices:
                     )
 
     def _of_probers(self, now: float) -> Found:
-        """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers do,
-        by way of several borders. A prober's trial has all of them bounce the same probes."""
+        """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers
+        do, by way of several borders. A prober's trial has all of them bounce the same probes."""
         has_peers = len(self._evidence.baselines.fresh(now)) == len(self._bounced) > 1
         for node, lost in enumerate(self._bounced, len(self._site.fabric)):
             excess = np.sort(lost - (FEW - 1) * (self._bounced.sum(axis=0) - lost) / max(len(self._bounced) - 1, 1))
@@ -178,7 +179,8 @@ class Notices:
 
 @hot
 def _count_at_hosts(rows, shares, at_hosts):
-    """Less the replies that were lost further on, and only seem not to have left their hosts since copies are missing."""
+    """Less the replies that were lost further on, and only seem not to have left their hosts since copies are
+    missing."""
     for row in rows:
         loss, tor = row["loss"], row["path"][row["loss"]["outward_hops"]]["node"]
         if loss["nic"] >= 0 and loss["flags"] < SLOW_HOST and not loss["flags"] & UNMARKED:

@@ -33,10 +33,11 @@ UNOBSERVED = np.array([reason.coverage == "unobserved" for reason in Reason])
 class Surveyor:
     def __init__(self, evidence: Evidence, bounds: LossBounds, trials: Trials, now: float) -> None:
         self._site, self._evidence, self._bounds, self._trials = evidence.site, evidence, bounds, trials
-        self._started_at, self._swamped_at, self._silent_at = now, -np.inf, np.full(self._site.nodes, -np.inf)
+        self._started_at, self._silent_at = now, np.full(self._site.nodes, -np.inf)
         self._has_chips = np.bincount(self._site.graph.owner, self._site.graph.chip)[: len(self._site.fabric)] > 0
         self._unwatched_at = self._silent_at.copy()
         self._inherited: list[tuple[str, int, str]] = []
+        self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
         self.notices = Notices(evidence, trials)
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
@@ -46,7 +47,9 @@ class Surveyor:
         if health.counters.get("capture_behind_seconds", 0) > BEHIND_S or overflows > self._overflows.get(
             analyzer, np.inf
         ):
-            self._swamped_at = now
+            self._swamped_until[analyzer] = now + WINDOW_S  # its next report may be long in coming
+        elif analyzer in self._swamped_until:
+            self._swamped_until[analyzer] = min(self._swamped_until[analyzer], now + SILENT_S)
         self._overflows[analyzer], self.notices.moved[analyzer] = overflows, health.moved
 
     def take_over(self, view: Coverage, now: float) -> None:
@@ -104,9 +107,11 @@ class Surveyor:
         evidence, trials, fabric, graph = self._evidence, self._trials, self._site.fabric, self._site.graph
         is_heard, shares = evidence.mirrors.is_heard(now), evidence.mirrors.shares
         self._silent_at[~is_heard & (now - self._started_at > SILENT_S)] = now
-        self._unwatched_at[[*np.flatnonzero(~evidence.baselines.is_probed).tolist(), *maintenance]] = now
+        self._unwatched_at[
+            [*np.flatnonzero(~evidence.baselines.is_probed[: len(fabric)] & ~is_bounded(clean)).tolist(), *maintenance]
+        ] = now
         is_lossy = (shares[..., ANY_COPY] > LOSSY_SHARE).any(axis=1) & np.isinf(evidence.policers.limits[COPIES])
-        is_lossy |= (shares[:, 0, LONE_COPY] > LOSSY_SHARE) | (now - self._swamped_at < SILENT_S)
+        is_lossy |= (shares[:, 0, LONE_COPY] > LOSSY_SHARE) | (now < max(self._swamped_until.values(), default=now))
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
         proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}
         faults = evidence.known.faults
@@ -173,7 +178,8 @@ class Surveyor:
         ]
         ways = np.where(tests[:, 0] < self._site.fabric.first_tor, ACROSS, np.array([DOWN, DOWN, BOUNCE])[tests[:, 2]])
         watches = list(zip(tests[:, 0].tolist(), ways.tolist(), tests[:, 1].tolist(), strict=True))
-        # One that a loss or two would fail is listed again, to take what rate is spare, if marked probes are clearing it.
+        # One that a loss or two would fail is listed again, to take what rate is spare, if marked probes are
+        # clearing it.
         is_urgent = (
             (best > -1.5 * needed)
             & (odds[1] < clean[1] / 2 + HEALTHY_ODDS / 2)

@@ -28,8 +28,8 @@ class State(IntEnum):
 
 
 # `deaths` are the runs of loopbacks since `died_at`, with none passing. `odds` are for dead against shut, from the
-# routed runs that are `dying`. `lost` is of loopbacks, in runs, fading. A death counts for each link that missing copies
-# leave possible; `shown_at` is the latest whose last copy was from this link's own switch.
+# routed runs that are `dying`. `lost` is of loopbacks, in runs, fading. A death counts for each link that missing
+# copies leave possible; `shown_at` is the latest whose last copy was from this link's own switch.
 LINK = np.dtype(
     [("state", "i8")]
     + [

@@ -19,8 +19,8 @@ ANY_SIZE = SLOTS  # one more slot in `probed`: the whole switch, for small probe
 
 # `weights` is the chance that the copies would be as they were, had the probe been lost here.
 HOP = np.dtype([("node", "i4"), ("way", "i2"), ("cell", "i2"), ("ports", "i4", 2), ("weights", "f4", 3)])
-# Its `path` begins and ends at its prober, and its last copy is from hop `seen_at`. `probed` is by hop from there, slot,
-# whether pinned, and unit. `beyond` is the weight of all later hops. `explained` is the rate of known causes.
+# Its `path` begins and ends at its prober, and its last copy is from hop `seen_at`. `probed` is by hop from there,
+# slot, whether pinned, and unit. `beyond` is the weight of all later hops. `explained` is the rate of known causes.
 ROW = np.dtype(
     [
         ("loss", messages.LOSS),

@@ -1,5 +1,5 @@
-"""Direct tests of the probes that should have been spared if a supposed fault is what it seems. They read the whole log,
-with the losses of known faults, so they hold even where those faults are not as they were thought to be."""
+"""Direct tests of the probes that should have been spared if a supposed fault is what it seems. They read the whole
+log, with the losses of known faults, so they hold even where those faults are not as they were thought to be."""
 
 import numpy as np
 
@@ -95,7 +95,8 @@ def _other_links(row, at, stage, unit, is_routed_too):
 
 @kernel
 def is_far_end_clear(known, fault, rows, hops, events, logged, is_tor):
-    """For a fault on one link: the switch at its far end must have been probed by its other links, and lose far less."""
+    """For a fault on one link: the switch at its far end must have been probed by its other links, and lose far
+    less."""
     graph, far_port = known.places.graph, known.places.graph.far_port[fault["port"]]
     peer, side, expected, lost = signed(graph.owner[far_port]), side_of(graph, far_port), 0.0, 0.0
     stage, mode, step = (LEAVING, SHOWN, -1) if fault["mode"] == EATEN else (ENTERING, EATEN, 1)

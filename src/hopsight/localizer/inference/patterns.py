@@ -1,7 +1,8 @@
 """How likely each kind of cause is to leave a run as it was left.
 
 Random loss takes one probe here and there. An outage takes whole runs, and so does a black hole, unless each probe has
-a flow of its own, as loopbacks do. A full queue takes several probes of the few runs that meet it. A policer takes ends.
+a flow of its own, as loopbacks do. A full queue takes several probes of the few runs that meet it. A policer takes
+ends.
 """
 
 import math

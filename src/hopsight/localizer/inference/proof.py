@@ -95,7 +95,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     ):
         return Wait.losses
     is_dead = bool(_dead_ports(evidence, int(fault["node"])))
-    # There are dozens of hosts' ports to each switch, and each has a queue and a host of its own to be taken for a fault.
+    # There are dozens of hosts' ports to each switch, and each has a queue and a host of its own to be taken for a
+    # fault.
     is_at_host = fault["port"] != NONE and site.graph.far_port[fault["port"]] == NONE
     if weighing.margin < RIVAL_ODDS * (1 + is_at_host) or (not is_congestion and weighing.supposed_rate > FEW * rate):
         return Wait.rival

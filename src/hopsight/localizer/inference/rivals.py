@@ -1,7 +1,8 @@
 """Every other cause that could have lost a supposed fault's probes, and how well it would predict each loss nearby.
 
-A cause that has had n losses predicts the next with n times the share of its recent probes that this one was. So it does
-not matter when it began, or whether it comes and goes; and the more a cause is probed without loss, the worse it fits.
+A cause that has had n losses predicts the next with n times the share of its recent probes that this one was. So it
+does not matter when it began, or whether it comes and goes; and the more a cause is probed without loss, the worse
+it fits.
 """
 
 import numpy as np
@@ -36,8 +37,8 @@ from hopsight.topology.graph import NONE, UPPER
 
 # A cause's key is its place times KINDS, plus SHOWN, EATEN or HOST, or one of these.
 FULL_QUEUE, DECAP_POLICER, SOME_LINK = range(3, KINDS := 6)  # the last is one of a side's links, at its far end
-# One cause's chance of one row, for each loss that it has had. It also has those of its `parent`: where no copy showed a
-# hop, that stands for all the switches or links that it could have been.
+# One cause's chance of one row, for each loss that it has had. It also has those of its `parent`: where no copy
+# showed a hop, that stands for all the switches or links that it could have been.
 ENTRY = np.dtype([("key", "i8"), ("parent", "i8"), ("row", "i8"), ("node", "i8"), ("chance", "f8"), ("cost", "f8")])
 MOST_ENTRIES = 2 * SLOTS + 8  # for one hop
 

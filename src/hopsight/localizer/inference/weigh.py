@@ -95,7 +95,7 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     # Where all the causes are quiet, an error in one's rate is small beside another, and more losses may count.
     is_quiet = fault["pattern"] == RANDOM and fault["rate"] < LOUD and with_it.sum() < FEW**2 * with_it[0]
     more = min(own_events, ENOUGH * (FEW if is_quiet else 1)) / max(with_it[0], FEW)
-    if -RIVAL_ODDS < margin < RIVAL_ODDS * (FEW if is_quiet else 1) and with_it[0] > FEW and more > KNOWN_MARGIN:
+    if -RIVAL_ODDS < margin < RIVAL_ODDS and with_it[0] > FEW and more > KNOWN_MARGIN:
         mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
         margin, with_it, without, rates = compare(mixture)
     own_rates = with_it[0] * mixture.chances[: len(own)]

@@ -63,8 +63,8 @@ class Dispatcher:
         return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=self.boosts())
 
     def _give_by_need(self, wanted: dict[int, list[Stream]], fade: float) -> None:
-        """Most trials end soon, and one that has not is unlikely to. So those that have had the fewest probes lately are
-        served first, a few at a time, and each few may take most of what is left."""
+        """Most trials end soon, and one that has not is unlikely to. So those that have had the fewest probes lately
+        are served first, a few at a time, and each few may take most of what is left."""
         trials, least_left = self._trials, self._left * (1 - FOCUS) / 2
         order = sorted(wanted, key=lambda node: trials[node].spent / (1 + trials[node].is_promising))
         for turn in np.array_split(order, max(1, min(FEW, len(order)))):

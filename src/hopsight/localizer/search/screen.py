@@ -67,7 +67,8 @@ class Screen:
         np.add.at(self.tables.probes, where, probes)
 
     def review(self, marked: np.ndarray, now: float) -> None:
-        """Call it before the baseline's rates change. `marked` is by node, way, class, whether pinned, size and unit."""
+        """Call it before the baseline's rates change. `marked` is by node, way, class, whether pinned, size and
+        unit."""
         self.tables.probes[:] += self.tables.rates * (now - self._reviewed_at) + marked[..., 0, :, PROBES]
         self.tables.probes[:] += marked[..., 1, :, PROBES]
         self._reviewed_at = now
