@@ -141,7 +141,7 @@ class Surveyor:
         ways = np.where(tests[:, 0] < self._site.fabric.first_tor, ACROSS, np.array([DOWN, DOWN, BOUNCE])[tests[:, 2]])
         watches = list(zip(tests[:, 0].tolist(), ways.tolist(), tests[:, 1].tolist(), strict=True))
         # One that a loss or two would fail is listed again, to take what rate is spare, if marked probes are clearing it.
-        is_urgent = (best > -1.5 * needed) & (odds[1] < clean[1] / 2 + HEALTHY_ODDS / 2) & np.isin(reasons, CURABLE)[:, None, None]
+        is_urgent = (best > -1.5 * needed) & (odds[1] < clean[1] / FEW + HEALTHY_ODDS / 2) & np.isin(reasons, CURABLE)[:, None, None]
         self.watched = [*dict.fromkeys(watches), *[*dict.fromkeys(compress(watches, is_urgent[tuple(tests.T)]))] * (FEW - 1)]
 
     def _untested(self) -> list[str]:

@@ -33,6 +33,7 @@ class Evidence:
         self.news = np.zeros(site.nodes)  # the logged losses that each node may have had, since it was last cleared
         self._background = np.zeros(2)  # unmarked losses that no known fault explains, and their probes' crossings
         self.can_loop = np.ones(site.nodes, bool)  # whether loopbacks can get to each node and back
+        self.dying = np.zeros(site.fabric.levels)  # for each level, the share of routed probes that dead switches take
         self.unreachable: list[int] = []  # switches whose links from above are all shut
         self.refusing: list[int] = []  # switches that loopbacks reach, and never leave upwards
 
@@ -77,7 +78,8 @@ class Evidence:
     def review(self, now: float) -> None:
         levels = self.site.fabric.level[: self.site.fabric.first_tor]
         dying = (self.known.faults["rate"].clip(max=1) * self.is_dead(now))[: len(levels)]
-        self.baselines.passing = float(np.prod(1 - np.bincount(levels, dying) / np.bincount(levels).clip(1)) ** 2)
+        self.dying = np.bincount(levels, dying, self.site.fabric.levels) / np.bincount(levels, minlength=self.site.fabric.levels).clip(1)
+        self.baselines.passing = float(np.prod(1 - self.dying) ** 2)
         self.links.review(self.mirrors.tallies, now)
         self.unreachable = self.links.cut_off(LOWER)
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]

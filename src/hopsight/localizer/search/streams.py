@@ -166,7 +166,8 @@ class Streams:
         is_routed = self._is_tor(node) and way != BOUNCE
         is_mute = is_routed and self._evidence.baselines.is_mute(node)
         aim = Aim(way, SORTS * traffic + LARGE + PINNED * (not is_routed))
-        return [self._aimed(node, aim, WATCH_RATE, RUN if is_mute else 1)] if is_routed or self._can_loop(node) else []
+        rate = WATCH_RATE / (max(self._evidence.baselines.passing, 1 / FEW) if is_routed and not is_mute else 1)
+        return [self._aimed(node, aim, rate, RUN if is_mute else 1)] if is_routed or self._can_loop(node) else []
 
     def of_links(self) -> list[Stream]:
         """Each test goes down a link and back up it. Routed probes tell whether one that is blocked is dead."""
