@@ -182,7 +182,7 @@ class Surveyor:
         # clearing it.
         is_urgent = (
             (best > -1.5 * needed)
-            & (odds[1] < clean[1] / 2 + HEALTHY_ODDS / 2)
+            & (odds[1] < clean[1] / FEW + HEALTHY_ODDS / 2)
             & np.isin(reasons, CURABLE)[:, None, None]
         )
         self.watched = [
