@@ -15,7 +15,7 @@ from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QU
 from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, is_on_link, list_rivals, probed_at
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FAULT_COST, FEW, KNOWN_MARGIN, LOUD, NARROW_COST, RECENT_S, RIVAL_ODDS
 from hopsight.messages import PINNED, SCATTERED
-from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, side_of, width
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, ports_of, side_of, width
 
 MOST_TRIES = 3
 
@@ -65,8 +65,21 @@ def _worst_link(known: Known, weighing: Weighing) -> list[np.void]:
     if fault["slot"] >= BY_CHIP or port == NONE or not is_most or graph.far_port[port] == NONE:
         return []
     fault["slot"], fault["port"], fault["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage
-    fault["rate"] = min(rows["loss"]["probes"][ports == port].sum() / max(probed_by(known.places, fault), 1), 1)
-    return [fault] * bool(fault["rate"] > FEW * weighing.fault["rate"] > 0 and weighing.fault["events"] > FEW)
+    lost, probed = rows["loss"]["probes"], max(probed_by(known.places, fault), 1)
+    fault["rate"] = min(lost[ports == port].sum() / probed, 1)
+    elsewhere = lost[(ports != port) & (ports != NONE)].sum() / max(weighing.fault["probed"] - probed, 1)
+    return [fault] * bool(fault["rate"] > FEW * max(weighing.fault["rate"], elsewhere) > 0 and weighing.fault["events"] > FEW)
+
+
+def _is_on_every_link(known: Known, fault: np.void, hops: np.ndarray) -> bool:
+    """About evenly, on one side. More losses then cannot tell the switch from a fault on each link, and would only
+    magnify the errors in the links' counts."""
+    graph, ports = known.places.graph, hops["ports"][:, LEAVING if fault["mode"] == SHOWN else ENTERING]
+    ports, counts = np.unique(ports[ports != NONE], return_counts=True)
+    if fault["slot"] >= BY_CHIP or len(ports) < 2:
+        return False
+    side = ports_of(graph, int(fault["node"]), side_of(graph, ports[counts.argmax()]))
+    return bool(np.isin(side, ports[counts > counts.max() / FEW]).all())
 
 
 def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
@@ -82,6 +95,7 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
     # Where all the causes are quiet, an error in one's rate is small beside another, and more losses may count.
     is_quiet = fault["pattern"] == RANDOM and fault["rate"] < LOUD and with_it.sum() < FEW**2 * with_it[0]
+    is_quiet = is_quiet and not _is_on_every_link(known, fault, rows["path"][own, hops[own]])
     more = min(own_events, ENOUGH * (FEW if is_quiet else 1)) / max(with_it[0], FEW)
     if -RIVAL_ODDS < margin < RIVAL_ODDS * (FEW if is_quiet else 1) and with_it[0] > FEW and more > KNOWN_MARGIN:
         mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
