@@ -53,7 +53,11 @@ class LossBounds:
 
     def add_losses(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
         rows = rows if is_steady.all() else take(rows, np.flatnonzero(is_steady))
-        rows = self._allow_for_copies(rows) if len(rows) and ((rows["explained"] > LOUD).any() or self._evidence.dying.any()) else rows
+        rows = (
+            self._allow_for_copies(rows)
+            if len(rows) and ((rows["explained"] > LOUD).any() or self._evidence.dying.any())
+            else rows
+        )
         _add_gains(rows, *self._rates, 1.0, self._gains[self._period % PERIODS])
         if self._kept < MOST_REVISED:
             self._kept += len(rows)
@@ -76,8 +80,12 @@ class LossBounds:
         # Likewise a reply that a dead switch took seems lost at its ToR, as often as all the copies between go missing.
         levels, dying = self._evidence.site.fabric.level, self._evidence.dying
         is_heard = mirrors.is_heard(rows["at"][0])[: len(levels)]
-        usual = np.bincount(levels, mirrors.shares[: len(levels), 0, ANY_COPY] * is_heard) / np.bincount(levels, is_heard).clip(1)
-        astray = np.array([sum(dying[dead] * usual[dead + 1 : own].prod() for dead in range(own - 1)) for own in range(len(usual))])
+        usual = np.bincount(levels, mirrors.shares[: len(levels), 0, ANY_COPY] * is_heard) / np.bincount(
+            levels, is_heard
+        ).clip(1)
+        astray = np.array(
+            [sum(dying[dead] * usual[dead + 1 : own].prod() for dead in range(own - 1)) for own in range(len(usual))]
+        )
         back = np.flatnonzero((rows["loss"]["nic"] >= 0) & (rows["seen_at"] == outward + 1))
         back = back[path["node"][back, outward[back] + 2] == NONE]
         rows["explained"][back] = np.maximum(rows["explained"][back], astray[outward[back] - 1])

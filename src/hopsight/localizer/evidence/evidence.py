@@ -80,7 +80,9 @@ class Evidence:
     def review(self, now: float) -> None:
         levels = self.site.fabric.level[: self.site.fabric.first_tor]
         dying = (self.known.faults["rate"].clip(max=1) * self.is_dead(now))[: len(levels)]
-        self.dying = np.bincount(levels, dying, self.site.fabric.levels) / np.bincount(levels, minlength=self.site.fabric.levels).clip(1)
+        self.dying = np.bincount(levels, dying, self.site.fabric.levels) / np.bincount(
+            levels, minlength=self.site.fabric.levels
+        ).clip(1)
         self.baselines.passing = float(np.prod(1 - self.dying) ** 2)
         self.links.review(self.mirrors.tallies, now)
         self.unreachable = self.links.cut_off(LOWER)

@@ -80,7 +80,9 @@ def _worst_link(known: Known, weighing: Weighing) -> list[np.void]:
     lost, probed = rows["loss"]["probes"], max(probed_by(known.places, fault), 1)
     fault["rate"] = min(lost[ports == port].sum() / probed, 1)
     elsewhere = lost[(ports != port) & (ports != NONE)].sum() / max(weighing.fault["probed"] - probed, 1)
-    return [fault] * bool(fault["rate"] > FEW * max(weighing.fault["rate"], elsewhere) > 0 and weighing.fault["events"] > FEW)
+    return [fault] * bool(
+        fault["rate"] > FEW * max(weighing.fault["rate"], elsewhere) > 0 and weighing.fault["events"] > FEW
+    )
 
 
 def _is_on_every_link(known: Known, fault: np.void, hops: np.ndarray) -> bool:
