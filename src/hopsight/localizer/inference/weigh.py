@@ -11,7 +11,7 @@ from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, ENTERING, LEAVING, PROBES, RUNS, WAY, total_at
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
-from hopsight.localizer.inference.patterns import ANY_FAULT, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
+from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, is_on_link, list_rivals, probed_at
 from hopsight.localizer.tuning import (
     BACKGROUND,
@@ -104,6 +104,9 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     hops, chances = _read_runs(known.places, fault, rows)
     if not len(own := np.flatnonzero(hops != NONE)):
         return None
+    if fault["pattern"] == RANDOM:  # or a rival would gain from each run in which chance took two, at no cost
+        few = own[(rows["loss"]["flags"][own] == SCATTERED) & (rows["loss"]["together"][own] <= FEW / 2)]
+        chances[few, ANYTHING] = chances[few, ANY_FAULT]
     mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
     margin, with_it, without, rates = compare(mixture)
     own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
