@@ -79,10 +79,13 @@ class Events:
             return "congestion"
         if 2 * np.count_nonzero(proof.rows["loss"]["flags"] & CORRUPTED) > len(proof.rows):
             return "corruption"
-        if fault["rate"] > 0.5 and (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY):
-            passed_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
-            if passed_at < silent_since - RECENT_S / 2 and evidence.mirrors.passed_at[node] < silent_since:
+        if (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY):
+            looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
+            passed_at = max(looped_at + RECENT_S / 2, evidence.mirrors.passed_at[node])
+            if fault["rate"] > 0.5 and passed_at < silent_since:
                 return "down"
+            if fault["pattern"] == OUTAGE and passed_at < proof.lost_at:
+                return "loss"  # it passes nothing, and will soon be called down
         is_pinned, flags = proof.rows["loss"]["nic"] < 0, proof.rows["loss"]["flags"]
         # Only loopbacks have a flow for each probe, and a short run of them may be lost whole by chance.
         is_telling = (proof.rows["loss"]["arrived"] >= FEW) | (fault["pattern"] == OUTAGE)
