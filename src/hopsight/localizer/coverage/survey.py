@@ -128,6 +128,10 @@ class Surveyor:
         is_short = np.append(
             np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies(passing * ANSWERING_SHARE)
         )
+        # What is lost at a switch with no mirror may be lost on a link, whose other end is then not sound either.
+        unseen = [node for node, trial in trials.items() if trial.fault is not None or trial.is_doubted]
+        unseen = [node for node in unseen if node < len(fabric) and not is_heard[node] and node not in alerted]
+        beside = [peer for node in unseen for peer in graph.peer[ports_of(graph, node)] if peer < len(fabric)]
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
             (Reason.loss_not_located, np.flatnonzero(unbounded)),
@@ -140,6 +144,7 @@ class Surveyor:
             ),
             (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
             (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
+            (Reason.loss_not_located, beside),
             (Reason.masked, self._with_chips_beside(loud)),
             (Reason.congested, [node for node, fault in proved.items() if fault["pattern"] == QUEUE]),
             (Reason.last_hop_loss, np.flatnonzero(unbounded & self.notices.has_last_hop_loss(now))),

@@ -14,12 +14,12 @@ def is_explained(known: Known, weighing: Weighing) -> bool:
     is_dead_above = bool(known.faults["rate"][level < level[node] - 1].max(initial=0.0) > 1 / FEW)
     least = float(weighing.fault["rate"]) / KNOWN_MARGIN if weighing.margin < 0 else math.inf
     return bool(
-        _unexplained(known, node, weighing.rows, weighing.shares, is_dead_above, least) < weighing.shares.sum() / 2
+        unexplained(known, node, weighing.rows, weighing.shares, is_dead_above, least) < weighing.shares.sum() / 2
     )
 
 
 @kernel
-def _unexplained(known, node, rows, shares, is_dead_above, least):
+def unexplained(known, node, rows, shares, is_dead_above, least):
     total = 0.0
     for number, row in enumerate(rows):
         is_reply = row["loss"]["nic"] >= 0 and row["loss"]["outward_hops"] < row["seen_at"] < row["hops"] - 1
