@@ -66,7 +66,7 @@ class Bench:
         self.missing: dict[str, float] = {}  # the share of each switch's copies that never arrive
         self.counters: dict[str, float] = {}  # the analyzer's
         if not searching:
-            self.evidence.places.is_tried[:], self.watch.trials.advance = True, lambda now, is_review: None
+            self.evidence.places.is_tried[:], self.watch.trials.advance = True, lambda *_: None
 
     def drop(self, switch: str, rate: float, **how: object) -> None:
         self.drops.append(Drop(switch, rate, **how))

@@ -1,6 +1,7 @@
 """Opens a trial for each suspect, puts its best lead to `proof.check`, and follows each proved fault to its end."""
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 import structlog
@@ -41,6 +42,9 @@ from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, ports_of, side_of
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 
+MOST_PASS_S = 0.06  # chosen: of weighing, before the evidence that has come meanwhile is read
+Clock = Callable[[], float]  # the machine's; one that stands still sets no limit
+
 log = structlog.get_logger()
 
 
@@ -55,11 +59,17 @@ class Trials(dict[int, Trial]):
         self._cleared_at = np.full((self._site.nodes, len(SOUGHT)), -np.inf)
         self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
         self._blocked = 0  # links
+        self._was_late = False
         self.changes = 0  # of what is known
 
-    def advance(self, now: float, is_review: bool) -> None:
-        is_crowded = len(self._site.fabric) > LARGE_FLEET
-        for trial in sorted(self.values(), key=lambda trial: -self._evidence.news[trial.node]):
+    def advance(self, now: float, is_review: bool, clock: Clock) -> None:
+        """Once a pass has run out of time, the next begins with those that have waited longest for what they cost."""
+        is_crowded, until, by_news = len(self._site.fabric) > LARGE_FLEET, clock() + MOST_PASS_S, self._evidence.news
+        order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
+        if self._was_late:
+            order.sort(key=lambda trial: (trial.weighed_at - now) / (trial.cost_s + MOST_PASS_S / ENOUGH))
+        self._was_late = False
+        for trial in order:
             if self.get(trial.node) is not trial:
                 continue
             if trial.first_row < self._evidence.log.first:
@@ -77,7 +87,11 @@ class Trials(dict[int, Trial]):
             if is_due and (
                 news > MORE_NEWS * trial.weighed or is_waiting or (news > trial.weighed and now - trial.weighed_at > 1)
             ):
+                if (began := clock()) > until:
+                    self._was_late = True
+                    continue
                 self._weigh(trial, now)
+                trial.cost_s = (clock() - began) * (1 if is_urgent and trial.fault is None else FEW)
             if is_due:
                 self._follow(trial, now) if trial.fault is not None else self._clear(trial, now)
         if self._blocked < (blocked := len(self._evidence.links.having(State.blocked, State.shut, State.dead))):
