@@ -11,7 +11,7 @@ from hopsight.localizer.evidence.baseline import MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import HOST
-from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.places import PROBES, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
@@ -34,6 +34,7 @@ class Notices:
         self._faded_at, self._refused_at = -math.inf, np.full(self._site.nodes, -np.inf)
         # Fading: the loopbacks that each prober lost to each border and back, from amid their runs as no policer would.
         self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
+        self._lossy_at = np.full(self._site.nodes, -np.inf)  # when its mirror last lost most of its copies
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
 
     def add(self, rows: np.ndarray) -> None:
@@ -163,6 +164,7 @@ class Notices:
             defaultdict[int, list[int]](list),
         )
         nics = evidence.baselines.silent_nics(now)
+        self._lossy_at[evidence.mirrors.shares[:, 0, LONE_COPY] > 0.5] = now
         for nic, tor in zip(nics.tolist(), fabric.nic_switch[nics].tolist(), strict=True):
             silent[moved.get(nic, tor)].append(nic)
         for tor, own in silent.items():
@@ -171,6 +173,8 @@ class Notices:
                 continue
             # A ToR makes no egress copy for a port that is down.
             is_off = evidence.links.table["passed_at"][self._site.graph.nic_port[own]] < now - ACTIVE_S
+            if is_off.any() and now - self._lossy_at[tor] < ACTIVE_S:
+                continue  # nor does a mirror that is losing most of its copies
             is_off &= undelivered > 2 * np.count_nonzero(is_off) or fabric.egress[tor] == EGRESS_NONE
             for kind, which, text in (("hosts_off", is_off, OFF), ("hosts_silent", ~is_off, NOT_ANSWERING)):
                 if hosts := list(dict.fromkeys(fabric.nic_host[nic] for nic in np.array(own)[which].tolist())):
