@@ -133,12 +133,12 @@ def _replace(mixture, with_it):
 
 
 @kernel
-def _split(mixture, with_it):
+def _split(mixture, with_it, tries):
     """The best that can be had without the causes that share most of cause 0's losses. A wide cause is the best single
     step, and then leaves no room for the several narrow ones that would fit better together."""
     is_own, counts, costs = np.zeros(len(mixture.floors)), with_it.copy(), mixture.costs.copy()
     is_own[mixture.rows[: mixture.starts[1]]], best, best_counts = 1, -np.inf, with_it
-    for _ in range(FIRST_TRIES):
+    for _ in range(tries):
         shared = np.zeros(len(counts))
         for cause in np.flatnonzero(counts):
             for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
@@ -167,17 +167,19 @@ def _take_over(mixture, counts):
 
 
 @kernel
-def compare(mixture):
+def compare(mixture, is_hurried):
     """By how much the best explanation with cause 0 beats the best without it; the counts of the two; and each row's
     rate in the first. Each is a start for the other, so that they differ only where cause 0 matters."""
     with_it, own = np.zeros(len(mixture.costs)), gain_of(mixture, 0, mixture.floors)[1] + 1e-9
     best_without, without = grow(mixture, with_it, MOST_CAUSES), with_it.copy()
     with_it[0] = own
-    prune(mixture, with_it)
+    best_with, rates = prune(mixture, with_it)
+    if is_hurried and with_it[0] < FIRST_TRIES:  # too few losses are left to it for any proof
+        return min(best_with - best_without, 0.0), with_it, without, rates
     best_with = grow(mixture, with_it, MOST_CAUSES)
-    for _ in range(FIRST_TRIES):
+    for _ in range(1 if is_hurried else FIRST_TRIES):
         before = best_with + best_without
-        score, counts = _split(mixture, with_it)
+        score, counts = _split(mixture, with_it, 1 if is_hurried else FIRST_TRIES)
         if score > best_with:
             best_with, with_it = score, counts
         score, counts = _replace(mixture, with_it)

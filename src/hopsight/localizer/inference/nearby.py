@@ -17,7 +17,7 @@ from hopsight.topology.graph import NONE
 
 def rows_near(known: Known, node: int, logged: np.ndarray) -> np.ndarray:
     """At most ENOUGH of each kind from each switch; each then stands for several."""
-    numbers, stands_for = _sample(*_pick(known, node, logged))
+    numbers, stands_for = _sample(*_pick(known, node, logged), 2 if len(known.faults) > LARGE_FLEET else ENOUGH)
     rows = take(logged, numbers)
     for field in ("probes", "runs", "events"):
         rows["loss"][field] *= stands_for
@@ -75,11 +75,12 @@ def _pick(known, node, rows):
 
 
 @kernel
-def _sample(numbers, kinds):
+def _sample(numbers, kinds, most_elsewhere):
+    """In a large fleet dozens of switches bear on one, and a few losses of each kind must do for those."""
     order, stands_for, start = np.argsort(kinds, kind="mergesort"), np.zeros(len(numbers)), 0
     for stop in range(1, len(order) + 1):
         if stop == len(order) or kinds[order[stop]] != kinds[order[start]]:
-            kept = min(stop - start, ENOUGH)
+            kept = min(stop - start, ENOUGH if kinds[order[start]] & 2 else most_elsewhere)
             for turn in range(kept):
                 stands_for[order[stop - 1 - turn * (stop - start) // kept]] = (stop - start) / kept
             start = stop

@@ -19,6 +19,7 @@ from hopsight.localizer.tuning import (
     FAULT_COST,
     FEW,
     KNOWN_MARGIN,
+    LARGE_FLEET,
     LOUD,
     NARROW_COST,
     RECENT_S,
@@ -108,7 +109,7 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
         few = own[(rows["loss"]["flags"][own] == SCATTERED) & (rows["loss"]["together"][own] <= FEW / 2)]
         chances[few, ANYTHING] = chances[few, ANY_FAULT]
     mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
-    margin, with_it, without, rates = compare(mixture)
+    margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
     own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
     # Where all the causes are quiet, an error in one's rate is small beside another, and more losses may count.
     is_quiet = fault["pattern"] == RANDOM and fault["rate"] < LOUD and with_it.sum() < FEW**2 * with_it[0]
@@ -116,7 +117,7 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     more = min(own_events, ENOUGH * (FEW if is_quiet else 1)) / max(with_it[0], FEW)
     if -RIVAL_ODDS < margin < RIVAL_ODDS and with_it[0] > FEW and more > KNOWN_MARGIN:
         mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
-        margin, with_it, without, rates = compare(mixture)
+        margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
     own_rates = with_it[0] * mixture.chances[: len(own)]
     shares = own_rates / rates[own]
     _count_own(fault, rows, own, shares)
