@@ -68,6 +68,13 @@ losing them, it gets marked ones.
   been shut paged. Removed. The price: a ToR that eats all its replies with their copies reads as having shut links.
 - **Strict priority among trials.** A trial that could not be decided took the whole allowance, and new suspects got 100
   probes a second. Serving first those that have had the fewest won back, with two smaller changes, two and a half points.
+- **A greedy search for explanations.** With three bad ToRs in a pod, "every leaf loses a little" is the best first step and leaves no room for
+  the three. The search now also starts without the cause that shares most of the suspect's losses, and counts up to four times as many losses
+  where the first comparison is in doubt and all causes are quiet. Doing the latter always let a 10% error in the model decide, and failed three
+  hand-built cases. These changes were made for two of the old localizer's test cases, and one of those passes with little to spare.
+- **I did not measure the cost at size until the end.** The wider search was cheap on 100 switches. In the audit, on 1,200 with 50 faults, it took
+  the localizer's whole core, which then went blind for half of the run. A pass now weighs for 60 ms at most, and in a large fleet a suspect is
+  weighed among two losses of each kind from each neighbour. The simulator has no such time limit, so it is kinder than a real machine.
 - **A black hole by repeats at one switch** mistook random loss for one.
 - **Learned limits that grew without bound** met their policers again and again. They now grow only a little past what
   has been seen to pass.
