@@ -175,8 +175,9 @@ class Notices:
             is_off = evidence.links.table["passed_at"][self._site.graph.nic_port[own]] < now - ACTIVE_S
             if is_off.any() and now - self._lossy_at[tor] < ACTIVE_S:
                 continue  # nor does a mirror that is losing most of its copies
+            is_reached = ~is_off
             is_off &= undelivered > 2 * np.count_nonzero(is_off) or fabric.egress[tor] == EGRESS_NONE
-            for kind, which, text in (("hosts_off", is_off, OFF), ("hosts_silent", ~is_off, NOT_ANSWERING)):
+            for kind, which, text in (("hosts_off", is_off, OFF), ("hosts_silent", is_reached, NOT_ANSWERING)):
                 if hosts := list(dict.fromkeys(fabric.nic_host[nic] for nic in np.array(own)[which].tolist())):
                     yield kind, tor, ", ".join(hosts[:FEW]) + " and more" * (len(hosts) > FEW) + f": {text}"
 
