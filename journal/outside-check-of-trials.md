@@ -122,3 +122,22 @@ That, and the blindness, may both be why switches read `too_few_probes`.
 
 `hopsight compile` misses two kernels, `doubt._unexplained` and a second signature of `screen._add`. They were compiled in the first seconds of the first
 and third runs. The second run had them cached, and did no better.
+
+## After this check
+
+Run by the localizer's author, so not an outside check. A pass now weighs for a limited time, a large fleet's suspects are weighed more cheaply,
+and an update of an alert's kind lists its probes. Seed 937144, 14 cores, one run each:
+
+| | the old localizer (0d2f195) | the new |
+| --- | --- | --- |
+| the audit's checks broken | 10 | 6 |
+| due faults: in time, late, never | 26, 12, 13 | 20, 15, 16 |
+| false alerts | 0 | 0 |
+| the unwatched read healthy | yes | no |
+| switches healthy, median | 19% | 9% |
+| racks falsely called silent | 10 | 147 |
+| the system's cores | 4.4 | 5.7 |
+
+So at this size and load the new localizer is later than the old, and costs more. With the time limit alone, seed 498142 alerted 23 of 53.
+A host is now called silent only if a copy showed that it was reached; the audit was not run again after that.
+Three tests in `tests/topology/test_routes.py` changed after the review, to match the new choice of routes, and have not been reviewed.
