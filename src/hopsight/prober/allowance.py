@@ -2,10 +2,9 @@
 
 
 class Allowance:
-    def __init__(self, per_second: float, seconds_saved: float, now: float) -> None:
-        """It starts empty, so that it never gives more than its rate since then."""
+    def __init__(self, per_second: float, seconds_saved: float) -> None:
         self.per_second, self.capacity = per_second, per_second * seconds_saved
-        self.level, self._at = 0.0, now
+        self.level, self._at = self.capacity, 0.0
 
     def refill(self, now: float) -> None:
         self.level, self._at = min(self.capacity, self.level + self.per_second * (now - self._at)), now

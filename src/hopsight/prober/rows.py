@@ -2,7 +2,6 @@
 
 import math
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 
@@ -42,10 +41,6 @@ class Round:
     @property
     def slices(self) -> int:
         return self.plan.steps // SLICE_STEPS
-
-    @cached_property
-    def most_in_slice(self) -> int:
-        return int(-(-self.plan.segments["runs"] // self.slices) @ self.plan.segments["run"])
 
 
 @hot

@@ -1,1 +1,0 @@
-"""Which switches may read healthy, why the others may not, and the notices."""
