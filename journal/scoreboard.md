@@ -25,3 +25,85 @@ the switches' policers; all together. [docs/simulator.md](../docs/simulator.md) 
 Under the tables, each failed check is named with the number of runs that it failed in.
 
 ## Scores
+
+### Trials and two checks, against the localizer of c402f64
+
+`new` is held back, and `old` is still in use: see [two-checks.md](two-checks.md).
+
+The same 196 seeds, from 52000 up, none of them used for mending. More were started: machines were lost and time ran out, and only
+seeds that both finished are counted, which leaves out some of the slowest runs. `old` is 1a4c689: c402f64's localizer in today's lab.
+`new` is the commit "A switch that has just died is not called a black hole". The few commits after it were not scored; they change when
+an unmirrored switch's neighbours read healthy, one notice, and how much time a weighing may take on a real machine or in a large fleet.
+The `trials` sketch was not scored on these seeds. On older ones it was in time more often (93.3%) and wrong more often (8 sound switches in 96 runs).
+
+`old`:
+
+```
+                 runs  clean  wrong   due  in time  p50 s  p99 s  healthy  sound  false  kprobe/s  kcopy/s  cpu s
+failures            3      0      1    11   72.73%   1.61  never        0      1      1        98      683    163
+innocent           56     26     24     0        -      -      -        0     14     14       217     1151     48
+loud               19      1     17   168   88.69%   0.82  never        2     14     20       324     1678    132
+production         73      1     63  1212   79.95%   1.81  never       37     57     86       315     1489    130
+production/calm    22      5     13   372   93.82%   1.49  never        2      2      3       339     1951    103
+real-gear          18      0     17   269   76.95%   2.38  never        5     39     59       353     1802    129
+whisper             5      0      1    57   38.60%  never  never        0      0      0       270     1278     83
+
+                   links named    1% up in 3 s   1% up in 10 s  0.01% in 60 s  node failures
+failures                     -               -               -              -            243
+innocent                     -               -               -              -              -
+loud              72/76  94.7%  143/168  85.1%  149/168  88.7%              -              -
+production       93/125  74.4%  266/314  84.7%  276/314  87.9%              -              -
+production/calm   39/40  97.5%   90/101  89.1%   94/101  93.1%              -              -
+real-gear         15/17  88.2%    49/62  79.0%    53/62  85.5%              -              -
+whisper                      -               -               -   22/57  38.6%              -
+
+failures, WRONG: no_false_alerts 1, notices_true 1
+failures, late or partial: alerts_in_time 3, watched_after_return 1, healthy_when_quiet 1
+innocent, WRONG: notices_true 17, no_false_alerts 9, alert_evidence 8, no_host_alerts 8, no_needless_pages 8, outcomes_true 3, untested_is_said 2, noise_bit 1
+innocent, late or partial: notices_in_time 6, healthy_when_quiet 5
+loud, WRONG: alert_evidence 12, notices_true 11, no_false_alerts 9, alert_kinds_true 8, no_host_alerts 5, no_needless_pages 5, every_alert_precise 4, alerts_precise 3, overdue_never_healthy 2, outcomes_true 1, outcomes_decided 1, never_falsely_healthy 1
+loud, late or partial: alerts_in_time 13, healthy_when_quiet 11, notices_in_time 2
+production, WRONG: alert_evidence 33, notices_true 28, overdue_never_healthy 26, no_false_alerts 25, no_needless_pages 19, no_host_alerts 18, every_alert_precise 16, never_falsely_healthy 9, alerts_resolve 6, no_false_all_clear 6, alert_kinds_true 4, nic_cap_kept 3, outcomes_true 3, alerts_precise 2, no_stale_alerts 2, noise_bit 1
+production, late or partial: alerts_in_time 69, healthy_when_quiet 39, notices_in_time 4
+production/calm, WRONG: notices_true 5, no_false_all_clear 4, overdue_never_healthy 2, no_false_alerts 2, nic_cap_kept 2, every_alert_precise 2, alert_kinds_true 2, no_needless_pages 1, never_falsely_healthy 1, alerts_resolve 1
+production/calm, late or partial: alerts_in_time 12, healthy_when_quiet 7
+real-gear, WRONG: no_false_alerts 16, no_needless_pages 16, alert_evidence 9, no_host_alerts 8, notices_true 7, every_alert_precise 6, no_false_all_clear 3, untested_is_said 3, overdue_never_healthy 3, never_falsely_healthy 3, outcomes_true 2, alerts_resolve 1, nic_cap_kept 1, faults_bit 1, alert_kinds_true 1
+real-gear, late or partial: alerts_in_time 16, healthy_when_quiet 9, notices_in_time 4
+whisper, WRONG: every_alert_precise 1, notices_true 1
+whisper, late or partial: alerts_in_time 5, healthy_when_quiet 4
+```
+
+`new`:
+
+```
+                 runs  clean  wrong   due  in time  p50 s  p99 s  healthy  sound  false  kprobe/s  kcopy/s  cpu s
+failures            3      3      0    13  100.00%   1.38   2.01        0      0      0       103      755    191
+innocent           56     38      2     0        -      -      -        0      0      0       167      924     96
+loud               19      7      6   168   93.45%   0.77  never        0      1      1       264     1328    147
+production         73      4     17  1212   84.16%   1.24  never        3      1      3       245     1201    160
+production/calm    22      9      4   372   97.85%   0.89  never        1      0      0       295     1624    136
+real-gear          18      6      5   269   89.59%   1.06  never        0      2      3       308     1886    155
+whisper             5      0      1    57   57.89%  50.76  never        0      0      0       189      917    109
+
+                   links named    1% up in 3 s   1% up in 10 s  0.01% in 60 s  node failures
+failures                     -               -               -              -            243
+innocent                     -               -               -              -              -
+loud              74/76  97.4%  147/168  87.5%  157/168  93.5%              -              -
+production       95/125  76.0%  275/314  87.6%  291/314  92.7%              -              -
+production/calm   39/40  97.5%   96/101  95.0%   99/101  98.0%              -              -
+real-gear         15/17  88.2%    53/62  85.5%    55/62  88.7%              -              -
+whisper                      -               -               -   33/57  57.9%              -
+
+innocent, WRONG: notices_true 1, noise_bit 1
+innocent, late or partial: healthy_when_quiet 13, notices_in_time 6
+loud, WRONG: alert_evidence 2, alert_kinds_true 2, every_alert_precise 1, no_false_alerts 1, no_host_alerts 1, no_needless_pages 1, alerts_resolve 1, notices_true 1
+loud, late or partial: alerts_in_time 8, healthy_when_quiet 8
+production, WRONG: every_alert_precise 5, no_false_alerts 3, no_host_alerts 3, alert_kinds_true 3, overdue_never_healthy 3, alert_evidence 2, no_needless_pages 2, alerts_precise 2, alerts_resolve 2, notices_true 1, noise_bit 1
+production, late or partial: alerts_in_time 63, healthy_when_quiet 40, notices_in_time 3
+production/calm, WRONG: notices_true 2, alert_kinds_true 1, every_alert_precise 1, overdue_never_healthy 1
+production/calm, late or partial: healthy_when_quiet 8, alerts_in_time 8
+real-gear, WRONG: alert_evidence 2, every_alert_precise 2, faults_bit 1, alert_kinds_true 1, no_false_alerts 1, no_host_alerts 1, no_needless_pages 1, alerts_precise 1
+real-gear, late or partial: alerts_in_time 10, notices_in_time 4, healthy_when_quiet 4
+whisper, WRONG: every_alert_precise 1
+whisper, late or partial: alerts_in_time 5, healthy_when_quiet 3
+```
