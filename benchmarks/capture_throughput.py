@@ -30,8 +30,9 @@ from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.ports import Ports
 from hopsight.plan import BASELINE, NICS, Plan, segment
 from hopsight.prober.flight import Flights
-from hopsight.prober.tuning import LARGE_CENSUS_SHARE, SLICE_STEPS
+from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
+from hopsight.rates import LARGE_CENSUS_SHARE
 from hopsight.records import batch_id
 from hopsight.rehearsal import compile_kernels
 from hopsight.site import Site

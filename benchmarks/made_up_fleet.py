@@ -22,7 +22,9 @@ from hopsight.lab.scenario import Scenario
 from hopsight.messages import COUNT, LOST, OVERDUE, PROMPT, QUEUED
 from hopsight.plan import NICS, RACKS, SEGMENT, STEP_S, Avoided, Plan, aim, item_of, key_of, port_of, step_of
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
-from hopsight.prober.followup import FOLLOW_UP_S, FollowUpPlanner
+from hopsight.prober.boosts import crossings_of
+from hopsight.prober.caps import FOLLOW_UP_S, NicCaps
+from hopsight.prober.followup import FollowUpPlanner
 from hopsight.site import Site
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, WAYS, Graph, width
@@ -32,7 +34,7 @@ from hopsight.wire.octets import mix
 LATE_COPIES, OFF_HOSTS, STALL_S = 0.08, 0.01, 2.5  # the first is at the first look, and is added to `mirror_loss`
 BURST_S, DROP, HELD_TICKS = 0.002, 0.3, 10  # a full queue, as the lab has it
 LOOK_S = 0.02  # after a round's end
-NOT_BACKGROUND = messages.UNMARKED | messages.CONGESTED
+NOT_BACKGROUND = messages.UNMARKED | messages.HELD | messages.SLOW_HOST | messages.SILENT_HOST
 MASKS, COUNTED_ROUNDS = 1 << 16, 4
 
 
@@ -72,7 +74,9 @@ class Fleet:
         seed, self._probers, self._rounds = int(random.integers(1 << 32)), site.fabric.prober_names, 0
         self._traces, self._next_id, self.sent = np.zeros(1 << 19, TRACE), 0, Counter[str]()
         self._steady = BaselinePlanner(site, Random(seed))
-        self._follow_up = FollowUpPlanner(site, self._steady.nic_rate, seed, self.sent)
+        caps = NicCaps(site, self._steady.load)
+        caps.own(range(len(self._steady.nic_rate)), 0.0)
+        self._follow_up = FollowUpPlanner(site, caps, seed, self.sent)
         self._follow_up.share_out(1)
         self._shares = [self._count_share(number) for number in range(len(self._probers))]
         self._due = 0.0  # shares of the steady probes
@@ -109,7 +113,7 @@ class Fleet:
         plan = self._plan(self._rounds % len(self._probers), self._follow_up.segments(now, 1.0), FOLLOW_UP_S)
         letters: list[tuple[str, tuple]] = [
             ("analyzer-0", self._evidence(world, plan, now, 1.0)),
-            (self._probers[plan.prober], messages.Boosted(self._follow_up.crossings_of(plan))),
+            (self._probers[plan.prober], messages.Boosted(crossings_of(self._site, plan.segments))),
         ]
         self._lose_unmarked(plan.segments, now)
         self.sent.update(marked=plan.marked, boosted=plan.count - plan.marked)
@@ -166,7 +170,7 @@ def _route(world, row, key, path):
     for leg in range(0 if hops else 2):
         node, bits = (
             signed(graph.owner[graph.nic_port[nic]]),
-            mix(world.salt + (nic << 20) + 2 * port_of(row, key) + leg),
+            mix(world.salt + (nic << 20) + 2 * port_of(row, key, 0) + leg),
         )
         for climbed in range(levels):
             path[levels + climbed if leg else levels - 1 - climbed] = node
@@ -199,7 +203,7 @@ def _count_loopbacks(world, segments, crossings):
         for run in range(0 if row["kind"] == RACKS else row["runs"]):
             _, hops = _route(world, row, key_of(row, run), path)
             for hop in range(hops):
-                crossings[path[hop], way_at(world.graph, path, hops, hop), row["traffic"], row["large"]] += 1
+                crossings[path[hop], way_at(world.graph, path, hops, hop), row["traffic"], row["large"]] += row["run"]
 
 
 @kernel

@@ -44,7 +44,7 @@ def draw_faults(random: Random) -> list[SwitchFault]:
 def copies(cluster: Cluster) -> np.ndarray:
     """Sent, and dropped at a full capture socket (in trains), and received."""
     nodes = cluster.client.status().nodes.values()
-    counts = (sum(node.get(name, 0) for node in nodes) for name in ("capture_overflowed", "copies_received"))
+    counts = (sum(node.get(name, 0) for node in nodes) for name in ("copies_overflowed", "copies_received"))
     return np.array([cluster.lab.counters().copies_sent, *counts])
 
 

@@ -1,84 +1,83 @@
 # The false-alarm budget
 
-An alert needs odds of e^18 against the worst background that a sound switch may have, and a page needs e^9 more
-against loss of 0.02%. At Larkfield the arithmetic then allows a false warning in 8 days and a false page in 70.
-Simulation sees about an eighth of what the arithmetic allows, so expect a warning in two months and a page in 18.
+An alert needs odds of e^12 times the number of switches against the worst background of a sound switch, and a page
+needs e^10 against loss of 0.02%. At Larkfield chance alone then allows a false warning in 37 days, and a false
+page in millions. But the budget is not shown to be kept: a full queue, which that leaves out, paged once in 73 minutes.
 
 ## The problem
 
-The first budget took every switch to lose 2 in a million, evenly. In `larkfield-production` each switch has its own
-rate, from 0.2 to 20 in a million. Every ToR also drops in bursts, when a queue to a host is full: most 12 in a million,
-a tenth of them 92, and a hundred of them 0.2% on a fifth of their ports. And 9% of copies are lost, or too late for
-the first look.
-
-- **Uneven loss.** The odds are not taken against the fleet's mean, but against `BACKGROUND_SHARE` of the warning
-  threshold: b = 20 in a million. A switch at rate r is then (r/b)^k as likely as the worst to show k quick losses.
-- **Bursts.** Probes that are lost together count as one event. A loss whose run shows a full queue is evidence only of
-  congestion, which never pages. The arithmetic leaves bursts out; the simulation is the check on that.
+In `larkfield-production` each switch has its own loss, from 0.2 to 20 in a million. Every ToR also drops in 2 ms
+bursts, when a queue to a host is full: most 12 in a million, a tenth of them 92, and a hundred of them 0.2% on a fifth
+of their ports. And 9% of copies are lost, or too late for the first look. That background opens about 30 trials a
+second, or 2.5 million a day, and each is looked at after every loss. The budget is one false page a month.
 
 ## The arithmetic
 
-Only marked probes are evidence. With k lost of n, the odds are
+A trial counts marked probes from zero, so the luck that made its switch a suspect is no evidence. With k lost of n,
+the odds against a rate b are `k ln(k / bn) - k + bn`. Three rules of `proof.check` limit n for each k:
 
-    k ln(k / bn) - k + bn
-
-So odds of x need k losses within some n_k probes. The screen's clearing of the switch limits n_k too, and k is at least
-4, since 3 must be left after fading. A loss is the last of such k with the chance P(Gamma(k) < r n_k). Sum that over k.
-Average it over the switch that lost the probe, whose rate is uniform, since rates are log-uniform and losses go with
-the rate. Multiply by the 7.4 hypotheses that one loss fits, weighed by their priors, and by the marked probes that
-the background drops: 53 a second, which the allowance for marked probes limits. Nothing is fitted to alarms.
-
-| `ALERT_ODDS` | days to a false alert, at least | days to a false page, at least |
+| rule | odds needed | against |
 | --- | --- | --- |
-| **18** | 8 | 70 |
-| 19 | 22 | 115 |
-| 20 | 58 | 250 |
+| `ALERT_ODDS` | 12 + ln 12,008 = 21.4 | `BACKGROUND`, 20 in a million |
+| `RIVAL_ODDS` | 8 + `FAULT_COST` = 16 | having no fault, at 5 in a million; other rivals only refuse more |
+| `CRITICAL_ODDS` | 10, for a page | 0.02%; a likelihood ratio for 0.1% or 0.05% |
 
-It is an upper bound. It counts one unlucky stretch once for each k and each hypothesis, counts losses at switches that
-nobody suspects, and leaves out the tests against neighbours. `CRITICAL_ODDS` is little protection here: four losses
-that reach 18 come so close together that they nearly pass for critical too.
+At this size the first is always stricter than the second, so `RIVAL_ODDS` adds nothing to the budget: its job is to
+choose between switches. The rules leave:
+
+| losses | 4 | 5 | 6 | 7 | 8 | 10 | 20 | 40 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| most probes, for an alert | 351 | 1,281 | 3,154 | 6,168 | 10,416 | 22,660 | 146,082 | 574,354 |
+| for a page | none | none | none | 730 | 2,747 | 6,787 | 27,741 | 86,528 |
+
+`benchmarks/false_alarm_budget.py` works out the chance that Poisson losses ever cross that line, in a trial that never
+ends. A test holds the line to the one that `check` draws.
+
+| the switch loses | an alert, in one trial | a page |
+| --- | --- | --- |
+| 2 in a million | 1.1e-14 | 2.5e-23 |
+| 20 in a million | 1.7e-9 | 4.1e-15 |
+| 0.02% | 1, as it should | 3.0e-5, under the e^-10 that any likelihood ratio keeps |
+
+Multiply by the 128 faults that one loss fits, as if they were independent, and sum over the trials at their switches'
+own rates. That gives a false warning in 37 days and a false page in 11 million. It is an upper bound for random
+background, and says nothing of queues, policers or missing copies.
+
+A switch left at 0.02% is another matter: its count starts afresh about every 40 losses, and each count has that
+3e-5 chance, times however many of the 128 faults really differ.
 
 ## The check
 
-`benchmarks/false_alarms.py` runs the real localizer on all 12,000 switches. The probers' planners choose the probes and
-the analyzers' code sums them up; only the network is made up (`made_up_fleet.py`). Every marked probe of the follow-up
-has its own path and copies, and meets full queues in 2 ms bursts. Unmarked and census probes meet them independently.
-2% of hosts are off or stalled, and a stalled one never answers. No link is shut, and each round gets one look.
-A second of the fleet took 1.3 to 1.6 s of a core on a busy machine.
+`benchmarks/false_alarms.py` runs the real localizer on all 12,000 switches, and obeys its orders. The probers' planners
+choose the probes and the analyzers' code sums them up; only the network is made up (`made_up_fleet.py`). Every marked
+probe of the follow-up has its own path and copies, and meets full queues in bursts. Unmarked and census probes meet
+them independently. 2% of hosts are off or stalled. No link is shut, and each round gets one look.
 
-These are the spells in which a sound switch reached some odds, with losses enough for an alert, in 1,340 s of three fleets:
+It then draws a whole day on counts: as many trials as that run opened, each with its switch's rate, cleared as the
+search would, and held to the lines above. That day has no queues and no rivals. A page in either part fails it.
 
-| odds | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| the arithmetic allows | 748 | 369 | 164 | 68 | 28 | 11 | 4.3 | 1.6 | 0.6 |
-| seen | 48 | 27 | 19 | 10 | 3 | 2 | 2 | 1 | 0 |
+| run | pages | warnings of loss | of congestion |
+| --- | --- | --- | --- |
+| in full, 960 s of four fleets, at `ac6d512` | 0 | 0 | 239 |
+| in full, 3,240 s of six fleets, at `2a58af2` | **1** | 0 | 210 |
+| a day on counts from those: 2,638,280 trials | 0 | 0 | |
+| in full, 180 s of two fleets, at `104a866` | 0 | 0 | 38 |
 
-The two fall at about the same rate, and from 6 on the bound is some 8 times too high. To carry that factor to 18 is a
-guess, and the last few columns are a single spell or two. A day cannot show one alarm in two months either.
+A whole day has not been run in full. A second costs 2.2 s of a core, so a day is some 53 core-hours, with 1.2 GB
+for each shard:
 
-There was no alert for loss, even in the 840 s with `--alert-odds 5 --critical-odds 1`. We had expected dozens. But an
-alert must also beat having no fault at all by `RIVAL_ODDS` after paying `FAULT_COST`, so no threshold under 13 acts.
-Congestion is warned of on the ToRs with ports at 0.2%: 20 of them in 500 s.
+    seq 100 195 | xargs -P 32 -I{} python benchmarks/false_alarms.py --seed {} --seconds 900 --save out/fa-{}.json
+    python benchmarks/false_alarms.py --merge out/fa-*.json
 
-## Quiet faults must not page
+## What it found
 
-`--quiet-faults 30` gives 30 switches a loss of 0.02%. The chance that one pages grows with the time for which it is
-left unmended. With `CRITICAL_ODDS` at 2, two paged in 65 fault-minutes, and at 9 none did. The same sum, taken against
-0.02%, falls by 790 between those thresholds. That gives roughly one page in 400 hours of such a fault.
-
-## What the simulation found
-
-- **6 of 30 quiet faults paged within a minute.** When a weighing had more losses than it keeps, the rest were made up
-  for as if the loss had always been there. With busy borders among a ToR's rivals, that made 0.018% into 0.049%. The
-  same mistake paged the leaves above six faulty ToRs. The losses that are left out are now counted.
-- **The background can use the whole allowance for marked probes.** The screen's threshold is for each cell, and a
-  switch has up to 16. With `QUIET_S_PER_SWITCH` at 0.08, some 100 suspicions arose a second, and 500 or more waited.
-
-| `QUIET_S_PER_SWITCH` | suspicions a second | waiting | 30 faults of 0.1%: median, worst | of 10 at 0.01%, within 60 s |
-| --- | --- | --- | --- | --- |
-| 0.08 | 126 | 830 | 2.9 s, 7.7 s | 6 |
-| 8 | 26 | 80 | 2.8 s, 4.2 s | 2 |
-| 80 | 18 | 42 | 2.2 s, 3.7 s | 3 |
-
-All 40 faults were on ToRs, in both directions, and began within 30 s. Quiet loss was found late at every setting: about
-600 switches wait to be tested for it. We think that they are the ToRs whose congestion is near 0.01%, but did not show it.
+- **One false page, whose cause is not yet known.** `--seed 14 --seconds 140` at `2a58af2` pages `tor-144-3` for 14 of
+  5,564 probes lost at one host's port. That ToR has ports that are congested at 0.2%. We guessed that runs too short
+  to show a queue were to blame, but runs of 1, 2 or 4 did not page in a hand-built case at `104a866`.
+- **Congestion was warned of under its threshold.** The ToRs with ports at 0.2% lose about 0.04% on average, and were
+  warned of with estimates of 0.07% and more, since the estimate was looked at after every burst. `check` now asks
+  for odds against half of `alerting.congestion`, and there are still about 35 such warnings in each fleet.
+- **The background uses the whole allowance for marked probes:** 488,000 a second, with 120 trials open at any moment.
+  So the order in which trials are served matters even when nothing is broken.
+- **A supposed rate was trusted.** `tests/localizer/test_lying_search.py` supposed 30% loss on a ToR with a full queue,
+  and got a page. `check` now refuses a supposed rate that is far above the measured one.

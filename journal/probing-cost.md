@@ -1,5 +1,7 @@
 # What probing costs on real processes
 
+> Superseded: its localizer has been replaced ([deciding.md](deciding.md)), and its caps on large probes raised ([large-probes.md](large-probes.md)).
+
 A prober's core is the limit, and a large probe is about four small ones. So headroom is bought only up to half of
 `max_rate`, large probes have their own cap, and a prober that falls behind sheds headroom first. The lab keeps replies in
 order, and the localizer weighs a bounded number of suspects in each pass.

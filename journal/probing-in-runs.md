@@ -1,5 +1,7 @@
 # Probing: a thin unmarked baseline, and marked runs where it loses something
 
+> Partly superseded: the baseline and the runs stand, but the rules for what counts as evidence, and the figures, are those of a localizer that has been replaced. See [deciding.md](deciding.md) and [queues.md](queues.md).
+
 **Decision.** Unmarked probes watch every switch. Each loss is repeated with a mark to learn its path, and a suspect
 gets marked probes in *runs*: several sent back to back on one flow. What the rest of a run met says why one was lost.
 This replaced the first method, which is at commit `76b4663`.

@@ -1,7 +1,5 @@
 # Telling a full queue from a fault
 
-This describes the localizer of c69a81e, which is **not in use**: 8296014 took it out again. See [two-checks.md](two-checks.md).
-
 **Decision:** by how many probes of a run are lost together, not by how long the survivors waited. Marked probes go in
 runs of 24, back to back on one path. A full queue takes several of the few runs that meet it; a fault takes one probe
 here and there, or whole runs. Waiting time is only extra evidence, where a switch's clock shows it.

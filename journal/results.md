@@ -1,5 +1,7 @@
 # The last runs, failures included
 
+> The runs at `8a62e9b` are of a localizer that has been replaced: see [deciding.md](deciding.md).
+
 All are of the code at `8a62e9b`, each run once. No campaign's seeds had been used before.
 
 ## The judge's line for each acceptance drill

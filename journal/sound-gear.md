@@ -1,5 +1,7 @@
 # Sound gear that drops probes
 
+> Partly superseded: the distinctions stand, but the rules, times and figures are those of a localizer that has been replaced. See [deciding.md](deciding.md).
+
 **Decision.** Shut links, switches that refuse or police IP-in-IP, and hosts that are off are learnt from the probes.
 None needs a feed from the operator. Each gives a notice, and the losses that it explains are excused.
 

@@ -47,3 +47,14 @@ def test_a_restarted_peer_is_believed_though_it_numbers_from_one_again():
     a.meet(B)
     exchange(a, b, 100.5)
     assert b.believes(a.header_for(B, 100.6), 100.6)
+
+
+def test_a_message_that_waited_says_for_how_long_whatever_the_senders_clock():
+    a, b = pair()
+    for ahead_s, now in ((0, 101), (5000, 102), (-50, 104), (-50, 106)):  # its machine restarts twice
+        for moment in (now, now + 0.001):
+            a.believes(b.header_for(A, moment), moment + ahead_s)
+            b.believes(a.header_for(B, moment + ahead_s), moment)
+        header = a.header_for(B, now + 0.1 + ahead_s)
+        assert b.believes(header, now + 0.9)
+        assert abs(b.delay_s(header, now + 0.9) - 0.8) < 0.005

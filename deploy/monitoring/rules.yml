@@ -90,7 +90,7 @@ groups:
         annotations:
           summary: "Probes are vanishing, and the evidence names no switch."
       - alert: HopsightCaptureDropping
-        expr: max by (node) (rate(hopsight_analyzer_capture_overflowed_total[1m])) > 0
+        expr: max by (node) (rate(hopsight_analyzer_copies_overflowed_total[1m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -89,8 +89,8 @@ class Probing(Strict):
     headroom: float = Field(2.5, ge=1, description="probe this many times faster than the promise needs")
     census: float = Field(3, gt=0, description="marked probes a second for each NIC")
     budget: float | None = Field(None, gt=0, description="cap on probes a second for each NIC, fleet average")
-    max_gbit: float = Field(7, gt=0, description="one prober's large probes; with less, they are fewer than needed")
-    max_rate: int = Field(4_000_000, gt=0, description="hard cap on one prober's probes a second")
+    max_gbit: float = Field(50, gt=0, description="one prober's large probes; with less, they are fewer than needed")
+    max_rate: int = Field(5_000_000, gt=0, description="hard cap on one prober's probes a second")
 
     @property
     def marks(self) -> list[int]:

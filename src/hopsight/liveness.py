@@ -3,7 +3,8 @@
 Every message carries the sender's clock reading and echoes the last one it had from the receiver. A receiver
 so tells a message's age by its own clock alone, drops what sat in a buffer through a pause or a partition, and
 calls a peer live only while messages pass both ways. It also drops one that repeats or was overtaken, so the roles
-need only cope with messages that are lost or up to STALE_S late.
+need only cope with messages that are lost or up to STALE_S late. And it tells how late: by the sender's
+clock reading, against that of the quickest of its recent messages.
 
 A prober or a localizer is of no use without the ledger, so a node that can reach the ledger does not count one that
 says it cannot.
@@ -18,6 +19,7 @@ from hopsight.messages import ANALYZER, LOCALIZER
 
 HEARTBEAT_S, LIVE_S, STALE_S = 0.25, 1.2, 3.0
 STRANDED_S, IN_TOUCH_S, STEADY_S = 2.5, 1.5, 3.0
+DRIFT = 0.001  # derived: NTP slews each of two clocks by at most 500 ppm
 
 
 class Header(NamedTuple):
@@ -52,6 +54,8 @@ class Peer:
     written_at: float = -math.inf
     stranded: bool = False
     refusing: bool = False  # a killed process's connections close at once, long before its silence would show
+    lead_s: float = math.inf  # of our clock over its own, and the shortest that a message has lately taken
+    heard_at: float = -math.inf
 
 
 class Liveness:
@@ -91,8 +95,15 @@ class Liveness:
         if not 0 <= now - header.echo <= STALE_S or (header.echo, header.number) <= (peer.echo, peer.number):
             return False
         peer.echo, peer.number, peer.stranded = header.echo, header.number, header.stranded
+        peer.lead_s, peer.heard_at = min(peer.lead_s + DRIFT * (now - peer.heard_at), now - header.stamp), now
+        # It was not sent before the reading that it echoes. So a restarted machine's new clock is soon allowed for.
+        peer.lead_s = max(peer.lead_s, header.echo - header.stamp)
         # A localizer that is passed over may still take itself to be in charge.
         return not (header.label.startswith(LOCALIZER) and self._passed_over(peer, now))
+
+    def delay_s(self, header: Header, now: float) -> float:
+        """For a message that has just been believed."""
+        return max(0.0, now - header.stamp - self._peers[header.label].lead_s)
 
     def beat(self, now: float, send_heartbeat: Callable[[str], None]) -> bool:
         """If it is time, sends the heartbeats that are due and works out who is live. Returns whether it was."""

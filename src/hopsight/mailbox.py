@@ -13,7 +13,7 @@ import zmq
 from hopsight.config import Config, Service
 from hopsight.letters import MALFORMED, decode, encode
 from hopsight.liveness import Header, Liveness
-from hopsight.messages import ANALYZER, LOCALIZER, PROBER
+from hopsight.messages import ANALYZER, LOCALIZER, PROBER, aged
 from hopsight.security.curve import Curve
 
 QUEUE_LETTERS, MAX_LETTER_BYTES = 1000, 64 << 20
@@ -51,6 +51,7 @@ class Mailbox:
         self._curve.protect_inbox(self.inbox, self.label)
         self.inbox.bind(f"tcp://{services[self.label].listen}")
         self._configured = {label: service.reach for label, service in services.items()}
+        self._collected_at = time.monotonic()
         self.meet({})
 
     def meet(self, registered: dict[str, str]) -> None:
@@ -78,7 +79,8 @@ class Mailbox:
         return self._liveness.live(role)
 
     def send(self, role: str, name: str, message: tuple) -> None:
-        label = f"{role}/{name}"
+        """A role reads the clock once, after `collect`, and the process may have been paused since."""
+        label, message = f"{role}/{name}", aged(message, time.monotonic() - self._collected_at)
         if label == self.label:
             self._own.append((name, message))
         elif label in self._peers:
@@ -104,18 +106,19 @@ class Mailbox:
                 self.counters["letters_malformed"] += 1
         if self._liveness.beat(time.monotonic(), self._write):
             self.counters["callers_refused"] += self._curve.answer_door()
+        self._collected_at = time.monotonic()
         return letters
 
     def _open(self, letter: bytes) -> tuple[str, tuple] | None:
         end = 1 + int.from_bytes(letter[:1])
         topology, *fields = msgpack.unpackb(letter[1:end])
-        header, body = Header(*fields), memoryview(letter)[end:]
+        header, body, now = Header(*fields), memoryview(letter)[end:], time.monotonic()
         if topology != self._topology:
             self.counters["letters_from_another_topology"] += 1
-        elif not self._liveness.believes(header, time.monotonic()):
+        elif not self._liveness.believes(header, now):
             self.counters["letters_stale"] += bool(body)
         elif body:
-            return header.label.partition("/")[2], decode(body)
+            return header.label.partition("/")[2], aged(decode(body), self._liveness.delay_s(header, now))
         return None
 
     def close(self) -> None:

@@ -7,34 +7,37 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hopsight.analyzer.evidence import MOST_LOSSES, Summarizer
+from hopsight.analyzer.evidence import MOST_LOSSES, OUT_COUNTED, Summarizer
 from hopsight.analyzer.join import Join
+from hopsight.analyzer.runs import NEARBY
 from hopsight.messages import (
-    CENSUS,
-    CONGESTED,
     DEAD_FLOW,
     DELIVERED,
-    DUE,
+    FOR_LARGE,
+    HELD,
     LOST,
-    MISSED,
     OVERDUE,
     PROMPT,
     QUEUED,
-    REACHED,
     SCATTERED,
     SILENT_HOST,
+    STRAYED,
     TAIL,
     TALLIES,
+    UNHELD,
     UNMARKED,
     UNSENT,
+    VOUCHED,
+    WHOLE_RUN,
     Heard,
+    cell_of,
     crossing_key,
 )  # fmt: skip
 from hopsight.plan import BASELINE, NICS, REPEAT, Plan, segment
 from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
 
 FIRST = 1 << 40
-BORDER, SPINE, OTHER_SPINE, LEAF, TOR = 0, 2, 3, 6, 10
+BORDER, SPINE, LEAF, TOR = 0, 2, 6, 10
 PATH = [BORDER, SPINE, LEAF, TOR, TOR, LEAF, SPINE, BORDER]
 INTO_SPINE, INTO_LEAF, OUT_OF_LEAF, INTO_TOR, OUT_OF_TOR, HOME = 2, 4, 5, 6, 7, 15  # mirror points
 
@@ -46,7 +49,9 @@ class Traced:
         assert (site.fabric.nic_switch[0], site.fabric.levels) == (TOR, 4)
         self.plan = Plan(0, Plan.of(0, [segment(NICS, 0, runs, run=run, **shape)]).segments, steps)
         self.traces, self._summarizer = Join(site, Counter()).expect(FIRST, self.plan), Summarizer(site)
-        self.traces["path"][:, :8], self.traces["seen"], self.traces["clocks"] = PATH, 0xFFFF, 0
+        self.traces["path"][:, :8], self.traces["seen"] = PATH, 0xFFFF
+        self.traces["clocks"] = np.arange(self.traces["clocks"].shape[1])  # one tick says nothing of any queue
+        self._graph, self.reached = site.graph, Counter()
         self.states, self.tallies = np.full(self.plan.count, PROMPT, np.uint8), Counter()
         self._made = np.ones((self.plan.count, 2), bool)  # the ToR's two copies
 
@@ -64,35 +69,42 @@ class Traced:
         self.traces["sequences"][:, :2] = (253 + np.cumsum(self._made).reshape(-1, 2)) % 256
         heard = Heard(FIRST, self.states, 0.1, True)
         self.evidence = self._summarizer.evidence(self.plan, self.traces, self.traces["seen"].copy(), heard)
-        self.tallies.update({divmod(key, TALLIES): probes for key, probes in self.evidence.tallies.tolist()})
+        self.tallies.update({divmod(key, TALLIES): n for key, n, _ in self.evidence.tallies.tolist()})
+        for key, probes, _ in self.evidence.crossings.tolist():
+            slot, ports = key // crossing_key(1, 0, 0, 1), len(self._graph.peer)
+            if slot >= 2 * ports or slot % 2 == 0:  # counted for a whole side, or as it entered by a port
+                self.reached[slot // 2 - ports if slot >= 2 * ports else self._graph.owner[slot // 2]] += probes
         rows = self.evidence.losses[["probe_id", "flags", "last", "limit"]].tolist()
         return [(probe_id - FIRST, *rest) for probe_id, *rest in rows]
 
 
 @pytest.mark.parametrize(
-    ("lost", "pattern"), [([0], SCATTERED), ([1, 2], SCATTERED), ([2, 3], TAIL), ([0, 1, 2, 3], 0)]
+    ("lost", "pattern"), [([0], SCATTERED), ([1, 2], SCATTERED), ([2, 3], TAIL), ([0, 1, 2, 3], WHOLE_RUN)]
 )
 def test_the_rest_of_its_run_tells_random_loss_from_a_policer_and_an_outage(site, lost, pattern):
     traced = Traced(site)
     for index in lost:
         traced.lose(index, INTO_LEAF)
-    assert traced.look() == [(index, pattern, INTO_LEAF, 16) for index in lost]
-    assert traced.evidence.losses["events"].sum() == pytest.approx(len(lost) if pattern == SCATTERED else 1)
+    assert traced.look() == [(lost[0], pattern, INTO_LEAF, 16)]
+    assert traced.evidence.losses[["probes", "together", "arrived", "events"]].tolist() == [
+        (len(lost), len(lost), 4, 1)
+    ]
 
 
-@pytest.mark.parametrize(("hop", "ticks", "pattern"), [(1, 2, CONGESTED), (1, 1, SCATTERED), (0, 9, SCATTERED)])
-def test_a_queue_at_the_place_of_the_loss_shows_congestion(site, hop, ticks, pattern):
+@pytest.mark.parametrize(("hop", "ticks", "flag"), [(1, 2, HELD), (1, 1, 0), (0, 9, 0), (1, 0, UNHELD), (0, 0, 0)])
+def test_a_queue_at_the_place_of_the_loss_shows_congestion(site, hop, ticks, flag):
     traced = Traced(site)
     traced.lose(1, INTO_SPINE)
-    traced.traces["clocks"][2, 2 * hop : 2 * hop + 2] = 255, ticks - 1
-    assert traced.look() == [(1, pattern, INTO_SPINE, INTO_TOR)]
+    traced.traces["clocks"][2, 2 * hop : 2 * hop + 2] = 255, (255 + ticks) % 256
+    assert traced.look() == [(1, SCATTERED | flag, INTO_SPINE, INTO_TOR)]
 
 
-def test_so_do_replies_that_were_all_overtaken(site):
+def test_replies_that_were_all_overtaken_say_nothing_of_a_queue(site):
+    """Hosts answer out of order too. Without a clock a queue is told by its runs: see tests/localizer/test_proof.py."""
     traced = Traced(site)
     traced.states[:] = QUEUED
     traced.lose(1, INTO_SPINE)
-    assert traced.look() == [(1, CONGESTED, INTO_SPINE, INTO_TOR)]
+    assert traced.look() == [(1, SCATTERED, INTO_SPINE, INTO_TOR)]
 
 
 @pytest.mark.parametrize(("last", "limit"), [(INTO_TOR, OUT_OF_TOR), (OUT_OF_LEAF, INTO_TOR)])
@@ -117,17 +129,17 @@ def test_a_census_probe_to_a_silent_host_is_evidence_against_no_switch(site):
     traced = Traced(site, runs=2, run=1, purpose=BASELINE)
     traced.lose(0, INTO_LEAF, OVERDUE)
     traced.lose(1, OUT_OF_TOR, OVERDUE)
-    assert traced.look() == [(0, SILENT_HOST | CENSUS, INTO_LEAF, 16)]
+    assert traced.look() == [(0, SILENT_HOST, INTO_LEAF, 16)]
     assert traced.look() == [] and traced.tallies[TOR, DELIVERED] == 1
 
 
-@pytest.mark.parametrize("sprayed", [False, True])
+@pytest.mark.parametrize("sprayed", [[], [1], [1, 2, 5]])
 def test_a_run_shows_a_lost_probes_path_unless_a_switch_sprays(site, sprayed):
     traced = Traced(site, runs=2)
     traced.lose(0, 1)
-    traced.traces["path"][7, 1] = OTHER_SPINE if sprayed else SPINE
+    traced.traces["path"][7, sprayed] += 1  # in another run, one probe took the next switch
     traced.look()
-    expected = [BORDER, NONE, NONE, TOR, TOR, NONE, NONE, NONE] if sprayed else PATH
+    expected = [NONE if hop in sprayed else switch for hop, switch in enumerate(PATH)]
     assert traced.evidence.losses["path"][0, :8].tolist() == expected
 
 
@@ -145,11 +157,12 @@ def test_probes_are_counted_at_the_ports_that_they_crossed(site):
     traced.lose(0, INTO_LEAF)
     traced.lose_copy(5, INTO_LEAF)
     traced.look()
-    crossed = dict(traced.evidence.crossings.tolist())
+    crossed = {key: probes for key, probes, _ in traced.evidence.crossings.tolist()}
     up, down = port_towards(graph, LEAF, UPPER, SPINE), port_towards(graph, LEAF, LOWER, TOR)
-    assert crossed[crossing_key(2 * up, LOWER, 0, 1, 1)] == 12, "large probes that came down"
-    assert crossed[crossing_key(2 * down, UPPER, 0, 0, 1)] == 11, "small replies that came up"
-    assert (traced.tallies[LEAF, DUE], traced.tallies[LEAF, MISSED]) == (22, 1), "it mirrors only on ingress"
+    assert crossed[crossing_key(2 * up, LOWER, cell_of(0, False, True), 1)] == 12, "large probes that came down"
+    assert crossed[crossing_key(2 * down, UPPER, cell_of(0, False, False), 1)] == 11, "small replies that came up"
+    large, small = ([traced.tallies[LEAF, size + what] for what in (VOUCHED, STRAYED)] for size in (FOR_LARGE, 0))
+    assert (large, small) == ([8, 1], [8, 0]), "it mirrors only on ingress; no copy vouches for a run's last"
 
 
 def test_many_losses_at_one_place_take_few_rows_but_all_count(site):
@@ -171,20 +184,32 @@ FATES = st.one_of(
 @settings(deadline=None, max_examples=150)
 @given(fates=st.lists(FATES, min_size=8, max_size=8))
 def test_each_probe_is_told_of_once_however_many_looks_it_takes(site, run, fates):
-    """One that was lost with others of its run may be placed as far on as any of them."""
-    traced, told = Traced(site, runs=8 // run, run=run), []
+    """Those of a run that were lost in one place share a row. One that was last seen just short of another is only
+    in that row's `together`. A lost probe is counted up to the hop that it was bound for."""
+    traced, told, silent = Traced(site, runs=8 // run, run=run), [], 0
     for look in range(4):
         for index, (last, known_from, state) in enumerate(fates):
             if look <= known_from:
                 traced.lose(index, min(last, HOME if look == known_from else OUT_OF_TOR), OVERDUE)
                 traced.traces["path"][index, :8] = PATH
                 traced.states[index] = state if look == known_from else OVERDUE
-        told += [(index, last) for index, _, last, _ in traced.look()]
+        rows = zip(traced.look(), traced.evidence.losses["probes"].tolist(), strict=True)
+        told += [(index, last, probes) for (index, _, last, _), probes in rows]
+        silent += traced.evidence.losses["probes"][traced.evidence.losses["flags"] & SILENT_HOST > 0].sum()
     lost = {index: last for index, (last, _, state) in enumerate(fates) if state == LOST}
-    assert sorted(index for index, _ in told) == list(lost)
-    for index, last in told:
-        assert lost[index] <= last and last in {lost[other] for other in lost if other // run == index // run}
-    lasts = [dict(told).get(index, last) for index, (last, *_) in enumerate(fates)]
+    indexes, runs = (
+        [index for index, *_ in told],
+        {index: [lost[o] for o in lost if o // run == index // run] for index in lost},
+    )
+    assert len(set(indexes)) == len(indexes) and all(lost.get(index) == last for index, last, _ in told)
+    just_short = sum(any(0 < other - last <= NEARBY for other in runs[index]) for index, last in lost.items())
+    assert len(lost) - just_short <= round(sum(probes for *_, probes in told)) <= len(lost)
+    is_counted = traced.traces["told"] & OUT_COUNTED > 0
+    uncounted = [index for index, (*_, state) in enumerate(fates) if state != UNSENT and not is_counted[index]]
+    assert {*uncounted} <= {*lost} and 0 <= len(uncounted) - round(silent) <= just_short, "only those to a silent host"
+    bound_for = [
+        fates[index][0] // 2 + (fates[index][0] // 2 != PATH.index(TOR)) for index in np.flatnonzero(is_counted)
+    ]
     for switch in set(PATH):
         hops = [hop for hop, each in enumerate(PATH) if each == switch]
-        assert traced.tallies[switch, REACHED] == sum(last >= 2 * hop for last in lasts for hop in hops)
+        assert traced.reached[switch] == sum(last_hop >= hop for last_hop in bound_for for hop in hops)

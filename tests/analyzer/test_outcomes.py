@@ -9,7 +9,8 @@ import pytest
 from hopsight.analyzer.capture import Capture
 from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import Join, beat_at
-from hopsight.analyzer.verdict import judge, tally_mirrors, working_mirrors
+from hopsight.analyzer.mirrors import Mirrors
+from hopsight.analyzer.verdict import Round, judge
 from hopsight.lab.network.model import Network
 from hopsight.messages import CORRUPTED, PROMPT, Heard
 from hopsight.plan import NICS, Plan, segment
@@ -43,12 +44,12 @@ def traces_of(site, packets: list[bytes], counters: Counter | None = None) -> np
 
 
 def outcome_of(site, packets: list[bytes], sound: bool = True, age_s: float = 2.0) -> Outcome:
-    fabric, traces, silent = site.fabric, traces_of(site, packets), np.arange(PROBES) == VICTIM
-    (passed, missed), outcomes = np.zeros((2, len(fabric)), np.uint32), np.zeros(1, np.uint8)
-    tally_mirrors(traces, silent, fabric.egress, passed, missed)
-    victims, working = np.array([VICTIM], np.uint32), working_mirrors(passed, missed, 0.01)
-    judge(traces, silent, victims, sound, sound, beat_at(age_s), fabric.egress, working, outcomes)
-    return Outcome(outcomes[0])
+    traces, silent = traces_of(site, packets), np.arange(PROBES) == VICTIM
+    mirrors, outcomes = Mirrors(site.fabric), np.zeros(PROBES, np.uint8)
+    mirrors.count(PLAN, traces, silent, False)
+    sent = Round(PLAN.segments, traces, silent, sound, sound, True, beat_at(age_s), beat_at(age_s))
+    judge(sent, mirrors.counts, site.fabric.egress, outcomes)
+    return Outcome(outcomes[VICTIM])
 
 
 def cut_short(copies: list[list[bytes]], kept: int) -> list[bytes]:

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from scapy.layers.inet import IP, TCP
 
-from hopsight.messages import CHANGED, LATE, PROMPT, QUEUED, SLOW
+from hopsight.messages import CHANGED, LATE, PROMPT, SLOW
 from hopsight.plan import EVERY_MS, NICS, RACKS, STEP_S, SWITCHES, Plan, segment
 from hopsight.prober.rows import SLICE_S, unanswered
 from hopsight.prober.tuning import SLICE_STEPS
@@ -81,11 +81,11 @@ def test_nor_for_a_late_reply_when_a_loopback_of_its_slice_was_late_too(write):
     assert set(sent.rows["state"].tolist()) == {LATE} and not any(len(found) for found in unanswered(sent.rows))
 
 
-def test_a_reply_is_timed_by_how_far_a_later_probes_overtook_it(write):
+def test_a_reply_is_slow_only_if_a_later_probes_overtook_it_by_far(write):
     flights, sent, probes, _ = write(SIX)
     for index, at in ((0, 100.02), (5, 100.03), (1, 100.0301), (2, 100.032), (3, 100.06)):
         flights.hear(pack([reset(probes[index])], at), 1)
-    assert sent.rows["state"][[0, 5, 1, 2, 3]].tolist() == [PROMPT, PROMPT, PROMPT, QUEUED, SLOW]
+    assert sent.rows["state"][[0, 5, 1, 2, 3]].tolist() == [PROMPT, PROMPT, PROMPT, PROMPT, SLOW]
 
 
 def test_a_probe_is_rebuilt_byte_for_byte_from_its_batchs_sealed_plan(site, write):

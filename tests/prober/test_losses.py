@@ -89,6 +89,14 @@ def test_a_marked_probe_is_called_lost_but_needs_no_repeat(site, write):
     assert timeline.lost == [40] and not timeline.flows
 
 
+@pytest.mark.parametrize("probes", [PROBES + 7, 23 * PROBES + 1])
+def test_each_rack_is_credited_with_the_probes_that_it_answered(site, write, probes):
+    row = segment(RACKS, 1, probes, span=5, purpose=BASELINE, marked=False, key=12346)
+    timeline = Timeline(site, write, row, dropping([41]))
+    racks = site.rack_of[np.delete(timeline.sent.rows["nic"], 41)]
+    assert timeline.detector.take_counts(range(6), 101.0)[0][:, 0, 0].tolist() == np.bincount(racks).tolist()
+
+
 def test_a_racks_counts_and_its_silent_nics(site, write):
     detector = Timeline(site, write, TO_A_NIC, dropping([40])).detector
     rack = int(site.fabric.nic_switch[3]) - site.fabric.first_tor

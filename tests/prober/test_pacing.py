@@ -7,6 +7,7 @@ import pytest
 
 from hopsight.plan import SWITCHES, Plan, segment
 from hopsight.prober.flight import Flights
+from hopsight.prober.outlet import Outlet
 from hopsight.prober.pacer import Pacer
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.sender import WINDOW_SLICES, Sender
@@ -24,7 +25,9 @@ class EchoWire:
         self.clock, self.is_cut, self.counters, self._waiting = 100.0, False, Counter(), []
         flights, rows = Flights(site, 0), Plan.of(0, [segment(SWITCHES, 0, EACH * SLICES, visits=1)]).segments
         self.round = flights.claim(1 << 40, Plan(0, rows, SLICES * SLICE_STEPS))
-        self.sender = Sender(self, flights, Writer(site, 0), self.counters)
+        self.sender = Sender(
+            self, flights, [Outlet(Writer(site, 0), flights.ring.rows, self.send, self.now)], self.counters
+        )
         self.sender.due_at = self.clock
 
     def now(self) -> float:
@@ -86,13 +89,27 @@ def paces_under(pacer: Pacer, delays_s: list[float]) -> list[float]:
 
 
 def test_only_a_lasting_delay_sheds_probes_and_only_until_it_ends():
-    paces = paces_under(Pacer(), [*[0] * 6, 0.5, 0, 0.5, 0.5, 0.5, 0.5, *[0] * 14])
+    paces = paces_under(Pacer(lean_pace=1 / 4), [*[0] * 6, 0.5, 0, 0.5, 0.5, 0.5, 0.5, *[0] * 14])
     assert paces[5:9] == [1.0] * 4 and min(paces) == pytest.approx(0.49) and paces[-1] == 1.0
     assert 0.85 < paces[17] < 1, "it comes back quickly, but not at once to the pace that was too much"
 
 
+@pytest.mark.parametrize("lean_pace", [1 / 4, 0.73, 1.0])
+def test_only_a_choked_wire_takes_the_pace_below_what_the_promise_needs(lean_pace):
+    pacer = Pacer(lean_pace)
+    assert pacer.pace >= lean_pace, "the promise holds from the start"
+    assert min(paces_under(pacer, [0.2] * 20)) >= lean_pace > paces_under(pacer, [0.5] * 4)[-1]
+    assert paces_under(pacer, [0.2] * 20)[-1] == lean_pace
+
+
+def test_a_full_machine_sheds_headroom_and_no_more():
+    pacer = Pacer(lean_pace=0.6)
+    assert [pacer.review(0.0, load=2.0) or pacer.pace for _ in range(20)][-10:] == [0.6] * 10
+    assert [pacer.review(0.0, load=0.5) or pacer.pace for _ in range(20)][-1] == 1.0
+
+
 def test_a_prober_that_takes_over_racks_keeps_its_rate_at_first():
-    pacer = Pacer()
+    pacer = Pacer(lean_pace=1 / 4)
     pacer.share_out(probers=4)
     paces_under(pacer, [0] * 6)
     pacer.share_out(probers=2)

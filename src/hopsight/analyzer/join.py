@@ -91,11 +91,12 @@ def _start_traces(graph, is_open, is_usable, segments, first, prober_address, ni
             nic, layers = aim(graph, is_open, is_usable, row, key, trace["path"])
             if not layers:
                 trace["path"][levels - 1] = trace["path"][levels] = tor_of[nic]
-            trace["flow"] = flow_check(prober_address if layers else signed(nic_address[nic]), port_of(row, key))
+            target = prober_address if layers else signed(nic_address[nic])
             trace["seen"], trace["changed"], trace["intact"], trace["told"], trace["nic"] = 0, 0, 0, 0, nic
             trace["outward_hops"], trace["hops"] = layers or levels, layers or 2 * levels
-            for _ in range(row["run"]):
+            for place in range(row["run"]):
                 traces[index] = trace
+                traces[index]["flow"] = flow_check(target, port_of(row, key, place))
                 traces[index]["digest"], index = digest_as_sent(first + index, payload_of(row, layers)), index + 1
 
 

@@ -12,7 +12,7 @@ from hopsight.runtime import Node
 from hopsight.wire.tap import ONLY_GRE, Tap
 from hopsight.wire.trains import TrainReceiver
 
-ECHO_S, BUFFER_BYTES = 0.05, 96 << 20  # a longer queue would only make every copy too late to use
+ECHO_S, BUFFER_BYTES = 0.05, 256 << 20  # measured: 96 MB overflowed in pauses of 0.8 s, which a look waits out
 TRAINS_AT_ONCE = 16  # they are still in the core's own cache when they are parsed
 # Anyone can send to the health port, and a check gets through junk only if the junk is read too.
 # The cap leaves most of the analyzer's time to copies, whatever comes.
@@ -44,14 +44,14 @@ def run(config: Config, name: str) -> None:
     health = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     health.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, HEALTH_BUFFER_BYTES)
     health.bind(split_address(str(own.health)))
-    analyzer = Analyzer(node.site, copies.receive, node.mailbox, node.clerk())
+    analyzer = Analyzer(node.site, copies.receive, node.mailbox, node.clerk(), copies.overflows)
     echo_at = 0.0
 
     def tick(letters: list[tuple[str, tuple]]) -> float:
         nonlocal echo_at
         now = time.monotonic()
         if now >= echo_at:
-            echo_at, analyzer.counters["capture_overflowed"] = now + ECHO_S, copies.overflows()
+            echo_at = now + ECHO_S
             echo_health_checks(health)
         return analyzer.tick(letters, now)
 

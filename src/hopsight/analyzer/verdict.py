@@ -1,22 +1,27 @@
-"""What a missing reply means. docs/outcomes.md has the same table in words."""
+"""What a missing reply means. docs/outcomes.md has the same table in words.
+
+A copy that came proves where a packet was. One that did not come proves something only if its mirror can be shown to
+have been working for that very probe: see hopsight.analyzer.mirrors.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.analyzer.join import BEATS, is_planned, last_point
+from hopsight.analyzer.join import BEATS, last_point
+from hopsight.analyzer.mirrors import LEAVES, Counts, copies_large, is_lossy, is_on
 from hopsight.jit import hot, signed, step
 from hopsight.records import Outcome
-from hopsight.topology.fabric import EGRESS_NONE, mirrors_egress
+from hopsight.topology.fabric import EGRESS_NONE
 
 # Where the trace of an unanswered, marked probe ends.
-CHANGED, AT_HOST, BEFORE_SURE_MIRROR, BEFORE_UNSURE_MIRROR, ON_WAY_HOME, AT_PROBER, JUST_REPLIED, NEVER_ENTERED = range(
-    8
-)
+CHANGED, AT_HOST, SHORT_OF_HOST, MAYBE_AT_HOST, ON_WAY_HOME, AT_PROBER, JUST_REPLIED, NEVER_ENTERED = range(8)
 OUTCOME_OF = np.array(
     [
         Outcome.network_timeout,  # its payload changed, so the host rightly ignored it
         Outcome.host_timeout,  # it left its ToR for the host, and nothing came back in
         Outcome.network_timeout,  # it never showed at a mirror that was working
-        Outcome.insufficient_evidence,  # it may have reached the host unseen
+        Outcome.insufficient_evidence,  # it, or its reply, may have passed the ToR unseen
         Outcome.network_timeout,  # a reply or a loopback was under way, and the prober dropped nothing
         Outcome.insufficient_evidence,  # the prober itself may have dropped it
         Outcome.insufficient_evidence,  # a late reply may have come home just after the prober's report
@@ -24,69 +29,140 @@ OUTCOME_OF = np.array(
     ],
     np.uint8,
 )
-SURE_PASSES, SURE_MISS_SHARE, MOST_USUAL_MISS_SHARE = 3, 0.035, 0.15
-COMPANY, RECENT_BEATS = 3, 2
-FAILING, WORKING, UNTESTED = range(3)
+COMPANY = 3  # chosen: probes on either side
+RECENT_BEATS = 2  # chosen: half a second
+CUT_OFF = 3  # chosen: probes at the end of a run; random loss seldom takes so many and no other
 
 
-def working_mirrors(passed: np.ndarray, missed: np.ndarray, usual_miss_share: float) -> np.ndarray:
-    """A missing copy means something only at a switch that, in this round, lost no more of them than is usual."""
-    share = SURE_MISS_SHARE + 1.5 * min(usual_miss_share, MOST_USUAL_MISS_SHARE)
-    working = (passed >= SURE_PASSES) & (missed <= 1 + share * passed) & (missed < passed // 2)
-    return np.where(passed > 0, working, UNTESTED).astype(np.int8)
+class Round(NamedTuple):
+    """All that is known of a round when its batch is sealed."""
 
-
-@hot
-def tally_mirrors(traces, unanswered, egress, passed, missed):
-    """For each switch that the plan put on a probe's way, counts the copies that are known to have been due."""
-    for i in range(len(traces)):
-        trace = traces[i]
-        hops, outward, seen = signed(trace["hops"]), signed(trace["outward_hops"]), signed(trace["seen"])
-        reached = last_point(seen) if unanswered[i] else 2 * hops
-        for hop in range(hops):
-            if is_planned(trace, hop):
-                switch = trace["path"][hop]
-                for point in range(2 * hop, 2 * hop + 1 + mirrors_egress(egress[switch], hop, outward, hops)):
-                    passed[switch] += point < reached or (point == reached and trace["nic"] >= 0)
-                    missed[switch] += point < reached and not seen >> point & 1
+    segments: np.ndarray
+    traces: np.ndarray
+    unanswered: np.ndarray  # for each trace
+    sound: bool  # as in the prober's report
+    smooth: bool
+    captured: bool  # every copy that reached an analyzer in time has been joined
+    reported_beat: int
+    beat: int  # now
 
 
 @step
-def _left_in_company(traces, unanswered, i):
-    """Our own side drops many probes in a row. So did those on either side of this one all leave a trace?"""
-    if not COMPANY <= i < len(traces) - COMPANY:
+def _is_traceless(sent, index):
+    return sent.unanswered[index] and not sent.traces[index]["seen"]
+
+
+@step
+def _vanish_singly(sent):
+    """Whether probes were lost one by one before their first copy. The prober's own side drops whole trains, so it
+    cannot take both neighbours of a probe in a run and leave the probe, or the reverse."""
+    start = 0
+    for row in sent.segments:
+        for _ in range(row["runs"] if row["marked"] else 0):
+            changes, stop = 0, start + signed(row["run"])
+            for index in range(start + 1, stop):
+                changes += _is_traceless(sent, index) != _is_traceless(sent, index - 1)
+            if changes > 1:
+                return True
+            start = stop
+    return False
+
+
+@step
+def _left_in_company(sent, start, stop):
+    """Whether those on either side of this run all left a trace."""
+    if start < COMPANY or stop + COMPANY > len(sent.traces):
         return False
-    traceless = 0
-    for other in range(i - COMPANY, i + COMPANY + 1):
-        traceless += unanswered[other] and not traces[other]["seen"]
-    return traceless == 1
+    for offset in range(COMPANY):
+        if _is_traceless(sent, start - 1 - offset) or _is_traceless(sent, stop + offset):
+            return False
+    return True
 
 
 @step
-def _ending(traces, unanswered, i, sound, smooth, beat, egress, working):
-    trace = traces[i]
-    last, tor = last_point(trace["seen"]), trace["path"][trace["outward_hops"] - 1] if trace["nic"] >= 0 else -1
-    host_side = 2 * signed(trace["outward_hops"]) - 1
-    if last < 0:
-        return BEFORE_SURE_MIRROR if sound and smooth and _left_in_company(traces, unanswered, i) else NEVER_ENTERED
+def _is_cut_off(traces, start, stop, point):
+    """Whether that point copied the start of the run, and then no more of it. A mirror's policer does that, and so does
+    a host's: when both do, no answered probe shows it."""
+    end = start
+    while end < stop and traces[end]["seen"] >> point & 1:
+        end += 1
+    return start < end <= stop - CUT_OFF
+
+
+@step
+def _number_is_missing(traces, index, stop, ingress):
+    """Whether the ToR, which numbers its copies, made just one between this probe's ingress copy and the next probe's.
+    That is likely this one's egress copy, lost on its way here."""
+    if index + 1 == stop or traces[index + 1]["seen"] >> ingress & 3 != 3:
+        return False
+    own, following = traces[index]["sequences"], traces[index + 1]["sequences"]
+    in_order = signed(following[1]) - signed(following[0]) & 0xFF == 1
+    return in_order and signed(following[0]) - signed(own[0]) & 0xFF == 2
+
+
+@step
+def _would_have_copied(counts, traces, switch, point, start, stop, later, is_large):
+    """`later` has the points that copied a later probe of the run."""
+    if later >> point & 1:
+        return not is_lossy(counts, switch, True)
+    if is_lossy(counts, switch, False) or _is_cut_off(traces, start, stop, point):
+        return False
+    return is_on(counts, switch) and (not is_large or copies_large(counts, switch))
+
+
+@step
+def _ending_near_host(sent, counts, egress, index, start, stop, later, is_large):
+    """For a routed probe of whose reply there is no copy."""
+    traces, last = sent.traces, last_point(sent.traces[index]["seen"])
+    to_host = 2 * signed(traces[index]["outward_hops"]) - 1
+    tor = signed(traces[index]["path"][to_host >> 1])
+    if not sent.captured:
+        return MAYBE_AT_HOST
+    if last == to_host:  # this copy shows that the mirror was on, so only its reply's is in doubt
+        return MAYBE_AT_HOST if is_lossy(counts, tor, later >> to_host + 1 & 1 != 0) else AT_HOST
+    point = to_host - (egress[tor] == EGRESS_NONE)  # the last before the host
+    if last == point or (last == to_host - 1 and _number_is_missing(traces, index, stop, last)):
+        return MAYBE_AT_HOST
+    if _would_have_copied(counts, traces, tor, point, start, stop, later, is_large):
+        return SHORT_OF_HOST
+    # A ToR that passes nothing leaves no copy due. Ingress copies of this probe and a later one show its mirror at
+    # work.
+    is_between = last == to_host - 1 and later >> last & 1 != 0 and not _is_cut_off(traces, start, stop, point)
+    if is_between and not is_lossy(counts, tor, False):
+        return SHORT_OF_HOST
+    # If too few probes got as far as the ToR to test its mirror, then those of the switches above it must do.
+    is_above = 0 <= to_host - 3 > last and not is_lossy(counts, tor, False)
+    is_sure = is_above and _would_have_copied(counts, traces, LEAVES, to_host - 3, start, stop, later, is_large)
+    return SHORT_OF_HOST if is_sure else MAYBE_AT_HOST
+
+
+@step
+def _ending(sent, counts, egress, index, start, stop, later, is_large, has_left):
+    trace = sent.traces[index]
+    last, is_routed = last_point(trace["seen"]), trace["nic"] >= 0
+    if last < 0 and not has_left:
+        return NEVER_ENTERED
     if last_point(trace["changed"]) > last_point(trace["intact"]):
         return CHANGED
-    if tor >= 0 and last > host_side and (beat - signed(trace["reply_beat"])) % BEATS <= RECENT_BEATS:
+    if is_routed and last < 2 * signed(trace["outward_hops"]):
+        return _ending_near_host(sent, counts, egress, index, start, stop, later, is_large)
+    since_reply = (sent.beat - signed(trace["reply_beat"])) % BEATS
+    if is_routed and since_reply <= (sent.beat - sent.reported_beat) % BEATS + RECENT_BEATS:
         return JUST_REPLIED
-    if tor < 0 or last > host_side:
-        return ON_WAY_HOME if sound and last < 2 * signed(trace["hops"]) - 1 else AT_PROBER
-    sure = working[tor] == WORKING
-    if last == host_side:
-        return AT_HOST if sure else BEFORE_UNSURE_MIRROR
-    if last == host_side - 1 and egress[tor] == EGRESS_NONE:
-        return BEFORE_UNSURE_MIRROR
-    # If no probe of the round got as far as the ToR, it would take two silent mirrors in a row to mislead us.
-    return BEFORE_SURE_MIRROR if sure or (working[tor] == UNTESTED and last < host_side - 3) else BEFORE_UNSURE_MIRROR
+    return ON_WAY_HOME if sent.sound and last < 2 * signed(trace["hops"]) - 1 else AT_PROBER
 
 
 @hot
-def judge(traces, unanswered, indexes, sound, smooth, beat, egress, working, outcomes):
-    """The outcome of each marked probe in `indexes`, none of which was answered."""
-    for at in range(len(indexes)):
-        ending = _ending(traces, unanswered, signed(indexes[at]), sound, smooth, beat, egress, working)
-        outcomes[at] = OUTCOME_OF[ending]
+def judge(sent: Round, counts: Counts, egress: np.ndarray, outcomes: np.ndarray) -> None:
+    """Fills in the outcome of each unanswered probe, at its index."""
+    start, singly = 0, _vanish_singly(sent)
+    for row in sent.segments:
+        for _ in range(row["runs"] if row["marked"] else 0):
+            later, stop = 0, start + signed(row["run"])
+            for index in range(stop - 1, start - 1, -1):
+                if sent.unanswered[index]:
+                    has_left = sent.sound and sent.smooth and (singly or _left_in_company(sent, start, stop))
+                    ending = _ending(sent, counts, egress, index, start, stop, later, row["large"] != 0, has_left)
+                    outcomes[index] = OUTCOME_OF[ending]
+                later |= signed(sent.traces[index]["seen"])
+            start = stop

@@ -39,6 +39,6 @@ def run(config: Config, name: str) -> None:
 
 
 def _serve(node: Node, clerks: tuple[ThreadClerk, ThreadClerk], errors: int) -> None:
-    localizer = Localizer(node.site, node.mailbox, *clerks)
+    localizer = Localizer(node.site, node.mailbox, clerks[0], clerks[1], time.monotonic)
     localizer.counters["inference_errors"] = errors
     node.serve(lambda letters: localizer.tick(letters, time.monotonic()), localizer.counters, localizer.is_active)

@@ -4,7 +4,6 @@ Each view names the last revision that its writer had seen, and the ledger refus
 So a view that a cut or a pause held up replaces no later one, and a reader can tell its age: see console.coverage.
 """
 
-import math
 from dataclasses import replace
 
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Clerk, Post
@@ -20,7 +19,6 @@ class Publisher:
         self._revision, self._seen_at = 0, 0.0
         self._answer: Publication | None = None  # it waits for a tick's `now`
         self.busy = False
-        self.probes_since = math.inf  # sent after the view that `refused_for` last gave was made
 
     def hear(self, node: str, counters: Counters) -> None:
         """Letters may be seconds old, and so older than what another localizer has already published."""
@@ -48,17 +46,10 @@ class Publisher:
         if answer is None:
             return None
         self.busy, self._revision, self._seen_at = False, answer.revision, now
-        if answer.view:
-            self.probes_since = sum(self._sent_since(answer.view, name) for name in self._post.live(PROBER))
         for node, counters in answer.view.nodes.items() if answer.view else ():
             if counters.get("started_at", 0) >= self._counters.get(node, {}).get("started_at", 0):
                 self.hear(node, counters)
         return answer.view
-
-    def _sent_since(self, view: Coverage, prober: str) -> float:
-        before, latest = view.nodes.get(prober, {}), self._counters.get(prober, {})
-        sent = latest.get("probes_sent", 0) - before.get("probes_sent", 0)
-        return sent if before and before.get("started_at") == latest.get("started_at") and sent >= 0 else math.inf
 
     def _answered(self, answer: Publication | Exception) -> None:
         if isinstance(answer, Exception):

@@ -2,9 +2,10 @@
 
 
 class Allowance:
-    def __init__(self, per_second: float, seconds_saved: float) -> None:
+    def __init__(self, per_second: float, seconds_saved: float, now: float) -> None:
+        """It starts empty, so that it never gives more than its rate since then."""
         self.per_second, self.capacity = per_second, per_second * seconds_saved
-        self.level, self._at = self.capacity, 0.0
+        self.level, self._at = 0.0, now
 
     def refill(self, now: float) -> None:
         self.level, self._at = min(self.capacity, self.level + self.per_second * (now - self._at)), now

@@ -8,15 +8,14 @@ import numpy as np
 
 from hopsight.plan import NICS, RACKS, SWITCHES, Avoided, Plan
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
-from hopsight.rates import LARGE_COST
 from hopsight.site import Site
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_NONE
 from hopsight.wire.probe import IP_BYTES, TCP_BYTES
 
 FRAME_BYTES, SHORTEST_FRAME_BYTES = 38, 84  # Ethernet's header, checksum, preamble and gap; the least on a wire
 ERSPAN_BYTES = 62  # a copy's outer IP, GRE and type III headers, and the mirrored frame's own header
-# What one process is given, at most of a core on UDP trains (docs/sizing.md).
-SMALL_PROBES_PER_PROBER, COPIES_PER_ANALYZER = 2_800_000, 1_600_000
+# What one process is given, on UDP trains (docs/sizing.md).
+PROBES_PER_PROBER, COPIES_PER_ANALYZER = 3_500_000, 1_600_000
 
 
 @dataclass(frozen=True)
@@ -70,7 +69,7 @@ def costs_of(site: Site) -> Costs:
         copies=round(copies),
         probe_gbit=round(float(rate @ np.maximum(size + FRAME_BYTES, SHORTEST_FRAME_BYTES)) * 8e-9, 2),
         copy_gbit=round(float(copy_bytes) * 8e-9, 2),
-        probers=math.ceil(rate @ np.where(rows["large"], LARGE_COST, 1) / SMALL_PROBES_PER_PROBER) + 1,
+        probers=math.ceil(rate.sum() / PROBES_PER_PROBER) + 1,
         analyzers=math.ceil(copies / COPIES_PER_ANALYZER) + 1,
         tor_floor=min(1.0, site.promise.loss * rates.needed / max(float(to_a_rack), 1e-9)),
     )

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -41,6 +42,10 @@ class Round:
     @property
     def slices(self) -> int:
         return self.plan.steps // SLICE_STEPS
+
+    @cached_property
+    def most_in_slice(self) -> int:
+        return int(-(-self.plan.segments["runs"] // self.slices) @ self.plan.segments["run"])
 
 
 @hot

@@ -1,17 +1,17 @@
 """A prober's end of the wire: sends each slice when it is due, hears replies, and says when a slice should be back."""
 
 import math
-from collections import Counter
-from typing import Protocol
+from collections import Counter, deque
+from concurrent.futures import Future
+from typing import NamedTuple, Protocol
 
 from hopsight.prober.flight import Flights
+from hopsight.prober.outlet import Outlet, Sent, Slice
 from hopsight.prober.rows import SLICE_S, SLICES_KEPT, Round
-from hopsight.prober.tuning import DEAF_S, SLICE_STEPS, WINDOW_S
-from hopsight.prober.writer import Writer
+from hopsight.prober.tuning import DEAF_S, LONGEST_DEBT_S, SLICE_STEPS, WINDOW_S
 from hopsight.wire.trains import Packets
 
 EARLY_S, HOLD_S = 0.001, 0.002  # a slice is written this long before it is due; one that is held is tried again
-LONGEST_DEBT_S = 0.4  # a prober that is later than this gives up the time, or it would exceed `nic_cap` catching up
 WINDOW_SLICES = round(WINDOW_S / SLICE_S)
 NEVER_SOUND = -1  # as a round's `own_drops`, it matches no count
 
@@ -23,9 +23,20 @@ class Wire(Protocol):
     def overflows(self) -> int: ...
 
 
+class SentSlice(NamedTuple):
+    ended_at: float
+    probes: int
+    late_s: float
+
+
 class Sender:
-    def __init__(self, wire: Wire, flights: Flights, writer: Writer, counters: Counter[str]) -> None:
-        self._wire, self._flights, self._writer, self._counters = wire, flights, writer, counters
+    def __init__(
+        self, wire: Wire, flights: Flights, outlets: list[Outlet], counters: Counter[str], max_rate: float = math.inf
+    ) -> None:
+        """Each outlet but the first sends from a thread of its own."""
+        self._wire, self._flights, self._outlets, self._counters = wire, flights, outlets, counters
+        self._max_rate, self._last_second = max_rate, deque[SentSlice]()
+        self._under_way: tuple[Slice, float, Sent, list[Future[Sent]]] | None = None
         self.next_slice, self.due_at = 0, -math.inf
         self._moved_at = self._deaf_at = self._held_at = -math.inf
         self._unanswered: list[int] = []  # the slices with any probe, beyond the newest that has had an answer
@@ -57,6 +68,16 @@ class Sender:
         waited_s = now - self._sent_at(self._unanswered[0]) if self._unanswered and not self.is_deaf() else 0.0
         return max(0.0, now - self.due_at) + max(0.0, waited_s)
 
+    def late_s(self, now: float) -> float:
+        """The most that it has been behind in the last second, of the time that it makes up for."""
+        return min(LONGEST_DEBT_S, max(0.0, now - self.due_at, *(sent.late_s for sent in self._last_second)))
+
+    def _would_pass_max_rate(self, rounds: list[Round], now: float) -> bool:
+        while self._last_second and self._last_second[0].ended_at < now - 1:
+            self._last_second.popleft()
+        gone = sum(sent.probes for sent in self._last_second)
+        return bool(rounds) and gone > 0 and gone + sum(sent.most_in_slice for sent in rounds) > self._max_rate
+
     def send_slice(self, rounds: list[Round], now: float) -> float:
         """Sends the rounds' next slice if it is due, and returns when to call again.
 
@@ -65,13 +86,19 @@ class Sender:
         """
         if now < self.due_at - EARLY_S:
             return self.due_at - EARLY_S
+        if self._under_way:
+            self._finish()
+            now = self._wire.now()
         self.due_at = max(self.due_at, now - LONGEST_DEBT_S * bool(rounds))
         for sent in rounds:
-            if now + SLICE_S > sent.deadline:
+            if now + SLICE_S > sent.deadline and sent.ended_at == math.inf:
                 self._cut_short(sent, now)
         rounds = [sent for sent in rounds if sent.ended_at == math.inf]
         if rounds and len(self._unanswered) >= WINDOW_SLICES and not self.is_deaf():
             self._held_at = now
+            self._counters["sends_held"] += 1
+            return now + HOLD_S
+        if self._would_pass_max_rate(rounds, now):
             return now + HOLD_S
         if rounds:
             self._send(rounds, now)
@@ -79,20 +106,32 @@ class Sender:
         return self.due_at - EARLY_S
 
     def _send(self, rounds: list[Round], now: float) -> None:
-        deadline, number, before = min(sent.deadline for sent in rounds), self.next_slice, self._counters["probes_sent"]
-        for packets, probes in self._writer.slice(rounds, number, self._flights.ring.rows, self.due_at):
-            if self._wire.now() > deadline:  # it was paused
-                for sent in rounds:
-                    self._cut_short(sent, now)
-                break
-            self._counters["sends_failed"] += not self._wire.send(packets)
-            self._counters["probes_sent"] += probes
+        """Other threads may still be at this slice until the next is due. Meanwhile none of its replies is late."""
+        work = Slice(rounds, self.next_slice, self.due_at, self._flights.newest_step // SLICE_STEPS)
+        self._flights.sent_at[work.number % SLICES_KEPT] = math.inf
+        steady = work._replace(rounds=[sent for sent in rounds if sent.is_baseline])
+        others = [outlet.send_in_background(steady) for outlet in self._outlets[1:] if steady.rounds]
+        self._under_way = work, now, self._outlets[0].send(work), others
+        if all(other.done() for other in others):
+            self._finish()
+
+    def _finish(self) -> None:
+        assert self._under_way
+        (work, began_at, own, others), self._under_way = self._under_way, None
+        parts = [own, *(other.result() for other in others)]
+        probes = sum(part.probes for part in parts)
+        self._counters["probes_sent"] += probes
+        self._counters["sends_failed"] += sum(part.failures for part in parts)
         # Read after sending, so that a pause in the middle cannot make a prompt reply look late.
-        ended_at = self._flights.sent_at[number % SLICES_KEPT] = max(self._wire.now(), self.due_at + SLICE_S)
-        if self._counters["probes_sent"] > before:
-            self._unanswered.append(number)
-        for sent in rounds:
-            sent.started_at, sent.slices_sent = min(sent.started_at, now), sent.slices_sent + 1
+        ended_at = max(work.due_at + SLICE_S, *(part.ended_at for part in parts))
+        self._flights.sent_at[work.number % SLICES_KEPT] = ended_at
+        self._last_second.append(SentSlice(ended_at, probes, ended_at - SLICE_S - work.due_at))
+        if probes and work.number > self._flights.newest_step // SLICE_STEPS:
+            self._unanswered.append(work.number)
+        for sent in work.rounds:
+            if not all(part.is_whole for part in parts):
+                self._cut_short(sent, began_at)
+            sent.started_at, sent.slices_sent = min(sent.started_at, began_at), sent.slices_sent + 1
             if sent.slices_sent == sent.slices:
                 sent.ended_at = ended_at
 

@@ -10,7 +10,7 @@ from numba.extending import intrinsic
 
 from hopsight.jit import step
 
-INT64 = ir.IntType(64)
+INT64, BLOCK_BYTES = ir.IntType(64), 32
 
 
 def _pointer(context, builder, array_type, array, offset, length):
@@ -79,11 +79,36 @@ def fold(total):
     return (total & 0xFFFF) + (total >> 16)
 
 
+@intrinsic
+def _sum_blocks(_, data, offset, blocks):
+    """The sum of the 16-bit words in so many blocks of BLOCK_BYTES. Numba would widen each word to 64 bits first."""
+
+    def build(context, builder, signature, args):
+        lanes, length = ir.VectorType(ir.IntType(32), BLOCK_BYTES // 4), builder.mul(args[2], INT64(BLOCK_BYTES))
+        first = builder.bitcast(
+            _pointer(context, builder, signature.args[0], args[0], args[1], length), lanes.as_pointer()
+        )
+        sums = cgutils.alloca_once_value(builder, lanes([0] * lanes.count))
+        with cgutils.for_range(builder, args[2]) as loop:
+            words = builder.load(builder.gep(first, [loop.index]), align=1)
+            low, high = (
+                builder.and_(words, lanes([0xFFFF] * lanes.count)),
+                builder.lshr(words, lanes([16] * lanes.count)),
+            )
+            builder.store(builder.add(builder.load(sums), builder.add(low, high)), sums)
+        shape = ir.FunctionType(ir.IntType(32), [lanes])
+        add_up = cgutils.get_or_insert_function(builder.module, shape, f"llvm.vector.reduce.add.v{lanes.count}i32")
+        return builder.zext(builder.call(add_up, [builder.load(sums)]), INT64)
+
+    return types.int64(data, types.int64, types.int64), build
+
+
 @step
 def word_sum(data, offset, length):
-    """The Internet checksum's sum of a stretch of bytes, folded."""
-    total = 0
-    for word in range(length >> 2):
+    """The Internet checksum's sum of a stretch of up to 64 KiB, folded."""
+    blocks = length // BLOCK_BYTES
+    total = _sum_blocks(data, offset, blocks)
+    for word in range(blocks * BLOCK_BYTES >> 2, length >> 2):
         total += raw32(data, offset + 4 * word)
     for tail in range(length & ~3, length):
         total += get8(data, offset + tail) << (8 * (tail & 1))

@@ -26,16 +26,22 @@ def _now(timespec):
     return timespec[0] + timespec[1] * 1e-9
 
 
+@step
+def wait_until(moment, timespec):
+    """Returns the time: no earlier than that."""
+    now = _now(timespec)
+    if moment <= now:
+        return now
+    timespec[0], timespec[1] = int(moment), int((moment - int(moment)) * 1e9)
+    _sleep(CLOCK_MONOTONIC, TIMER_ABSTIME, timespec.ctypes.data, 0)
+    return moment
+
+
 @hot
 def send_on_time(socket, messages, times, start, stop, timespec):
     """Sends messages from `start`, none before its time. Returns the first that the kernel refused, or `stop`."""
     while start < stop:
-        now = _now(timespec)
-        if times[start] > now:
-            now = times[start]
-            timespec[0], timespec[1] = int(now), int((now - int(now)) * 1e9)
-            _sleep(CLOCK_MONOTONIC, TIMER_ABSTIME, timespec.ctypes.data, 0)
-        due = start + 1
+        now, due = wait_until(times[start], timespec), start + 1
         while due < stop and times[due] <= now:
             due += 1
         taken = _send(socket, np.int64(messages.ctypes.data) + MESSAGE_BYTES * start, due - start, 0)

@@ -54,8 +54,8 @@ def write_layer(data, at, length, dscp, source, waypoint):
 
 
 @step
-def write_syn(data, at, probe_id, token, payload, dscp, source, destination, source_port, closed_port):
-    """The sequence number is chosen so that the reset's acknowledgement number is the token."""
+def write_head(data, at, probe_id, token, payload, dscp, source, destination, source_port, closed_port):
+    """All of a SYN but its pattern. The sequence number is such that the reset acknowledges the token."""
     _write_ip(data, at, IP_BYTES + TCP_BYTES + payload, TCP, dscp, source, destination)
     ports, sequence = source_port << 16 | closed_port, (token - 1 - payload) & 0xFFFFFFFF
     flags, pattern = (0x5000 | SYN) << 16 | WINDOW, probe_id % PATTERN_COUNT
@@ -65,8 +65,18 @@ def write_syn(data, at, probe_id, token, payload, dscp, source, destination, sou
     put64(data, at + 28, flags)
     put64(data, at + 36, (fold(total) ^ 0xFFFF) << 48)
     put64(data, at + 40, probe_id)
+
+
+@step
+def write_pattern(data, at, probe_id, payload):
+    """The rest of the SYN that starts at `at`."""
     if payload > ID_BYTES:
-        copy_bytes(data, at + 48, PATTERNS, pattern * MAX_PAYLOAD + ID_BYTES, payload - ID_BYTES)
+        copy_bytes(data, at + 48, PATTERNS, probe_id % PATTERN_COUNT * MAX_PAYLOAD + ID_BYTES, payload - ID_BYTES)
+
+
+def blank_probes(count: int) -> np.ndarray:
+    """Large probes back to back, that lack only their heads. Number n has the pattern of an ID of n."""
+    return np.pad(_patterns, ((0, 0), (MTU - MAX_PAYLOAD, 0)))[np.arange(count) % PATTERN_COUNT].ravel()
 
 
 @step

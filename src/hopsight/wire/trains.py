@@ -59,12 +59,12 @@ def message_table(count: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
 
 
 @hot
-def _describe(trains, train, done, base, max_segments, messages, vectors, control, times):
+def _describe(trains, train, done, base, max_segments, train_bytes, messages, vectors, control, times):
     """Fills messages from packet `done` of `train` on. Returns how many, and where to go on."""
     filled = 0
     while train < len(trains) and filled < len(messages):
         size, left = trains[train]["size"], trains[train]["count"] - done
-        count = min(left, max_segments, max(1, MAX_TRAIN_BYTES // max(size, 1)))
+        count = min(left, max_segments, max(1, train_bytes // max(size, 1)))
         if count > 0:
             vectors[filled, 0], vectors[filled, 1] = base + trains[train]["offset"] + done * size, count * size
             control[filled, 0], control[filled, 1], control[filled, 2] = 18, UDP_SEGMENT << 32 | 17, size
@@ -77,7 +77,7 @@ def _describe(trains, train, done, base, max_segments, messages, vectors, contro
 
 
 class TrainSender:
-    def __init__(self, address: str, paced: bool = False) -> None:
+    def __init__(self, address: str, paced: bool = False, train_bytes: int = MAX_TRAIN_BYTES) -> None:
         """If `paced`, sending blocks until each train's time."""
         self._paced, self._times, self._timespec = paced, np.zeros(SEND_BATCH), np.zeros(2, np.int64)
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -85,19 +85,19 @@ class TrainSender:
         self.socket.connect(split_address(address))
         self._table = message_table(SEND_BATCH)
         self._messages_at = self._table[0].ctypes.data
-        self._max_segments = 128
+        self._max_segments, self._train_bytes = 128, train_bytes
 
     def send(self, packets: Packets) -> bool:
         """Whether the kernel took them all."""
         train, done, base, whole = 0, 0, packets.data.ctypes.data, True
         while train < len(packets.trains):
             filled, *following = _describe(
-                packets.trains, train, done, base, self._max_segments, *self._table, self._times
+                packets.trains, train, done, base, self._max_segments, self._train_bytes, *self._table, self._times
             )
             sent = 0
             while sent < filled:
                 if self._paced:
-                    sent = send_on_time(self.socket.fileno(), self._table[0], self._times, sent, filled, self._timespec)
+                    sent = self._send_on_time(packets, sent, filled)
                     if sent == filled:
                         break
                 # Below, a refused message is tried once more, which shows why it was refused.
@@ -112,6 +112,9 @@ class TrainSender:
                 sent += taken if taken > 0 else ctypes.get_errno() != errno.ECONNREFUSED
             train, done = following
         return whole
+
+    def _send_on_time(self, packets: Packets, start: int, stop: int) -> int:
+        return send_on_time(self.socket.fileno(), self._table[0], self._times, start, stop, self._timespec)
 
     def close(self) -> None:
         self.socket.close()
@@ -178,6 +181,6 @@ class TrainReceiver:
 def rehearse() -> None:
     """Compiles this file's loops."""
     messages, vectors, control = message_table(1)
-    _describe(np.zeros(0, TRAIN), 0, 0, 0, 1, messages, vectors, control, np.zeros(1))
+    _describe(np.zeros(0, TRAIN), 0, 0, 0, 1, 1, messages, vectors, control, np.zeros(1))
     send_on_time(0, messages, np.zeros(1), 0, 0, np.zeros(2, np.int64))
     _read_back(0, messages, control, 0.0, np.zeros(0, TRAIN))

@@ -4,7 +4,7 @@ import pytest
 
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim.simulation import ZERO, Simulation
-from hopsight.localizer.mirrors import Mirrors
+from hopsight.localizer.coverage.survey import Surveyor
 from hopsight.messages import MirrorHealth
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 6}
@@ -40,12 +40,12 @@ def test_a_mirror_that_was_sound_and_loses_most_copies_is_doubted_within_four_se
 
 @pytest.mark.parametrize(("behind_s", "is_healthy"), [(1.2, False), (0.3, True)])
 def test_no_switch_is_healthy_while_a_capture_is_far_behind(monkeypatch, behind_s: float, is_healthy: bool) -> None:
-    hear = Mirrors.hear
+    hear = Surveyor.hear
 
-    def hear_of_delay(mirrors: Mirrors, analyzer: str, health: MirrorHealth, now: float) -> None:
+    def hear_of_delay(surveyor: Surveyor, analyzer: str, health: MirrorHealth, now: float) -> None:
         delay = {"capture_behind_seconds": behind_s} if 6 < now - ZERO < 9 else {}
-        hear(mirrors, analyzer, health._replace(counters=health.counters | delay), now)
+        hear(surveyor, analyzer, health._replace(counters=health.counters | delay), now)
 
-    monkeypatch.setattr(Mirrors, "hear", hear_of_delay)
+    monkeypatch.setattr(Surveyor, "hear", hear_of_delay)
     healthy = healthy_seconds(13)
     assert {5, 13} <= healthy and [second in healthy for second in (8, 9)] == [is_healthy] * 2

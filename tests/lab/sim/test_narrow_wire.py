@@ -9,7 +9,7 @@ from hopsight.lab.sim import simulation
 from hopsight.lab.sim.findings import findings_of
 from hopsight.lab.sim.nodes import SimulatedNode
 from hopsight.lab.sim.ports import Ports, SimulatedWire
-from hopsight.localizer.inference import Inference
+from hopsight.localizer.watch import Watch
 from hopsight.messages import ANALYZER, DEAD_FLOW, UNMARKED, Evidence
 from hopsight.wire.trains import Packets
 
@@ -55,17 +55,17 @@ def test_the_queue_stays_short_and_faults_are_still_found(waits_s: list[float]) 
 
 @pytest.mark.usefixtures("waits_s")
 def test_a_round_whose_owner_goes_is_not_taken_for_a_dead_flow(monkeypatch: pytest.MonkeyPatch) -> None:
-    flags, live, add = [], SimulatedNode.live, Inference.add
+    flags, live, read = [], SimulatedNode.live, Watch.read
 
     def now_and_then(node: SimulatedNode, role: str) -> list[str]:
         names = live(node, role)
         return [names[int(node._agenda.now * 2) % 2]] if role == ANALYZER and node.name == "prober-0" else names
 
-    def noted(inference: Inference, evidence: Evidence, now: float) -> None:
-        flags.extend(evidence.losses["flags"].tolist())
-        add(inference, evidence, now)
+    def noted(watch: Watch, sender: str, message: tuple, now: float) -> None:
+        flags.extend(message.losses["flags"].tolist() if isinstance(message, Evidence) else ())
+        read(watch, sender, message, now)
 
     monkeypatch.setattr(SimulatedNode, "live", now_and_then)
-    monkeypatch.setattr(Inference, "add", noted)
+    monkeypatch.setattr(Watch, "read", noted)
     simulation.Simulation(scenario(analyzers=2)).run()
     assert sum(bool(each & UNMARKED) for each in flags) > 10 and not any(each & DEAD_FLOW for each in flags)

@@ -5,7 +5,7 @@ import pytest
 from hopsight.lab.drill.record import Record
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim.simulation import Simulation
-from hopsight.localizer.decide import Wait
+from hopsight.localizer.inference.proof import Wait
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 12}
 SWAPPED = {"kind": "hosts_swapped", "name": "host-0-1-2", "other": "host-1-0-5"}
@@ -39,6 +39,41 @@ def test_routine_work_gets_its_own_notice_and_no_alert(work: str):
     event, notices = ROUTINE[work]
     record = simulation(10, event | {"at": 1}).run()
     assert not record.alerts and notices_at(record, 10) == notices
+
+
+def no_decap(switch: str) -> dict:
+    return {"kind": "decap_limit", "switch": switch, "per_second": 0, "burst": 1}
+
+
+# Conditions that hide one another, and every notice that is then due.
+TOGETHER = {
+    "nothing is said of what loopbacks cannot reach": (
+        [no_decap("border-*")],
+        {("decap_limited", "border-0"), ("decap_limited", "border-1")},
+    ),
+    "a shut link to a switch without decap": (
+        [no_decap("tor-0-1"), {"kind": "link_down", "switch": "tor-0-1", "peer": "leaf-0-0"}],
+        {("decap_limited", "tor-0-1"), ("link_shut", "leaf-0-0")},
+    ),
+    "a host that is off among many with firewalls": (
+        [{"kind": "host_off", "host": "host-0-1-3"}, {"kind": "host_firewall", "rack": "tor-0-1", "share": 0.8}],
+        {("hosts_off", "tor-0-1"), ("hosts_silent", "tor-0-1")},
+    ),
+    "a prober's bad NIC, and borders that police their mirrors": (
+        [
+            ROUTINE["a prober's bad NIC"][0],
+            {"kind": "mirror_limit", "switch": "border-*", "per_second": 10_000, "burst": 250},
+        ],
+        {("prober_loss", "prober-1")},
+    ),
+}
+
+
+@pytest.mark.parametrize("work", TOGETHER)
+def test_routine_work_gets_its_own_notice_beside_other_work(work: str):
+    events, notices = TOGETHER[work]
+    record = simulation(9, *(event | {"at": 0} for event in events)).run()
+    assert not record.alerts and notices_at(record, 9) == notices
 
 
 def test_hosts_that_have_changed_racks_get_a_notice_and_no_alert():

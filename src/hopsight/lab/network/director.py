@@ -27,10 +27,12 @@ from hopsight.lab_socket import LabError
 from hopsight.topology.load import build_fabric
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 
-NICS_PER_WORKER = 12_500  # at the rates that the promise needs, these keep one core about half busy
+NICS_PER_WORKER = 20_000  # each counts once, and again for each class; these keep one core about half busy
 SPARE_WORKERS = (
     4  # for each prober, where there are cores for them: a marked probe is far more work than an unmarked one
 )
+BUSY_WORKERS = 6  # likewise for a busy prober: replies leave in turn, so workers spend much time waiting for each other
+GATEWAY_BYTES = 512 << 20  # more than the large probes that a busy prober may have unanswered
 ROWS_AT_ONCE = 1 << 20
 
 
@@ -40,15 +42,20 @@ class Director:
     def __init__(self, scenario: Scenario, config: Config, folder: Path, workers_per_prober: int | None) -> None:
         fabric = build_fabric(topology_of(scenario))
         probers = [name for name in fabric.prober_names if name in config.probers]
-        nics_each = len(fabric.nic_host) / len(fabric.prober_names)
+        nics_each = len(fabric.nic_host) * (1 + len(config.probing.classes)) / len(fabric.prober_names)
         spare = min(SPARE_WORKERS, len(os.sched_getaffinity(0)) // (2 * len(probers)))
+        if nics_each > NICS_PER_WORKER / 2:
+            spare = min(BUSY_WORKERS, 2 * len(os.sched_getaffinity(0)) // (3 * len(probers)))
         each = workers_per_prober or max(spare, math.ceil(nics_each / NICS_PER_WORKER))
         self._scenario, self._nics = scenario, len(fabric.nic_host)
         self._network = Network(scenario, fabric, config.probing.marks, time.monotonic(), each * len(probers))
         for elsewhere in set(scenario.cluster.names()) - {*config.probers, *config.analyzers}:
             self._network.set_cut(elsewhere, True)
         self._network.steer(config.analyzers)
-        self._gateways = [TrainReceiver(str(config.probers[name].gateway), slots=TRAINS_AT_ONCE) for name in probers]
+        gateway_bytes = GATEWAY_BYTES // (1 if nics_each > NICS_PER_WORKER / 2 else 4)
+        self._gateways = [
+            TrainReceiver(str(config.probers[name].gateway), gateway_bytes, TRAINS_AT_ONCE) for name in probers
+        ]
         _load_socket_kernels(self._gateways[0])
         turns = [Turns(each) for _ in probers]
         self.workers = [

@@ -61,7 +61,8 @@ def _forward(network: Network, config: Config, number: int, prober: str, gateway
         packets = None
         if _take(turns.reading):
             if select.select([gateway], [], [], _until_due(network))[0]:
-                time.sleep(max(0.0, turns.read_at[0] - time.monotonic()))
+                if (wait_s := turns.read_at[0] - time.monotonic()) > 0:
+                    time.sleep(wait_s)
                 packets = gateway.receive()
             if packets is not None:
                 own ^= 1

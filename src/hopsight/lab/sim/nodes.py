@@ -15,6 +15,7 @@ from hopsight.lab.sim.quorum import Quorum
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd import ATTEMPT_S, GIVE_UP_S
 from hopsight.liveness import Header, Liveness
+from hopsight.messages import aged
 from hopsight.runtime import LONGEST_SLEEP_S, MEMBERS_S
 
 LEDGER_CALL_S, SHORTEST_SLEEP_S = (0.002, 0.008), 0.0005
@@ -101,7 +102,7 @@ class SimulatedNode:
 
     def _open(self, sender: str, header: Header | None, message: tuple | None) -> None:
         if (not header or self.liveness.believes(header, self._agenda.now)) and message is not None:
-            self._receive(sender, message)
+            self._receive(sender, aged(message, self.liveness.delay_s(header, self._agenda.now) if header else 0.0))
 
     def _receive(self, sender: str, message: tuple) -> None:
         self._letters.append((sender, message))

@@ -1,0 +1,155 @@
+"""Whether a copy that never came means that the packet never passed. That is asked only of a ToR, whose copies tell a
+host's silence from the network's loss.
+
+The measure is the copies that are known to have been due, since their probe was answered or was seen further on. They
+are counted apart by what else is known of them, because mirrors do not lose copies evenly. A policer takes the ends of
+runs, so it seldom takes a copy that is *followed*: one whose mirror point copied a later probe of the same run. And a
+rack in trouble may lose replies and copies in the same moments, which its answered probes would not show.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.analyzer.join import BEATS, is_planned, last_point
+from hopsight.jit import hot, signed, step
+from hopsight.plan import Plan
+from hopsight.topology.fabric import Fabric, mirrors_egress
+
+# The kinds of copy: the first four are sums of these two. Those of large routed probes are counted again by themselves.
+FOLLOWED, UNANSWERED, LARGE, KINDS = 1, 2, 4, 5
+DUE, MISSED = range(2)
+LEAVES = (
+    -1
+)  # the last row is for all the switches just above the ToRs, since a probe's plan does not say which it meets
+
+LEAST_COPIES = 3  # chosen: from a mirror in one batch, to show that it is on
+ARRIVING_BEATS = 3  # chosen: about as long as one copy of a packet may come after another
+HALF_LIFE_S = 2.0  # chosen: a few baseline batches of each prober
+# Chosen: an outcome may be wrong 1% of the time, and twice as often as copies are usually lost. These leave a margin.
+MISS_SHARE, TIMES_USUAL, MOST_USUAL = 0.005, 1.5, 0.15
+USUAL_COPIES = 2000  # derived: they measure a share of 1% to a quarter of itself
+USUAL_FALL, USUAL_RISE = 0.3, 0.001  # chosen: at most twice a second, so that trouble does not become usual
+
+
+class Counts(NamedTuple):
+    """Each table is by switch, kind of copy, and DUE or MISSED."""
+
+    batch: np.ndarray
+    lately: np.ndarray  # in earlier batches, fading
+    miss_share: float  # that a working mirror may have
+
+
+class Mirrors:
+    """What the batches that this analyzer has sealed show of the mirrors."""
+
+    def __init__(self, fabric: Fabric) -> None:
+        self._fabric = fabric
+        self._batch = np.zeros((len(fabric) + 1, KINDS, 2), np.int32)
+        self._lately = np.zeros(self._batch.shape, np.float32)
+        self._baseline, self._usual = np.zeros(2, np.int64), np.inf
+
+    def count(self, plan: Plan, traces: np.ndarray, unanswered: np.ndarray, is_baseline: bool, beat: int = -1) -> None:
+        """Adds a round to the batch. `beat` is the time now, if copies may still be on their way."""
+        fabric, usual = self._fabric, self._baseline if is_baseline else np.zeros(2, np.int64)
+        _count(self.counts, plan.segments, traces, unanswered, fabric.egress, fabric.first_tor, usual, int(beat))
+
+    @property
+    def counts(self) -> Counts:
+        usual = self._usual if self._usual < np.inf else self._baseline[MISSED] / max(self._baseline[DUE], 1)
+        return Counts(self._batch, self._lately, MISS_SHARE + TIMES_USUAL * float(min(usual, MOST_USUAL)))
+
+    def end_batch(self) -> None:
+        self._lately += self._batch
+        self._batch[:] = 0
+
+    def fade(self, seconds: float) -> None:
+        self._lately[:, :LARGE] *= 0.5 ** (seconds / HALF_LIFE_S)
+        self._lately[:, LARGE] *= 0.5 ** (seconds / (10 * HALF_LIFE_S))  # large ones are few, and an MTU is steady
+        self._lately[self._lately < 1e-6] = 0
+        if self._baseline[DUE] >= USUAL_COPIES:
+            share, self._baseline[:] = self._baseline[MISSED] / self._baseline[DUE], 0
+            weight = USUAL_FALL if share < self._usual else USUAL_RISE
+            self._usual = share if self._usual == np.inf else self._usual + weight * (share - self._usual)
+
+
+@step
+def _add(count, due, seen):
+    """Bit 0 is a hop's ingress, and bit 1 its egress."""
+    missed = due & ~seen
+    count[DUE] += due - (due >> 1)
+    count[MISSED] += missed - (missed >> 1)
+
+
+@step
+def _count_run(counts, row, traces, unanswered, start, hop, switch, points, usual, beat):
+    """Counts the run's copies at one hop, from its last probe back."""
+    batch, before, is_routed = counts.batch[switch], counts.lately[switch, LARGE], traces[start]["nic"] >= 0
+    is_large, later = row["large"] != 0 and hop < traces[start]["outward_hops"], 0
+    is_too_large = is_large and 2 * before[MISSED] > before[DUE]  # then its loss says nothing of small copies
+    for index in range(start + signed(row["run"]) - 1, start - 1, -1):
+        whole, kind = signed(traces[index]["seen"]), UNANSWERED * unanswered[index]
+        due = points & ((1 << max(last_point(whole), 0)) - 1) >> 2 * hop if unanswered[index] else points
+        seen, is_reply = whole >> 2 * hop, is_routed and hop >= traces[start]["outward_hops"]
+        if is_reply and beat >= 0 and (beat - signed(traces[index]["reply_beat"])) % BEATS <= ARRIVING_BEATS:
+            due = 0  # a stalled host has only just answered, and the copies that are missing may yet come
+        if is_large and is_routed:  # a loopback has shed its outer headers by here, and may fit where these do not
+            _add(batch[LARGE], due, seen)
+        if not is_too_large:
+            _add(batch[kind + FOLLOWED], due & later, seen)
+            _add(batch[kind], due & ~later, seen)
+        if not is_large and switch != LEAVES:
+            _add(usual, due & later if row["run"] > 1 else due, seen)
+        later |= seen
+
+
+@hot
+def _count(counts, segments, traces, unanswered, egress, first_tor, usual, beat):
+    """`usual` gets the small copies that no policer can have taken, which show what the way here loses."""
+    start = 0
+    for row in segments:
+        for _ in range(row["runs"] if row["marked"] else 0):
+            trace = traces[start]
+            hops, outward = signed(trace["hops"]), signed(trace["outward_hops"])
+            if trace["nic"] >= 0 and outward > 1:
+                _count_run(counts, row, traces, unanswered, start, outward - 2, LEAVES, 1, usual, beat)
+            for hop in range(hops):
+                switch = signed(trace["path"][hop])
+                if is_planned(trace, hop) and switch >= first_tor:
+                    points = 1 + 2 * mirrors_egress(egress[switch], hop, outward, hops)
+                    _count_run(counts, row, traces, unanswered, start, hop, switch, points, usual, beat)
+            start += signed(row["run"])
+
+
+@step
+def _too_many(due, missed, share):
+    """By two standard deviations, and half a copy."""
+    return missed > share * due + 2 * np.sqrt(share * due) + 0.5
+
+
+@step
+def is_lossy(counts, switch, is_followed):
+    """Whether it has missed too many copies of that sort, in this batch or lately."""
+    for kind in range(LARGE):
+        if kind & FOLLOWED or not is_followed:
+            now, before = counts.batch[switch, kind], counts.lately[switch, kind]
+            if _too_many(now[DUE], now[MISSED], counts.miss_share):
+                return True
+            if _too_many(now[DUE] + before[DUE], now[MISSED] + before[MISSED], counts.miss_share):
+                return True
+    return False
+
+
+@step
+def is_on(counts, switch):
+    copies = 0
+    for kind in range(LARGE):
+        copies += counts.batch[switch, kind, DUE] - counts.batch[switch, kind, MISSED]
+    return copies >= LEAST_COPIES
+
+
+@step
+def copies_large(counts, switch):
+    """A full-sized packet's copy is longer than the packet, and may not fit the way here."""
+    now, before = counts.batch[switch, LARGE], counts.lately[switch, LARGE]
+    return 2 * now[MISSED] <= now[DUE] and 2 * (now[MISSED] + before[MISSED]) < now[DUE] + before[DUE]

@@ -1,0 +1,145 @@
+"""The counts in a look's evidence: the probes that crossed each port, and the copies that each mirror missed."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.analyzer.join import is_planned
+from hopsight.jit import inner, kernel, signed
+from hopsight.messages import (
+    CROSSING,
+    CUT,
+    CUT_SHORT,
+    DUE,
+    ENDINGS,
+    FOR_LARGE,
+    LOOPED,
+    MISSED,
+    STRAYED,
+    TALLIES,
+    VOUCHED,
+    cell_of,
+    crossing_key,
+)
+from hopsight.plan import BASELINE
+from hopsight.site import Site
+from hopsight.topology.fabric import mirrors_egress
+from hopsight.topology.graph import NONE, Graph, port_towards
+from hopsight.topology.routes import ports_of_hop, way_of_hop
+
+
+class Tallies(NamedTuple):
+    graph: Graph
+    egress: np.ndarray
+    classes: int
+    counts: np.ndarray  # probes and runs: the tallies, the ports that loopbacks got over, and then the crossings
+    touched: np.ndarray  # how many of them are not 0, and which
+
+    @classmethod
+    def of(cls, site: Site) -> "Tallies":
+        ports = len(site.graph.peer)
+        keys = site.nodes * TALLIES + ports + crossing_key(2 * (ports + site.nodes), 0, 0, site.classes)
+        counts, touched = np.zeros((keys, 2), np.float32), np.zeros(keys + 2, np.int32)
+        return cls(site.graph, site.fabric.egress, site.classes, counts, touched)
+
+    def take(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """The `crossings`, `looped` and `tallies` of messages.Evidence. All counts are 0 afterwards."""
+        first_port = len(self.graph.level) * TALLIES
+        self.touched[1 : 1 + self.touched[0]].sort()  # a localizer then meets each switch's counts in a row
+        crossings, tallies = _take(self.counts, self.touched, first_port + len(self.graph.peer))
+        ports = tallies["key"] - first_port
+        return crossings, ports[ports >= 0], tallies[ports < 0]
+
+
+@inner
+def _add(tallies, key, probes, runs):
+    if probes:
+        count, touched = tallies.counts[np.uint64(key)], tallies.touched[0]
+        tallies.touched[np.uint64(touched + 1)], tallies.touched[0] = key, touched + (count[0] == 0)
+        count[0] += probes
+        count[1] += runs
+
+
+@inner
+def tally(tallies, node, what, count):
+    _add(tallies, node * TALLIES + what, count, 0.0)
+
+
+@inner
+def count_hops(tallies, row, trace, prober, first_hop, last_hop, probes):
+    """Hops -1 and `hops` are the prober. The baseline is spread evenly over each switch's ports, and too thinly to be
+    worth counting for each."""
+    graph, path, outward, hops = tallies.graph, trace["path"], signed(trace["outward_hops"]), signed(trace["hops"])
+    base, runs = len(graph.level) * TALLIES + len(graph.peer), probes / row["run"]
+    for hop in range(first_hop, last_hop + 1 if probes else first_hop):
+        node, entry, leaving = signed(path[hop]) if 0 <= hop < hops else prober, NONE, NONE
+        if node == NONE:
+            continue
+        way = way_of_hop(graph, path, outward, hops, hop)
+        cell = cell_of(signed(row["traffic"]), outward == hops, row["large"] != 0 and hop < outward + (outward == hops))
+        if row["purpose"] != BASELINE:
+            entry, leaving = ports_of_hop(graph, path, outward, hops, hop, node, way, prober, signed(trace["nic"]))
+        if min(entry, leaving) == NONE:
+            slot = 2 * (len(graph.peer) + node) + (way >> 1)
+            _add(tallies, base + crossing_key(slot, way & 1, cell, tallies.classes), probes, runs)
+        else:
+            _add(tallies, base + crossing_key(2 * entry, way & 1, cell, tallies.classes), probes, runs)
+            _add(tallies, base + crossing_key(2 * leaving + 1, way >> 1, cell, tallies.classes), probes, runs)
+
+
+@inner
+def count_passed(tallies, port):
+    _add(tallies, len(tallies.graph.level) * TALLIES + port, int(port != NONE), 0.0)
+
+
+@inner
+def count_links(tallies, trace, prober, reach):
+    """Those that a run of loopbacks got over."""
+    graph, behind = tallies.graph, prober
+    for hop in range((reach >> 1) + 1):
+        node = signed(trace["path"][hop]) if hop < trace["hops"] else prober
+        count_passed(tallies, port_towards(graph, behind, int(graph.level[node] > graph.level[behind]), node))
+        behind = node
+
+
+@inner
+def tally_copies(tallies, row, trace, seen, passed, sprayed):
+    """For one run. `passed` has the point up to which each of its probes' copies were due."""
+    for point in range(2 * trace["hops"]):
+        hop, switch = point >> 1, signed(trace["path"][point >> 1])
+        if switch == NONE or sprayed >> hop & 1:
+            continue
+        if point & 1 and not mirrors_egress(tallies.egress[switch], hop, trace["outward_hops"], trace["hops"]):
+            continue
+        due = missed = vouched = strayed = in_a_row = 0
+        for index in range(len(seen)):
+            if passed[index] > point and seen[index] >> point & 1:
+                vouched, strayed, due, in_a_row = due, missed, due + 1, 0
+            elif passed[index] > point:
+                due, missed, in_a_row = due + 1, missed + 1, in_a_row + 1
+        size = FOR_LARGE * (row["large"] != 0 and hop < trace["outward_hops"])
+        tally(tallies, switch, size + VOUCHED, vouched)
+        tally(tallies, switch, size + STRAYED, strayed)
+        tally(tallies, switch, LOOPED, due * (trace["nic"] < 0 and not point & 1))
+        if is_planned(trace, hop):  # or else the switch would be known only where one of its copies had come
+            tally(tallies, switch, size + DUE, due)
+            tally(tallies, switch, size + MISSED, missed)
+            tally(tallies, switch, size + ENDINGS, int(due > 1))
+            tally(tallies, switch, size + CUT, int(in_a_row > 1))
+            tally(tallies, switch, size + CUT_SHORT, int(due > in_a_row > 1))
+
+
+@kernel
+def _take(counts, touched, first_crossing):
+    found, low, high = np.empty(touched[0], CROSSING), 0, signed(touched[0])
+    for key in touched[1 : touched[0] + 1]:
+        is_crossing = key >= first_crossing
+        entry, low, high = found[low if is_crossing else high - 1], low + is_crossing, high - (not is_crossing)
+        entry["key"], entry["probes"], entry["runs"] = (
+            key - first_crossing * is_crossing,
+            counts[key, 0],
+            counts[key, 1],
+        )
+        counts[key] = 0
+    touched[0] = 0
+    return found[:low], found[low:]

@@ -1,0 +1,1 @@
+"""Which switches may read healthy, why the others may not, and the notices."""

@@ -1,0 +1,153 @@
+"""The one check before `healthy`: the last few seconds' probes must bound the switch's loss under the promise's.
+
+Each switch has three tests for each class, which between them meet any fault that is due. Each test is the likelihood
+ratio of the promised loss against a fifth of it. A lost probe counts against every switch that may have lost it, less
+what a proved fault explains. Only probes whose path is certain count: loopbacks, and at a ToR those to its own hosts.
+Only large ones do, since what drops small packets drops those too; but a reply is always small.
+"""
+
+import math
+
+import numpy as np
+
+from hopsight.jit import hot
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import explain
+from hopsight.localizer.evidence.losses import HOST, is_placed, take, weight_of
+from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.places import RUNS
+from hopsight.localizer.tuning import (
+    COPIES_KEPT,
+    COPY_MARGIN,
+    HEALTHY_ODDS,
+    KNOWN_MARGIN,
+    LOUD,
+    QUIET_SHARE,
+    RECENT_S,
+    SILENT_S,
+    WINDOW_S,
+)
+from hopsight.messages import LARGE, SLOW_HOST, SORTS, UNMARKED
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, WAYS
+
+PERIODS, REVISED = round(WINDOW_S / RECENT_S), round(SILENT_S / RECENT_S)
+# Derived from Poisson's tail: a likelihood ratio is cautious. With its odds scaled by this, the promised loss still
+# passes a test with a chance under exp(-HEALTHY_ODDS), however many probes there are.
+SHARPNESS = 1.2
+MOST_REVISED = 4000  # rows of one period
+# The ways that each test adds up. A ToR's are those of its own hosts' traffic, and large packets towards the probers.
+TESTS, TOR_TESTS = np.zeros((2, WAYS, 3), np.float32)
+TESTS[[BOUNCE, DOWN], 0] = TESTS[[BOUNCE, UP], 1] = TESTS[ACROSS, 2] = 1
+TOR_TESTS[DOWN, 0] = TOR_TESTS[UP, 1] = TOR_TESTS[BOUNCE, 2] = 1
+
+
+class LossBounds:
+    def __init__(self, evidence: Evidence, now: float) -> None:
+        site, self._evidence, self._period = evidence.site, evidence, int(now / RECENT_S)
+        self._rates = site.promise.loss, site.promise.loss * QUIET_SHARE
+        # By period, whether marked, node, way and class. A marked run counts as one probe, since an outage takes it
+        # whole.
+        self._gains, self._probes = np.zeros((2, PERIODS, 2, site.nodes, WAYS, site.classes), np.float32)
+        self._rows: dict[int, list[np.ndarray]] = {}  # the latest, which a fault that is proved later may explain
+        self._kept = 0
+
+    def add_losses(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
+        rows = rows if is_steady.all() else take(rows, np.flatnonzero(is_steady))
+        rows = (
+            self._allow_for_copies(rows)
+            if len(rows) and ((rows["explained"] > LOUD).any() or self._evidence.dying.any())
+            else rows
+        )
+        _add_gains(rows, *self._rates, 1.0, self._gains[self._period % PERIODS])
+        if self._kept < MOST_REVISED:
+            self._kept += len(rows)
+            self._rows.setdefault(self._period, []).append(rows)
+
+    def _allow_for_copies(self, rows: np.ndarray) -> np.ndarray:
+        """A probe that a loud fault may have lost far above its rack reached the ToR only if the copies before went
+        missing."""
+        rows, mirrors, graph = take(rows, np.arange(len(rows))), self._evidence.mirrors, self._evidence.site.graph
+        outward, path = rows["loss"]["outward_hops"].astype(int), rows["path"]
+        far = np.flatnonzero((rows["loss"]["nic"] >= 0) & (rows["explained"] > LOUD) & (rows["seen_at"] < outward - 1))
+        shares = np.where(mirrors.is_heard(rows["at"][0]), mirrors.shares[..., ANY_COPY].max(axis=1), 1)
+        worst = np.zeros(graph.level.max() + 1)  # the lossiest mirror of each level
+        np.maximum.at(worst, graph.level[graph.level >= 0], shares[graph.level >= 0])
+        for above in (1, 2):
+            far = far[(rows["seen_at"][far] < outward[far] - above) & (path["node"][far, outward[far] - above] == NONE)]
+            missing = np.minimum(COPY_MARGIN * worst[outward[far] - above - 1] + 1 / COPIES_KEPT, 1)
+            for at in (outward[far], outward[far] + 1):
+                path["weights"][far, at] *= missing[:, None]
+        # Likewise a reply that a dead switch took seems lost at its ToR, as often as all the copies between go missing.
+        levels, dying = self._evidence.site.fabric.level, self._evidence.dying
+        is_heard = mirrors.is_heard(rows["at"][0])[: len(levels)]
+        usual = np.bincount(levels, mirrors.shares[: len(levels), 0, ANY_COPY] * is_heard) / np.bincount(
+            levels, is_heard
+        ).clip(1)
+        astray = np.array(
+            [sum(dying[dead] * usual[dead + 1 : own].prod() for dead in range(own - 1)) for own in range(len(usual))]
+        )
+        back = np.flatnonzero((rows["loss"]["nic"] >= 0) & (rows["seen_at"] == outward + 1))
+        back = back[path["node"][back, outward[back] + 2] == NONE]
+        rows["explained"][back] = np.maximum(rows["explained"][back], astray[outward[back] - 1])
+        return rows
+
+    def revise(self) -> None:
+        for period, parts in self._rows.items():
+            parts[:] = [np.concatenate([rows.view(np.uint8) for rows in parts]).view(parts[0].dtype)]
+            _add_gains(parts[0], *self._rates, -1.0, self._gains[period % PERIODS])
+            explain(self._evidence.known, parts[0])
+            _add_gains(parts[0], *self._rates, 1.0, self._gains[period % PERIODS])
+
+    def add_probes(self, unmarked: np.ndarray, marked: np.ndarray, now: float) -> None:
+        """Those since the last call: as `Baselines.counts`; and by node, way, class, whether pinned, size and unit."""
+        probes, tors = self._probes[self._period % PERIODS], slice(self._evidence.site.fabric.first_tor, None)
+        probes[0] += unmarked[..., LARGE]
+        probes[1] += marked[..., 1, LARGE, RUNS]
+        probes[0, tors, UP] += unmarked[tors, UP, :, 0]
+        probes[1, tors, DOWN] += marked[tors, DOWN, :, 0, LARGE, RUNS]
+        probes[1, tors, UP] += marked[tors, UP, :, 0, 0, RUNS]
+        for period in range(self._period + 1, min(int(now / RECENT_S), self._period + PERIODS) + 1):
+            self._gains[period % PERIODS] = self._probes[period % PERIODS] = self._kept = 0
+        self._period = int(now / RECENT_S)
+        self._rows = {period: parts for period, parts in self._rows.items() if period > self._period - REVISED}
+
+    def odds(self) -> tuple[np.ndarray, np.ndarray]:
+        """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been
+        lost."""
+        fabric = self._evidence.site.fabric
+        clean = (self._rates[1] - self._rates[0]) * self._probes.sum(axis=0)
+        by_way = np.float32(SHARPNESS) * np.stack([clean + self._gains.sum(axis=0), clean]).swapaxes(-1, -2)
+        upper, tors = by_way[:, :, : fabric.first_tor], by_way[:, :, fabric.first_tor : len(fabric)]
+        odds, clean = np.concatenate([upper @ TESTS, tors @ TOR_TESTS], axis=2)
+        return odds, clean
+
+
+def best_of(odds: np.ndarray) -> np.ndarray:
+    """Either kind of probe may clear a test, or both together."""
+    return np.minimum(odds.min(axis=0), odds.sum(axis=0))
+
+
+def is_bounded(odds: np.ndarray) -> np.ndarray:
+    """For each switch."""
+    return best_of(odds).max(axis=(1, 2)) <= -HEALTHY_ODDS
+
+
+@hot
+def _add_gains(rows, promised, harmless, sign, gains):
+    """A probe that was lost cleared nothing, so what its count took off is put back."""
+    for row in rows:
+        loss, others = row["loss"], row["explained"] / KNOWN_MARGIN
+        is_marked, outward = int(not loss["flags"] & UNMARKED), loss["outward_hops"]
+        first, last = (1, row["hops"] - 2) if loss["nic"] < 0 else (outward, outward + 1)
+        for at in range(first, last + 1 if loss["flags"] < SLOW_HOST else first):
+            hop, by_host = row["path"][at], row["path"][outward]["weights"][HOST]
+            weight = max(weight_of(hop), by_host) if is_placed(row) else 1.0
+            if (hop["cell"] & LARGE or at > outward) and (weight or not is_marked):
+                gain = math.log(
+                    (promised * weight + others + harmless / 100) / (harmless * weight + others + harmless / 100)
+                )
+                if is_marked and weight < 0.5:  # then background elsewhere is likelier than harmless loss here
+                    gain = math.log1p(promised * weight / (others + harmless / 2))
+                if not is_marked or at <= row["seen_at"] + 1:  # a marked one is counted only a hop beyond its last copy
+                    gain += promised
+                gains[is_marked, hop["node"], hop["way"], hop["cell"] // SORTS] += sign * loss["runs"] * gain

@@ -1,0 +1,202 @@
+"""Trouble that is not a switch alert."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from hopsight.jit import hot, signed
+from hopsight.localizer.evidence.baseline import MUTE_SHARE
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import HOST
+from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
+from hopsight.localizer.evidence.places import PROBES, WAY
+from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
+from hopsight.localizer.inference.patterns import RANDOM
+from hopsight.localizer.inference.proof import Wait
+from hopsight.localizer.search.trials import Trials
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, QUIET_SHARE, SHUT_S, SILENT_S
+from hopsight.messages import DELIVERED, SCATTERED, SLOW_HOST, UNDELIVERED, UNMARKED
+from hopsight.records import Reason
+from hopsight.topology.fabric import EGRESS_NONE
+from hopsight.topology.graph import DOWN, NONE, ports_of
+
+Found = Iterator[tuple[str, int, str]]  # the kind, node and text of each
+OFF, NOT_ANSWERING = "off, so those ports are not tested", "reached, and not answering"
+
+
+class Notices:
+    def __init__(self, evidence: Evidence, trials: Trials) -> None:
+        self._site, self._evidence, self._trials = evidence.site, evidence, trials
+        self._at_hosts = np.zeros((self._site.nodes, 2))  # fading: marked runs lost at its hosts; probes sent to them
+        self._faded_at, self._refused_at = -math.inf, np.full(self._site.nodes, -np.inf)
+        # Fading: the loopbacks that each prober lost to each border and back, from amid their runs as no policer would.
+        self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
+        self._lossy_at = np.full(self._site.nodes, -np.inf)  # when its mirror last lost most of its copies
+        self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
+
+    def add(self, rows: np.ndarray) -> None:
+        _count_at_hosts(rows, self._evidence.mirrors.shares, self._at_hosts)
+        _count_bounced(rows, self._bounced)
+
+    def has_last_hop_loss(self, now: float) -> np.ndarray:
+        """For each switch."""
+        places, seconds, self._faded_at = self._evidence.places, min(now - self._faded_at, SILENT_S), now
+        self._at_hosts[:, 1] += seconds * places.rates(places.first[:-1] + WAY + DOWN, now)[..., PROBES].sum(axis=1)
+        for counts in (self._at_hosts, self._evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]):
+            counts *= math.exp(-seconds / SILENT_S)
+        self._bounced *= min(
+            math.exp(-seconds / ACTIVE_S), 2 * ENOUGH / (self._bounced.sum() + 1)
+        )  # or a loud loss would linger
+        lost, probed = self._at_hosts[: len(self._site.fabric)].T
+        return lost > FEW + QUIET_SHARE * self._site.promise.loss * probed
+
+    def of(self, reasons: np.ndarray, now: float) -> Found:
+        for reason, text in (
+            (Reason.maintenance, Reason.maintenance.sentence),
+            (Reason.out_of_service, "all of its links are shut, and routing goes round it"),
+            (Reason.last_hop_loss, Reason.last_hop_loss.sentence),
+        ):
+            yield from ((reason.name, node, text) for node in np.flatnonzero(reasons == reason).tolist())
+        yield from self._of_refusals(now)
+        yield from self._of_shut_links(now)
+        yield from self._of_losses(reasons, now)
+        yield from self._of_probers(now)
+        yield from self._of_hosts()
+        yield from self._of_silent_hosts(now)
+
+    def _links_of(self, node: int) -> np.ndarray:
+        """Its ports, but for those of hosts."""
+        ports = np.array(ports_of(self._site.graph, node))
+        return ports[self._site.graph.far_port[ports] != NONE]
+
+    def _of_refusals(self, now: float) -> Found:
+        """Loopbacks must be seen to reach it, since those that die above say nothing of it; and routed probes must
+        pass it."""
+        evidence = self._evidence
+        is_mute = np.append(
+            np.zeros(self._site.fabric.first_tor, bool), evidence.baselines.is_short_of_replies(MUTE_SHARE)
+        )
+        self._refused_at[evidence.refusing] = now
+        for node in evidence.refusing:
+            own = evidence.links.table[self._links_of(node)]
+            is_shown = node < len(self._site.fabric) and own["shown_at"].max() > now - ACTIVE_S and not is_mute[node]
+            if is_shown and max(own["passed_at"].max(), own["dead_at"].max() + SILENT_S) < now - SILENT_S:
+                yield "decap_limited", node, "it does not end IP-in-IP, so its east-west traffic is untested"
+
+    def _of_shut_links(self, now: float) -> Found:
+        """A policer at either end would also stop loopbacks on the switch's other links."""
+        evidence, graph, table, found = self._evidence, self._site.graph, self._evidence.links.table, set()
+        is_policed = now - evidence.policers.policed_at[LOOPBACKS] < 2 * ACTIVE_S
+        for port in evidence.links.having(State.shut).tolist():
+            node, peer, link, back = (
+                int(graph.owner[port]),
+                int(graph.peer[port]),
+                table[port],
+                table[graph.far_port[port]],
+            )
+            if max(node, peer) >= len(self._site.fabric) or max(link["dead_at"], back["dead_at"]) > now - 2 * ACTIVE_S:
+                continue
+            since = max(link["died_at"], back["passed_at"], self._refused_at[node])
+            is_lasting = link["shown_at"] > max(since + SILENT_S * (1 + is_policed[node]), now - ACTIVE_S)
+            left_at, arrived_at = (
+                table["passed_at"][ports].max()
+                for ports in (self._links_of(node), graph.far_port[self._links_of(peer)])
+            )
+            if is_lasting and min(left_at, arrived_at) > since + SHUT_S:
+                found.add((min(node, peer), max(node, peer)))
+        for upper, lower in sorted(found):
+            yield "link_shut", upper, f"its link to {self._site.name_of(lower)} is shut, and routing goes round it"
+
+    def _of_losses(self, reasons: np.ndarray, now: float) -> Found:
+        evidence, fabric, is_heard = self._evidence, self._site.fabric, self._evidence.mirrors.is_heard(now)
+        is_slow = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_slow())
+        for node, trial in self._trials.items():
+            is_stuck = trial.wait is Wait.rival and trial.is_doubted and now - trial.promising_since > SILENT_S
+            if node >= len(fabric):
+                continue
+            if not is_heard[node] and reasons[node] != Reason.alert_open:
+                by_hosts = is_slow[node] or np.isfinite(evidence.policers.limits[REPLIES, node])
+                if trial.is_active(now) or (is_stuck and trial.rival == node and not by_hosts):
+                    yield "unobserved_loss", node, "probes are being lost here, but no mirror shows by which switch"
+            elif is_stuck and trial.rival == NONE and trial.aim.side != NONE and trial.lead is not None:
+                is_random = trial.lead["pattern"] == RANDOM
+                if is_random and trial.lead["events"] > ENOUGH / 2:
+                    yield (
+                        "ambiguous_loss",
+                        node,
+                        "probes are lost on its links, and its neighbours could all be the cause",
+                    )
+
+    def _of_probers(self, now: float) -> Found:
+        """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers
+        do, by way of several borders. A prober's trial has all of them bounce the same probes."""
+        has_peers = len(self._evidence.baselines.fresh(now)) == len(self._bounced) > 1
+        for node, lost in enumerate(self._bounced, len(self._site.fabric)):
+            excess = np.sort(lost - (FEW - 1) * (self._bounced.sum(axis=0) - lost) / max(len(self._bounced) - 1, 1))
+            if (trial := self._trials.get(node)) and trial.fault is not None and trial.is_active(now):
+                yield "prober_loss", node, f"its own NIC or machine loses about {trial.fault['rate']:.2%} of probes"
+            elif has_peers and excess.sum() > 2 * FEW and excess[:-1].sum() > FEW / 2:
+                yield "prober_loss", node, "its own NIC or machine loses probes"
+
+    def _of_hosts(self) -> Found:
+        fabric = self._site.fabric
+        for node in (fabric.first_tor + np.flatnonzero(self._evidence.baselines.is_overloaded())).tolist():
+            yield (
+                "hosts_overloaded",
+                node,
+                "its hosts answer late or not at all, so loss at their ports is found slowly",
+            )
+        for nic, tor in self._moved().items():
+            listed = fabric.names[fabric.nic_switch[nic]]
+            yield "host_moved", tor, f"{fabric.nic_host[nic]} is under it, but the topology has it under {listed}"
+
+    def _moved(self) -> dict[int, int]:
+        return {nic: tor for found in self.moved.values() for nic, tor in found}
+
+    def _of_silent_hosts(self, now: float) -> Found:
+        evidence, fabric, moved, silent = (
+            self._evidence,
+            self._site.fabric,
+            self._moved(),
+            defaultdict[int, list[int]](list),
+        )
+        nics = evidence.baselines.silent_nics(now)
+        self._lossy_at[evidence.mirrors.shares[:, 0, LONE_COPY] > 0.5] = now
+        for nic, tor in zip(nics.tolist(), fabric.nic_switch[nics].tolist(), strict=True):
+            silent[moved.get(nic, tor)].append(nic)
+        for tor, own in silent.items():
+            delivered, undelivered = evidence.mirrors.tallies[tor, DELIVERED : UNDELIVERED + 1].tolist()
+            if delivered + undelivered < len(own) or evidence.known.faults["rate"][tor] > 0.5:
+                continue
+            # A ToR makes no egress copy for a port that is down.
+            is_off = evidence.links.table["passed_at"][self._site.graph.nic_port[own]] < now - ACTIVE_S
+            if is_off.any() and now - self._lossy_at[tor] < ACTIVE_S:
+                continue  # nor does a mirror that is losing most of its copies
+            is_reached = ~is_off
+            is_off &= undelivered > 2 * np.count_nonzero(is_off) or fabric.egress[tor] == EGRESS_NONE
+            for kind, which, text in (("hosts_off", is_off, OFF), ("hosts_silent", is_reached, NOT_ANSWERING)):
+                if hosts := list(dict.fromkeys(fabric.nic_host[nic] for nic in np.array(own)[which].tolist())):
+                    yield kind, tor, ", ".join(hosts[:FEW]) + " and more" * (len(hosts) > FEW) + f": {text}"
+
+
+@hot
+def _count_at_hosts(rows, shares, at_hosts):
+    """Less the replies that were lost further on, and only seem not to have left their hosts since copies are
+    missing."""
+    for row in rows:
+        loss, tor = row["loss"], row["path"][row["loss"]["outward_hops"]]["node"]
+        if loss["nic"] >= 0 and loss["flags"] < SLOW_HOST and not loss["flags"] & UNMARKED:
+            hops_back, missing = row["seen_at"] - signed(loss["outward_hops"]), shares[tor, 0, ANY_COPY]
+            at_hosts[tor, 0] += loss["events"] * (row["path"][row["seen_at"]]["weights"][HOST] == 1)
+            at_hosts[tor, 0] -= loss["events"] * (hops_back > 0) * min(FEW * missing ** max(hops_back, 1), 1.0)
+
+
+@hot
+def _count_bounced(rows, bounced):
+    for row in rows:
+        loss = row["loss"]
+        if loss["hops"] == 1 and loss["flags"] & SCATTERED and not loss["flags"] & UNMARKED:
+            bounced[loss["prober"], loss["path"][0]] += loss["events"]

@@ -1,0 +1,207 @@
+"""Gives each switch its coverage, and says which need marked probes to earn it."""
+
+from collections.abc import Iterable
+from itertools import compress
+
+import numpy as np
+
+from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded
+from hopsight.localizer.coverage.notices import Notices
+from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
+from hopsight.localizer.evidence.policers import COPIES
+from hopsight.localizer.inference.patterns import QUEUE
+from hopsight.localizer.inference.proof import Wait
+from hopsight.localizer.search.trials import Trials
+from hopsight.localizer.tuning import ACTIVE_S, FEW, HEALTHY_ODDS, LOUD, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.messages import MirrorHealth
+from hopsight.plan import Avoided
+from hopsight.records import Coverage, Notice, Reason, Suspect, Tally
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, ports_of
+
+LOSSY_SHARE = 0.6  # chosen: a mirror that loses more of its copies is not relied on
+BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
+MOST_NOTICES = 1000
+BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
+DOUBTS = "last_hop_loss", "unobserved_loss", "ambiguous_loss"
+CURABLE = Reason.watched, Reason.too_few_probes, Reason.loss_not_located  # by more probes
+UNOBSERVED = np.array([reason.coverage == "unobserved" for reason in Reason])
+
+
+class Surveyor:
+    def __init__(self, evidence: Evidence, bounds: LossBounds, trials: Trials, now: float) -> None:
+        self._site, self._evidence, self._bounds, self._trials = evidence.site, evidence, bounds, trials
+        self._started_at, self._silent_at = now, np.full(self._site.nodes, -np.inf)
+        self._has_chips = np.bincount(self._site.graph.owner, self._site.graph.chip)[: len(self._site.fabric)] > 0
+        self._unwatched_at = self._silent_at.copy()
+        self._inherited: list[tuple[str, int, str]] = []
+        self._swamped_until: dict[str, float] = {}
+        self._overflows: dict[str, float] = {}
+        self.notices = Notices(evidence, trials)
+        self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
+
+    def hear(self, analyzer: str, health: MirrorHealth, now: float) -> None:
+        overflows = health.counters.get("copies_overflowed", 0)
+        if health.counters.get("capture_behind_seconds", 0) > BEHIND_S or overflows > self._overflows.get(
+            analyzer, np.inf
+        ):
+            self._swamped_until[analyzer] = now + WINDOW_S  # its next report may be long in coming
+        elif analyzer in self._swamped_until:
+            self._swamped_until[analyzer] = min(self._swamped_until[analyzer], now + SILENT_S)
+        self._overflows[analyzer], self.notices.moved[analyzer] = overflows, health.moved
+
+    def take_over(self, view: Coverage, now: float) -> None:
+        """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
+        that had not been located keeps its notice until there has been time to see it again."""
+        if now - self._started_at < SILENT_S and view.topology == self._site.fabric.fingerprint:
+            number = self._site.fabric.number
+            self._inherited = [(n.kind, number[n.switch], n.text) for n in view.notices if n.kind in DOUBTS]
+            for name, seconds in view.clean_s.items():
+                if (trial := self._trials.get(number[name])) and not trial.is_promising:
+                    trial.clean_s = max(trial.clean_s, seconds)
+
+    def blindness(self, now: float) -> str | None:
+        baselines = self._evidence.baselines.fresh(now).values()
+        if baselines and all(baseline.deaf for baseline in baselines):
+            return "no reply reaches any prober"
+        if baselines and now - max(self._started_at, self._evidence.mirrors.copied_at.max()) > SILENT_S:
+            return "no mirror copy reaches any analyzer"
+        return None
+
+    def report(
+        self, alerted: list[int], maintenance: list[int], waits: dict[int, Wait], avoided: Avoided, now: float
+    ) -> Coverage:
+        site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
+        odds[0, self._with_chips_beside(avoided.spared)] = np.inf  # the baseline may not reach all of their chips
+        reasons = self._reasons(odds, clean, alerted, maintenance, now)
+        self._choose_watched(odds, clean, reasons, now)
+        found = [("blind", -1, BLIND.format(why))] if (why := self.blindness(now)) else self.notices.of(reasons, now)
+        found = [*dict.fromkeys([*found, *self._inherited * (now - self._started_at < WINDOW_S + SILENT_S)])]
+        floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
+        return Coverage(
+            reasons,
+            np.where(UNOBSERVED[reasons] | (reasons == Reason.loss_not_located), 1, floors.clip(max=1)).astype(
+                np.float32
+            ),
+            [Notice(kind=kind, switch=site.name_of(n) * (n >= 0), text=text) for kind, n, text in found][:MOST_NOTICES],
+            rechecks={site.name_of(node): Tally(*trials[node].tally.tolist()) for node in alerted if node in trials},
+            clean_s={site.name_of(node): trials[node].clean_s for node in alerted if node in trials},
+            peers=Tally(*self._evidence.take_background(RECENT_S)),
+            topology=site.fabric.fingerprint,
+            suspects=[
+                Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()
+            ],
+            untested=self._untested(),
+        )
+
+    def _with_chips_beside(self, switches: Iterable[int]) -> list[int]:
+        graph = self._site.graph
+        peers = {peer for node in switches for peer in graph.peer[ports_of(graph, node)].tolist()}
+        return [peer for peer in peers if peer < len(self._has_chips) and self._has_chips[peer]]
+
+    def _reasons(
+        self, odds: np.ndarray, clean: np.ndarray, alerted: list[int], maintenance: list[int], now: float
+    ) -> np.ndarray:
+        evidence, trials, fabric, graph = self._evidence, self._trials, self._site.fabric, self._site.graph
+        is_heard, shares = evidence.mirrors.is_heard(now), evidence.mirrors.shares
+        self._silent_at[~is_heard & (now - self._started_at > SILENT_S)] = now
+        self._unwatched_at[
+            [*np.flatnonzero(~evidence.baselines.is_probed[: len(fabric)] & ~is_bounded(clean)).tolist(), *maintenance]
+        ] = now
+        is_lossy = (shares[..., ANY_COPY] > LOSSY_SHARE).any(axis=1) & np.isinf(evidence.policers.limits[COPIES])
+        is_lossy |= (shares[:, 0, LONE_COPY] > LOSSY_SHARE) | (now < max(self._swamped_until.values(), default=now))
+        unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
+        proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}
+        faults = evidence.known.faults
+        is_dead, passing = (
+            evidence.is_dead(now),
+            evidence.baselines.passing,
+        )  # no fault on a dead switch's links matters
+        loud = np.flatnonzero(
+            (faults["rate"] > LOUD) & (faults["port"] == NONE) & (faults["pattern"] != QUEUE) & ~is_dead
+        ).tolist()
+        troubled = troubled[
+            ~np.isin([graph.owner[troubled], graph.peer[troubled]], np.flatnonzero(is_dead)).any(axis=0)
+        ]
+        is_short = np.append(
+            np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies(passing * ANSWERING_SHARE)
+        )
+        # What is lost at a switch with no mirror may be lost on a link, whose other end is then not sound either.
+        unseen = [node for node, trial in trials.items() if trial.fault is not None or trial.is_doubted]
+        unseen = [node for node in unseen if node < len(fabric) and not is_heard[node] and node not in alerted]
+        beside = [peer for node in unseen for peer in graph.peer[ports_of(graph, node)] if peer < len(fabric)]
+        reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
+        for reason, which in (  # the last that applies stands
+            (Reason.loss_not_located, np.flatnonzero(unbounded)),
+            (
+                Reason.too_few_probes,
+                np.flatnonzero(
+                    ~is_bounded(clean)
+                    | (now - np.maximum(self._started_at, self._unwatched_at)[: len(fabric)] < SILENT_S)
+                ),
+            ),
+            (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
+            (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
+            (Reason.loss_not_located, beside),
+            (Reason.masked, self._with_chips_beside(loud)),
+            (Reason.congested, [node for node, fault in proved.items() if fault["pattern"] == QUEUE]),
+            (Reason.last_hop_loss, np.flatnonzero(unbounded & self.notices.has_last_hop_loss(now))),
+            (Reason.hosts_not_answering, np.flatnonzero(is_short & unbounded)),
+            (
+                Reason.hosts_not_answering,
+                fabric.first_tor + np.flatnonzero(evidence.baselines.is_short_of_replies(passing * MUTE_SHARE)),
+            ),
+            (Reason.mirror_lossy, is_lossy),
+            (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
+            (Reason.not_probed, ~evidence.baselines.is_probed),
+            (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
+            (
+                Reason.out_of_service,
+                [node for node in evidence.unreachable if not is_heard[node] and evidence.is_away(node, now)],
+            ),
+            (Reason.maintenance, maintenance),
+            (Reason.alert_open, alerted),
+        ):
+            reasons[which] = reason
+        return reasons[: len(fabric)]
+
+    def _choose_watched(self, odds: np.ndarray, clean: np.ndarray, reasons: np.ndarray, now: float) -> None:
+        """Once begun, a watch goes on until its test has odds to spare. Those that will pass soonest come first."""
+        ripe = min((now - self._started_at - 1) / WINDOW_S, 1)
+        best, needed = best_of(odds), HEALTHY_ODDS * max(ripe, 0)
+        # A watch needs a head start, and the more so where the usual test has lost a probe to background.
+        usual = min(float(np.median(odds[0] - clean[0])), HEALTHY_ODDS / 3)
+        is_slipping = odds[0] > np.maximum(-1.5 * needed - usual, clean[0] + HEALTHY_ODDS * 2 / 3 - 3 * usual)
+        is_wanted = ((odds[0] > -needed) | is_slipping) & (best > -2 * needed) | (reasons == Reason.mirror_lossy)[
+            :, None, None
+        ]
+        is_wanted &= (~UNOBSERVED[reasons] & (reasons != Reason.alert_open) & (ripe > 0))[:, None, None]
+        tests = np.argwhere(is_wanted)[
+            np.argsort(np.where(best > -needed, best, 1e4 - best)[is_wanted], kind="stable")[:MOST_NOTICES]
+        ]
+        ways = np.where(tests[:, 0] < self._site.fabric.first_tor, ACROSS, np.array([DOWN, DOWN, BOUNCE])[tests[:, 2]])
+        watches = list(zip(tests[:, 0].tolist(), ways.tolist(), tests[:, 1].tolist(), strict=True))
+        # One that a loss or two would fail is listed again, to take what rate is spare, if marked probes are
+        # clearing it.
+        is_urgent = (
+            (best > -1.5 * needed)
+            & (odds[1] < clean[1] / FEW + HEALTHY_ODDS / 2)
+            & np.isin(reasons, CURABLE)[:, None, None]
+        )
+        self.watched = [
+            *dict.fromkeys(watches),
+            *[*dict.fromkeys(compress(watches, is_urgent[tuple(tests.T)]))] * (FEW - 1),
+        ]
+
+    def _untested(self) -> list[str]:
+        untested = [
+            "traffic between the hosts of one rack",
+            "large packets as they enter a ToR from a host, since a reset is small",
+            "the ports of hosts that are off, and links that are shut",
+            f"classes of traffic other than {', '.join(self._site.probing.classes)}",
+        ]
+        return untested + ["east-west traffic at and beside switches that loopbacks cannot visit"] * (
+            not self._evidence.can_loop.all()
+        )

@@ -1,0 +1,116 @@
+"""What an alert says of a proved fault: no more than was shown."""
+
+import time
+from functools import lru_cache
+
+import numpy as np
+
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import ANY
+from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, PROBES, WAY
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
+from hopsight.localizer.inference.proof import Proof
+from hopsight.localizer.search.trial import Aim
+from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S
+from hopsight.messages import CORRUPTED, LARGE, SCATTERED, WHOLE_RUN
+from hopsight.records import AlertEvent, Kind, Loss
+from hopsight.records import Evidence as LostProbe
+from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, WAYS, ports_of, side_of
+
+SIGNED = ("place", "slot", "port", "mode", "traffic", "sort", "pattern")  # a signature has these, and then its aim
+
+
+class Events:
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence, self._site = evidence, evidence.site
+        self._servers_below = lru_cache(maxsize=None)(self._count_servers)
+
+    def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:
+        site, graph, fault, node = self._site, self._site.graph, proof.fault, int(proof.fault["node"])
+        interval, hop = (
+            Loss.measured(fault["events"], fault["events"] / fault["rate"]),
+            proof.rows[-1]["path"][proof.hops[-1]],
+        )
+        event = AlertEvent(
+            switch=site.name_of(node),
+            seq=0,
+            state="firing",
+            kind=self.kind(proof, proof.lost_at - silent_s, now),
+            severity="critical" if proof.is_critical else "warning",
+            at=time.time(),
+            servers_affected=self._servers_below(node),
+            traffic_class=None if fault["traffic"] == ANY else list(site.probing.classes)[fault["traffic"]],
+            large_packets=bool(fault["sort"] & LARGE),
+            congestion_ruled_out=bool(fault["pattern"] != QUEUE),
+            loss=interval.model_copy(
+                update={"lost": round(fault["rate"] * fault["probed"]), "of": round(fault["probed"])}
+            ),
+            evidence=[self._lost_probe(row, at) for row, at in zip(proof.rows, proof.hops.tolist(), strict=True)],
+            ruled_out=["its neighbours, hosts, probers and policers: they lose far less where it is not on the path"],
+            signature=[*(int(fault[name]) for name in SIGNED), aim.way, aim.cell, aim.port, site.fabric.fingerprint],
+        )
+        event.direction = self._direction(proof)  # type: ignore[assignment]
+        if BY_CHIP <= fault["slot"] < BY_PORT and fault["precise"] > 2 * PRECISE_ODDS:
+            event.chip = int(graph.chip[hop["ports"][fault["slot"] & 1]])
+        if (port := int(fault["port"])) != NONE:
+            peer, listed = int(graph.peer[port]), int(site.listed[port])
+            event.peer, event.servers_affected = (
+                site.name_of(peer),
+                self._servers_below(peer if side_of(graph, port) else node),
+            )
+            event.interface = site.fabric.port_name[listed] or f"port {listed - site.fabric.port_start[node]}"
+        return event
+
+    def _direction(self, proof: Proof) -> str:
+        """One way through it is named only if the ways that share a side with it were probed as much."""
+        fault, way = proof.fault, int(proof.rows[-1]["path"][proof.hops[-1]]["way"])
+        if fault["slot"] >= BY_SIDE:
+            stage = fault["slot"] & 1
+            return "down" if (way & 1 if stage else way >> 1) == stage else "up"
+        probed = self._evidence.places.own(int(fault["node"]))[WAY : WAY + WAYS, :, PROBES].sum(axis=1)
+        is_told_apart = min(probed[DOWN], probed[UP]) * fault["rate"] > 2 * FEW or way != ACROSS
+        return {DOWN: "down", UP: "up", ACROSS: "across"}.get(way, "any") if fault["slot"] and is_told_apart else "any"
+
+    def kind(self, proof: Proof, silent_since: float, now: float) -> Kind:
+        """A switch is down if it has passed and copied nothing since then."""
+        evidence, fault, node = self._evidence, proof.fault, int(proof.fault["node"])
+        if fault["pattern"] == QUEUE:
+            return "congestion"
+        if 2 * np.count_nonzero(proof.rows["loss"]["flags"] & CORRUPTED) > len(proof.rows):
+            return "corruption"
+        if (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY):
+            looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
+            passed_at = max(looped_at + RECENT_S / 2, evidence.mirrors.passed_at[node])
+            if fault["rate"] > 0.5 and passed_at < silent_since:
+                return "down"
+            if fault["pattern"] == OUTAGE and passed_at < proof.lost_at:
+                return "loss"  # it passes nothing, and will soon be called down
+        is_pinned, flags = proof.rows["loss"]["nic"] < 0, proof.rows["loss"]["flags"]
+        # Only loopbacks have a flow for each probe, and a short run of them may be lost whole by chance.
+        is_telling = (proof.rows["loss"]["arrived"] >= FEW) | (fault["pattern"] == OUTAGE)
+        is_unlike = (flags & np.where(is_pinned, WHOLE_RUN * is_telling, SCATTERED)).any()
+        is_black_hole = evidence.flows.is_black_hole(fault, fault["pattern"] != RANDOM, now)
+        return "blackhole" if is_black_hole and (fault["rate"] > 0.5 or not is_unlike) else "loss"
+
+    def _lost_probe(self, row: np.void, at: int) -> LostProbe:
+        """`at` counts the prober as 0."""
+        loss, path, seen_at = row["loss"], row["path"]["node"][: row["hops"]].tolist(), int(row["seen_at"])
+        names = [self._site.name_of(each) if 0 <= each < len(self._site.fabric) else None for each in path]
+        is_routed = loss["nic"] >= 0
+        return LostProbe(
+            probe_id=str(loss["probe_id"]),
+            leg="reply" if is_routed and at > loss["outward_hops"] else "probe",
+            last_seen=names[seen_at],
+            next=names[at] if at != seen_at else None if is_routed and at == loss["outward_hops"] else names[at + 1],
+            path=names[1:-1],
+            last_point=loss["last"],
+        )
+
+    def _count_servers(self, node: int) -> int:
+        fabric = self._site.fabric
+        is_below = fabric.nic_switch == node
+        if node < fabric.first_tor:
+            below = np.unpackbits(self._evidence.links.ancestors[node].view(np.uint8), bitorder="little")
+            is_below = below[fabric.nic_switch]
+        return len({fabric.nic_host[nic] for nic in np.flatnonzero(is_below).tolist()}) or 1

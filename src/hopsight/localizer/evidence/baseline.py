@@ -1,0 +1,94 @@
+"""What the probers say of their unmarked probes: how many cross each switch, and which hosts answer."""
+
+import math
+
+import numpy as np
+
+from hopsight.localizer.tuning import SILENT_S
+from hopsight.messages import SORTS, Baseline
+from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
+from hopsight.site import Site
+from hopsight.topology.graph import BOUNCE, DOWN, UP, WAYS
+from hopsight.topology.multipath import Multipath
+
+ANSWERING_SHARE = 0.75  # chosen: of a rack's probes; with fewer prompt replies its hosts are in trouble
+MUTE_SHARE = 1 / 3  # chosen: with fewer than this, its ToR is never called healthy
+SLOW_SHARE = 0.02  # measured: and with more slow ones than this, they are overloaded rather than off
+
+
+class Baselines:
+    def __init__(self, site: Site, now: float) -> None:
+        self._site, self.multipath, self._reviewed_at = site, Multipath(site.fabric), now
+        self._latest: dict[str, tuple[float, Baseline]] = {}
+        self._tors = slice(site.fabric.first_tor, len(site.fabric))
+        self.hosts = np.zeros((len(site.fabric) - site.fabric.first_tor, 3))  # as in Baseline, fading
+        self.is_probed = np.zeros(site.nodes, bool)
+        self.passing = 1.0  # the share of routed probes that get past dead switches, both ways
+        self.looped = np.zeros(site.nodes)  # loopbacks a second
+        # By node, way, class and size: a second; and the loopbacks and the probes to its own hosts, since last cleared.
+        self.rates, self.counts = np.zeros((2, site.nodes, WAYS, site.classes, 2), np.float32)
+
+    def hear(self, prober: str, baseline: Baseline, now: float) -> None:
+        racks = slice(baseline.first_rack, baseline.first_rack + len(baseline.racks))
+        if racks.stop <= len(self.hosts):
+            self._latest[prober] = now, baseline
+            self.hosts[racks] += baseline.hosts * (not baseline.deaf)
+            self.counts.ravel()[baseline.loopbacks["key"]] += baseline.loopbacks["probes"]
+            self.counts[self._tors][racks, DOWN] += baseline.racks
+            self.counts[self._tors][racks, UP, :, 0] += baseline.racks.sum(axis=-1)
+
+    def note_boosts(self, crossings: np.ndarray) -> tuple[tuple[np.ndarray, ...], np.ndarray]:
+        """Returns where each is, as an index of `counts`, and how many of its probes can have been answered."""
+        node, way, cell = np.unravel_index(crossings["key"], (self._site.nodes, WAYS, SORTS * self._site.classes))
+        hosts, where = self.hosts[node - self._tors.start], (node, way, cell // SORTS, cell % 2)
+        np.add.at(self.counts, where, probes := crossings["probes"] * hosts[:, ANSWERED] / (hosts[:, SENT] + 1))
+        return where, probes
+
+    def fresh(self, now: float) -> dict[str, Baseline]:
+        return {name: baseline for name, (at, baseline) in self._latest.items() if now - at < SILENT_S / 2}
+
+    def review(self, now: float) -> None:
+        site, fabric, rates = self._site, self._site.fabric, self.rates
+        self.hosts *= math.exp(2 * (self._reviewed_at - now) / SILENT_S)
+        self._reviewed_at, rates[:] = now, 0
+        by_rack, is_probed = np.zeros((len(self.hosts), site.classes, 2)), np.zeros(len(self.hosts))
+        for name, baseline in self.fresh(now).items():
+            racks, seconds = slice(baseline.first_rack, baseline.first_rack + len(baseline.racks)), baseline.seconds
+            keys, looped = baseline.loopbacks["key"], baseline.loopbacks["probes"] / np.float32(seconds + 1e-3)
+            by_rack[racks] += (routed := baseline.racks / (seconds + 1e-3))
+            is_probed[racks] += baseline.hosts[:, SENT].any() and not baseline.deaf
+            rates.ravel()[keys] += looped
+            node, way, cell = np.unravel_index(keys, (site.nodes, WAYS, 2 * site.classes))
+            is_first_hop = (site.graph.level[node] == 0) & ((way == DOWN) | (way == BOUNCE))
+            sent = np.bincount(cell, looped * is_first_hop, 2 * site.classes).reshape(-1, 2) + routed.sum(axis=0)
+            rates[len(fabric) + fabric.prober_names.index(name), [DOWN, UP]] = sent
+        self.looped = rates.reshape(site.nodes, -1).sum(axis=1)
+        for traffic, large in np.ndindex(site.classes, 2):
+            spread = self.multipath.spread(by_rack[:, traffic, large])
+            rates[: len(fabric), DOWN, traffic, large] += spread
+            rates[: len(fabric), UP, traffic, 0] += spread
+        self.is_probed[: len(fabric)] = self.multipath.spread(is_probed) > 0
+
+    def replies(self) -> np.ndarray:
+        """A second, from each rack."""
+        return 2 * self.hosts[:, ANSWERED] / SILENT_S
+
+    def is_short_of_replies(self, share: float = ANSWERING_SHARE) -> np.ndarray:
+        """For each rack."""
+        return self.hosts[:, ANSWERED] < share * self.hosts[:, SENT] - 1
+
+    def is_mute(self, tor: int) -> bool:
+        hosts = self.hosts[tor - self._tors.start]
+        return bool(hosts[ANSWERED] < self.passing * MUTE_SHARE * hosts[SENT] - 1)
+
+    def is_slow(self) -> np.ndarray:
+        return self.is_short_of_replies() | (self.hosts[:, ANSWERED_SLOWLY] > SLOW_SHARE * self.hosts[:, SENT])
+
+    def is_overloaded(self) -> np.ndarray:
+        """A fault near the probers leaves every rack short of replies, and then one busy host is not enough."""
+        answered, slow = (self.hosts[:, what] / (self.hosts[:, SENT] + 1) for what in (ANSWERED, ANSWERED_SLOWLY))
+        is_own = (answered < ANSWERING_SHARE * np.median(answered)) | (slow > 1 - ANSWERING_SHARE)
+        return self.is_short_of_replies() & (slow > SLOW_SHARE) & is_own
+
+    def silent_nics(self, now: float) -> np.ndarray:
+        return np.concatenate([np.zeros(0, np.int32), *(baseline.silent_nics for baseline in self.fresh(now).values())])

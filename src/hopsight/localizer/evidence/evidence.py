@@ -1,0 +1,112 @@
+"""All that a localizer has heard, in the forms that the search and the two checks read."""
+
+import numpy as np
+
+from hopsight import messages
+from hopsight.jit import hot, kernel
+from hopsight.localizer.evidence.baseline import Baselines
+from hopsight.localizer.evidence.flows import Flows
+from hopsight.localizer.evidence.known import Known, explain
+from hopsight.localizer.evidence.links import Links, State, worst_link
+from hopsight.localizer.evidence.losses import HOST, LossLog, near_hops, observe, take, weight_of
+from hopsight.localizer.evidence.mirrors import Mirrors
+from hopsight.localizer.evidence.places import add_crossings, build_places
+from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
+from hopsight.localizer.evidence.probing import note_probing
+from hopsight.localizer.tuning import FEW, SILENT_S, TEST_RATE
+from hopsight.messages import SILENT_HOST, UNMARKED
+from hopsight.site import Site
+from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
+from hopsight.topology.routes import open_ports
+
+ROWS_KEPT = 1 << 15
+
+
+class Evidence:
+    def __init__(self, site: Site, now: float) -> None:
+        self.site, self.places, self.log = site, build_places(site), LossLog(ROWS_KEPT)
+        self.baselines, self.mirrors = Baselines(site, now), Mirrors(site)
+        self.links = Links(site, self.baselines.multipath, self.places, now)
+        self.policers = Policers(site, self.baselines, self.mirrors, self.places, now)
+        self.known = Known.of(site, self.places, self.links.table)
+        self.flows = Flows(self.known)
+        self.news = np.zeros(site.nodes)  # the logged losses that each node may have had, since it was last cleared
+        self._background = np.zeros(2)  # unmarked losses that no known fault explains, and their probes' crossings
+        self.can_loop = np.ones(site.nodes, bool)  # whether loopbacks can get to each node and back
+        self.dying = np.zeros(site.fabric.levels)  # for each level, the share of routed probes that dead switches take
+        self.unreachable: list[int] = []  # switches whose links from above are all shut
+        self.refusing: list[int] = []  # switches that loopbacks reach, and never leave upwards
+
+    def add(self, look: messages.Evidence, now: float) -> np.ndarray:
+        """Returns its rows. Those that may be evidence against a switch are also logged."""
+        site, sent_at = self.site, now - look.age_s
+        self.mirrors.add(look.tallies, sent_at)
+        add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
+        rows = observe(site.graph, site.fabric.egress, self.mirrors.shares, look.losses, now, sent_at + look.seconds)
+        self.links.add(look.looped, rows, sent_at)
+        if len(rows):
+            self.policers.add(rows)
+            explain(self.known, rows)
+            self.flows.add(rows)
+            self._background[0] += np.count_nonzero((rows["loss"]["flags"] == UNMARKED) & (rows["explained"] == 0))
+            kept = take(rows, _may_be_evidence(self.links.table, rows))
+            note_probing(self.places, self.links.table, kept, now)
+            self.log.add(kept)
+            _count_news(kept, self.news)
+        return rows
+
+    def hear_mirrors(self, analyzer: str, copies: np.ndarray, now: float) -> None:
+        self.mirrors.hear(copies, now)
+        self.policers.hear(analyzer, copies)
+
+    def is_away(self, node: int, now: float) -> bool:
+        """Of a switch that loopbacks cannot reach: whether routing goes round it, as far as can be seen."""
+        graph, ports = self.site.graph, ports_of(self.site.graph, node, UPPER)
+        is_shut = (self.links.table["state"][graph.far_port[ports]] == State.shut).all()
+        return bool(
+            is_shut and self.can_loop[graph.peer[ports]].any() and self.mirrors.passed_at[node] < now - SILENT_S
+        )
+
+    def is_dead(self, now: float) -> np.ndarray:
+        """For each node: whether it has been proved to lose much of all that reaches it, and sends no copies."""
+        faults = self.known.faults
+        return ~self.mirrors.is_heard(now) & (faults["rate"] > 1 / FEW) & (faults["port"] == NONE)
+
+    def take_background(self, seconds: float) -> list[float]:
+        """The losses and crossings of the last ten or so calls, each that long after the one before."""
+        self._background = 0.9 * self._background + (0, seconds * self.baselines.rates[: len(self.site.fabric)].sum())
+        return self._background.tolist()
+
+    def review(self, now: float) -> None:
+        levels = self.site.fabric.level[: self.site.fabric.first_tor]
+        dying = (self.known.faults["rate"].clip(max=1) * self.is_dead(now))[: len(levels)]
+        self.dying = np.bincount(levels, dying, self.site.fabric.levels) / np.bincount(
+            levels, minlength=self.site.fabric.levels
+        ).clip(1)
+        self.baselines.passing = float(np.prod(1 - self.dying) ** 2)
+        self.links.review(self.mirrors.tallies, now)
+        self.unreachable = self.links.cut_off(LOWER)
+        self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
+        self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)
+        self.policers.review(now)
+        self.can_loop[:] = self.policers.limits[LOOPBACKS] > TEST_RATE
+        self.can_loop[self.unreachable + self.refusing] = False
+        if not self.can_loop[: self.site.fabric.first_tor].all():
+            self.can_loop = open_ports(self.site.graph, np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))[1]
+
+
+@kernel
+def _may_be_evidence(links, rows):
+    is_kept = np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        is_kept[number] = not row["loss"]["flags"] & (UNMARKED | SILENT_HOST) and worst_link(links, row) != State.shut
+        is_kept[number] &= row["beyond"] < 1 or row["path"][row["seen_at"]]["weights"][HOST] > 0
+    return np.flatnonzero(is_kept)
+
+
+@hot
+def _count_news(rows, news):
+    for row in rows:
+        for at in near_hops(row):
+            if row["path"][at]["node"] != NONE:
+                news[row["path"][at]["node"]] += weight_of(row["path"][at]) == 1

@@ -1,0 +1,94 @@
+"""The faults that have been proved, and how much of each new loss they explain."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.jit import hot, inner
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import SHOWN, is_placed, place_at
+from hopsight.localizer.evidence.places import LEAVING, Places
+from hopsight.messages import SORTS
+from hopsight.site import Site
+from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
+
+ANY = -1
+# What a fault may be like. It acts at a `place` of its `node`, which is the one in that `slot` of any hop that it hits,
+# and is its `port`'s if it has one. `mode` is SHOWN or EATEN. It hits the cells of its `traffic` that have all the bits
+# of its `sort`. `pattern` is as in inference/patterns.py. The rest is its fit to a trial's losses;
+# `clustering` is how many times likelier a probe is to be lost if another of its run was.
+FAULT = np.dtype(
+    [(name, "i8") for name in ("node", "place", "slot", "port", "mode", "traffic", "sort", "pattern")]
+    + [(name, "f8") for name in ("rate", "events", "probed", "odds", "precise", "clustering")]
+)
+
+
+class Known(NamedTuple):
+    places: Places
+    links: np.ndarray  # links.LINK
+    faults: np.ndarray  # FAULT, for each node; its rate is 0 if it has none
+    beside: np.ndarray  # for each node and side, the mean rate of its neighbours' faults
+
+    @classmethod
+    def of(cls, site: Site, places: Places, links: np.ndarray) -> "Known":
+        return cls(places, links, np.zeros(site.nodes, FAULT), np.zeros((site.nodes, 2)))
+
+    def set(self, node: int, fault: np.void | None) -> None:
+        before, graph = float(self.faults[node]["rate"]), self.places.graph
+        self.faults[node] = np.zeros((), FAULT) if fault is None else fault
+        for side in (UPPER, LOWER):
+            peers = graph.peer[ports_of(graph, node, side)]
+            ends = 2 * peers[peers < len(self.faults)] + 1 - side
+            change = (self.faults[node]["rate"] - before) / (graph.sides[ends + 1] - graph.sides[ends])
+            self.beside.ravel()[ends] = (self.beside.ravel()[ends] + change).clip(0)
+
+
+@inner
+def is_hit(fault, cell):
+    return not ANY != fault["traffic"] != cell // SORTS and cell & fault["sort"] == fault["sort"]
+
+
+@inner
+def acts_at(places, fault, hop):
+    is_there = hop["node"] == fault["node"] and is_hit(fault, hop["cell"])
+    return is_there and place_at(places, hop, fault["slot"]) == fault["place"]
+
+
+@inner
+def known_rate(known, row, but):
+    """The rate at which known faults, but for that node's, would lose such a probe and leave such copies."""
+    rate, has_copies = 0.0, is_placed(row)
+    for at in range(row["seen_at"] if has_copies else 0, row["hops"]):
+        hop = row["path"][at]
+        if hop["node"] != NONE and hop["node"] != but and known.faults[hop["node"]]["rate"]:
+            fault = known.faults[hop["node"]]
+            weight = hop["weights"][fault["mode"]] if has_copies else 1.0
+            rate += weight * fault["rate"] * acts_at(known.places, fault, hop)
+    return rate
+
+
+@inner
+def unnamed_rate(known, row):
+    """The same for hops that no copy showed, as a guess."""
+    rate = 0.0
+    for at in range(1, row["hops"] - 1):
+        behind, hop, ahead = row["path"][at - 1], row["path"][at], row["path"][at + 1]
+        if hop["node"] == NONE and behind["node"] != NONE and (at - 1 == row["seen_at"] or not is_placed(row)):
+            rate += known.beside[behind["node"], behind["way"] & 1]
+        elif hop["node"] == NONE and ahead["node"] != NONE and not is_placed(row):
+            rate += known.beside[ahead["node"], ahead["way"] >> 1]
+    return rate
+
+
+@hot
+def explain(known, rows):
+    """Raises each row's `explained` to what is known now. A blocked link explains all that is pinned to it."""
+    for row in rows:
+        rate = known_rate(known, row, NONE)
+        if is_placed(row) and row["loss"]["nic"] >= 0 and row["seen_at"] < row["loss"]["outward_hops"] - 1:
+            rate += unnamed_rate(known, row)  # on its way to a rack, and well short of it
+        for at in range(row["hops"] - 1 if row["loss"]["nic"] < 0 else 0):
+            hop = row["path"][at]
+            if at >= row["seen_at"] and hop["weights"][SHOWN] > 0.5:
+                rate += known.links[hop["ports"][LEAVING]]["state"] >= State.blocked
+        row["explained"] = min(max(row["explained"], rate), 1.0)

@@ -1,0 +1,218 @@
+"""Links on which loopbacks die. Each way over a link is judged apart, under the port that it leaves by.
+
+Routing goes round a link that is shut, but a loopback is pinned to it and dies there. So loopbacks alone prove nothing:
+the link is *dead*, which is a fault, only if the routed probes that would cross it die too.
+"""
+
+import math
+from enum import IntEnum
+
+import numpy as np
+
+from hopsight.jit import hot, inner, signed
+from hopsight.localizer.evidence.losses import SHOWN, is_placed, near_hops
+from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
+from hopsight.localizer.tuning import ACTIVE_S, DEAD_ODDS, DEAD_SHARE, FEW, RECENT_S, SHUT_S, SILENT_S
+from hopsight.messages import CORRUPTED, PINNED, REPLIED, ROUTED, SCATTERED, SILENT_HOST, SORTS, TAIL, UNMARKED
+from hopsight.site import Site
+from hopsight.topology.graph import LOWER, NONE, UPPER, ancestry, is_above, ports_of, side_of, width
+from hopsight.topology.multipath import Multipath
+
+
+class State(IntEnum):
+    passing = 0
+    doubted = 1  # a run has died on it, and none has got over it since
+    blocked = 2  # so it has been for SHUT_S
+    shut = 3  # and routed probes do not die there. A switch that ends no IP-in-IP looks the same
+    dead = 4
+
+
+# `deaths` are the runs of loopbacks since `died_at`, with none passing. `odds` are for dead against shut, from the
+# routed runs that are `dying`. `lost` is of loopbacks, in runs, fading. A death counts for each link that missing
+# copies leave possible; `shown_at` is the latest whose last copy was from this link's own switch.
+LINK = np.dtype(
+    [("state", "i8")]
+    + [
+        (name, "f8")
+        for name in ("passed_at", "died_at", "deaths", "blocked_at", "dead_at", "shown_at", "dying", "odds", "lost")
+    ]
+)
+
+
+class Links:
+    def __init__(self, site: Site, multipath: Multipath, places: Places, now: float) -> None:
+        self._site, self._multipath, self._places, self._reviewed_at = site, multipath, places, now
+        self.table, self.ancestors = np.zeros(len(site.graph.peer), LINK), ancestry(site.graph, site.fabric.first_tor)
+        self._lost = np.zeros(2 * site.nodes)  # loopbacks lost on leaving each side of each node, as in LINK
+        self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
+        self._fresh: set[int] = set()
+
+    def add(self, looped: np.ndarray, rows: np.ndarray, sent_at: float) -> None:
+        _note_passed(self.table, looped, sent_at)
+        hits = np.zeros(len(rows) * rows["path"].shape[1] + 1, np.int32)
+        found = _note_deaths(self._site.graph, self.table, self._lost, self.ancestors, rows, sent_at, hits)
+        self._fresh.update(hits[:found].tolist())
+
+    def having(self, *states: State) -> np.ndarray:
+        return self.troubled[np.isin(self.table["state"][self.troubled], states)]
+
+    def review(self, tallies: np.ndarray, now: float) -> None:
+        """It clears the columns of `tallies` that it reads."""
+        ports = np.union1d(self.troubled, np.array([*self._fresh], np.int64))
+        links, fade = self.table[ports], math.exp((self._reviewed_at - now) / RECENT_S)
+        links["deaths"] *= (links["deaths"] >= FEW) | (now - links["died_at"] < ACTIVE_S)
+        is_blocked = (links["deaths"] >= FEW) & (now - links["died_at"] > SHUT_S)
+        links["odds"] = (links["odds"] + self._odds(ports, links, tallies, now)).clip(-DEAD_ODDS, 2 * DEAD_ODDS)
+        links["odds"] *= links["deaths"] > 0
+        was_dead, was_shut = links["state"] == State.dead, links["state"] == State.shut
+        is_quiet = (links["odds"] <= -DEAD_ODDS) | ((links["odds"] < -1) & (now - links["died_at"] > ACTIVE_S))
+        is_quiet |= (links["odds"] <= 0) & (self.table["state"][self._site.graph.far_port[ports]] == State.shut)
+        is_shut = (is_quiet & (now - links["died_at"] > SILENT_S / 2)) | (was_shut & (links["odds"] < DEAD_ODDS))
+        is_dead = (links["odds"] >= DEAD_ODDS * (1 + was_shut)) | (was_dead & (links["odds"] > 0))
+        links["state"] = np.select(
+            [links["deaths"] == 0, is_dead & (links["deaths"] >= FEW), ~is_blocked, is_shut],
+            [State.passing, State.dead, State.doubted, State.shut],
+            State.blocked,
+        )
+        links["blocked_at"][is_blocked], links["dead_at"][links["state"] == State.dead] = now, now
+        links["dying"], links["lost"] = 0, links["lost"] * fade * (links["deaths"] > 0)
+        self.table[ports], self.troubled, self._reviewed_at = links, ports[links["deaths"] > 0], now
+        self._lost *= fade
+        self._fresh.clear()
+        tallies[:, [ROUTED, REPLIED]] = 0
+
+    def _odds(self, ports: np.ndarray, links: np.ndarray, tallies: np.ndarray, now: float) -> np.ndarray:
+        """Of the routed runs that have just died: if each link is dead, against what else is lost beside it."""
+        if not len(ports):
+            return np.zeros(0)
+        graph, fabric, places = self._site.graph, self._site.fabric, self._places
+        owner, widths = graph.owner[ports], np.diff(graph.sides)
+        side = (ports >= graph.sides[2 * owner + 1]).astype(int)
+        lower, racks = np.where(side == LOWER, graph.peer[ports], owner), tallies[fabric.first_tor : len(fabric)]
+        down, up = (self._multipath.spread(racks[:, what])[lower] for what in (ROUTED, REPLIED))
+        expected = np.where(side == LOWER, down, up) / widths[2 * lower + UPPER]
+        is_pinned = np.arange(SORTS * self._site.classes) & PINNED > 0
+        looped = RECENT_S * places.rates(places.first[owner] + SIDE + 2 * LEAVING + side, now)[:, is_pinned, RUNS].sum(
+            1
+        )
+        on_these = np.bincount(2 * owner + side, links["lost"], len(self._lost))[2 * owner + side]
+        elsewhere = (self._lost[2 * owner + side] - on_these) / np.maximum(looped - on_these, FEW)
+        share = np.minimum(DEAD_SHARE + elsewhere.clip(0) * widths[2 * lower + UPPER], 1)
+        return -links["dying"] * np.log(share) - (1 - share) * expected
+
+    def has_newly_blocked(self, node: int, now: float) -> bool:
+        ports = self.having(State.blocked, State.shut)
+        return bool(
+            ((self._site.graph.owner[ports] == node) & (self.table["died_at"][ports] > now - 2 * ACTIVE_S)).any()
+        )
+
+    def is_unsettled(self, node: int) -> bool:
+        """Whether a link to or from it may yet turn out to be dead."""
+        ports, graph = self.having(State.doubted, State.blocked), self._site.graph
+        ports = ports[
+            (self.table["deaths"][ports] >= FEW) & (self.table["passed_at"][ports] < self._reviewed_at - RECENT_S / 2)
+        ]
+        return bool((graph.owner[ports] == node).any() or (graph.peer[ports] == node).any())
+
+    def cut_off(self, side: int) -> list[int]:
+        """The switches that no loopback can reach from above (LOWER), or that none can leave upwards (UPPER), though no
+        link there is dead."""
+        graph, found = self._site.graph, []
+        ports = [port for port in self.having(State.blocked, State.shut).tolist() if side_of(graph, port) == side]
+        for node in {*(graph.peer if side == LOWER else graph.owner)[ports].tolist()}:
+            own = ports_of(graph, node, UPPER)
+            up, down = self.table["state"][own], self.table["state"][graph.far_port[own]]
+            states = down if side == LOWER else np.maximum(up, down)
+            found += [node] * bool(states.min() >= State.blocked and max(up.max(), down.max()) < State.dead)
+        return sorted(found)
+
+
+@hot
+def _note_passed(links, ports, sent_at):
+    for port in ports:
+        if 0 <= port < len(links):
+            links[port]["passed_at"] = max(links[port]["passed_at"], sent_at)
+            links[port]["deaths"] *= sent_at < links[port]["died_at"] - RECENT_S / 2
+
+
+@inner
+def _is_run_of_loopbacks(row):
+    """That were all lost, in one place."""
+    return row["loss"]["nic"] < 0 and is_placed(row) and not row["loss"]["flags"] & (SCATTERED | TAIL | CORRUPTED)
+
+
+@inner
+def _may_end_on_link(row, at):
+    return at < row["hops"] - 1 and row["path"][at]["weights"][SHOWN] > 0.5
+
+
+@inner
+def may_be_shut_out(links, row):
+    """A run of loopbacks is evidence only once each link that it may have died on has passed another, or is dead.
+    Nor is it if it was bound for a link that is in trouble: then all that is odd about it is a missing copy."""
+    for at in range(row["seen_at"], row["hops"] - 1 if _is_run_of_loopbacks(row) else 0):
+        link, is_likely = links[row["path"][at]["ports"][LEAVING]], _may_end_on_link(row, at)
+        if is_likely and link["dead_at"] > row["sent_by"] - SHUT_S:
+            return False
+        has_passed = link["passed_at"] >= row["sent_by"] or not (is_likely or link["deaths"])
+        if not has_passed or link["blocked_at"] > row["sent_by"] - SHUT_S:
+            return True
+    return False
+
+
+@inner
+def worst_link(links, row):
+    """The state of the worst link that a run of loopbacks was still to cross."""
+    state = State.passing.value
+    for at in range(row["seen_at"], row["hops"] - 1 if _is_run_of_loopbacks(row) else 0):
+        link = links[row["path"][at]["ports"][LEAVING]]
+        state = max(state, link["state"] * (link["deaths"] >= FEW))
+    return state
+
+
+@inner
+def _note_dying(graph, links, ancestors, row):
+    """A routed run counts in equal shares for each troubled link that it may have taken; for a shut one only if there
+    is no other."""
+    hop, tor = row["path"][row["seen_at"]], signed(row["path"][row["loss"]["outward_hops"]]["node"])
+    node, side, choices, shut = signed(hop["node"]), hop["way"] & 1, 0, 0
+    if node == NONE or (graph.level[node] == 0 and side == LOWER and row["loss"]["flags"] & SILENT_HOST):
+        return  # where a rack has no way left, its probes are dropped at the first switch
+    for turn in range(2):
+        for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side] + width(graph, node, side)):
+            link = links[port]
+            if not link["deaths"] or NONE != hop["ports"][LEAVING] != port:
+                continue
+            if side == LOWER and not is_above(graph, ancestors, signed(graph.peer[port]), tor):
+                continue
+            choices, shut = choices + 1 - turn, shut + (link["state"] == State.shut and not turn)
+            if turn and (link["state"] != State.shut or shut == choices):
+                link["dying"] += row["loss"]["runs"] / (choices - shut or choices)
+
+
+@hot
+def _note_deaths(graph, links, lost, ancestors, rows, sent_at, hits):
+    found = 0
+    for row in rows:
+        loss, last = row["loss"], row["path"][row["seen_at"]]
+        if loss["nic"] < 0 and not loss["flags"] & UNMARKED:
+            lost[2 * last["node"] + (last["way"] & 1)] += loss["runs"]
+        for at in near_hops(row) if _is_run_of_loopbacks(row) else range(0):
+            port, onward = (
+                row["path"][at]["ports"][LEAVING],
+                row["path"][min(at + 1, row["hops"] - 2)]["ports"][LEAVING],
+            )
+            link = links[port]
+            if not _may_end_on_link(row, at) or link["passed_at"] >= sent_at:
+                continue
+            if not link["deaths"] and onward != port and links[onward]["state"] == State.shut:
+                continue  # it would have died there, and only a copy is missing
+            link["died_at"] = link["died_at"] if link["deaths"] else row["sent_by"]
+            link["deaths"] += max(loss["runs"], 1)
+            link["shown_at"] = row["sent_by"] if at == row["seen_at"] else link["shown_at"]
+            link["lost"] += loss["runs"] * (at == row["seen_at"] and not loss["flags"] & UNMARKED)
+            hits[found], found = port, found + 1
+    for row in rows:
+        if row["loss"]["nic"] >= 0 and not row["loss"]["flags"] & (UNMARKED | CORRUPTED):
+            _note_dying(graph, links, ancestors, row)
+    return found

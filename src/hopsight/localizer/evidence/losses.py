@@ -1,0 +1,163 @@
+"""Where each lost probe may have been lost, and how fast those places were being probed just then."""
+
+import numpy as np
+
+from hopsight import messages
+from hopsight.jit import inner, kernel, signed
+from hopsight.localizer.evidence.mirrors import chance_missing
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, SLOTS, place_of
+from hopsight.messages import CORRUPTED, DEAD_FLOW, LARGE, SLOW_HOST, TAIL, UNMARKED, cell_of
+from hopsight.topology.fabric import mirrors_egress
+from hopsight.topology.graph import NONE, UPPER, port_towards
+from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop
+
+# How a hop may have lost a probe: after copying it, with its copy, or by the host below it.
+SHOWN, EATEN, HOST = range(3)
+NEAR_HOPS = 6  # from the last copy on. A loss that may well lie beyond them says nothing of where it was
+NEGLIGIBLE = 1e-4  # as a weight
+ANY_SIZE = SLOTS  # one more slot in `probed`: the whole switch, for small probes too
+
+# `weights` is the chance that the copies would be as they were, had the probe been lost here.
+HOP = np.dtype([("node", "i4"), ("way", "i2"), ("cell", "i2"), ("ports", "i4", 2), ("weights", "f4", 3)])
+# Its `path` begins and ends at its prober, and its last copy is from hop `seen_at`. `probed` is by hop from there,
+# slot, whether pinned, and unit. `beyond` is the weight of all later hops. `explained` is the rate of known causes.
+ROW = np.dtype(
+    [
+        ("loss", messages.LOSS),
+        ("at", "f8"),
+        ("sent_by", "f8"),
+        ("beyond", "f4"),
+        ("explained", "f4"),
+        ("is_deniable", "i4"),  # a shut link may have lost it, so it is evidence only for the switch's rivals
+        ("hops", "i4"),
+        ("seen_at", "i4"),
+        ("path", HOP, MAX_HOPS + 2),
+        ("probed", "f4", (NEAR_HOPS, SLOTS + 1, 2, 2)),
+    ]
+)
+
+
+class LossLog:
+    """The latest rows. Each has a number, which stays the same as older ones go."""
+
+    def __init__(self, most: int) -> None:
+        self._rows, self.first, self.end = np.zeros(most, ROW), 0, 0
+
+    def add(self, rows: np.ndarray) -> int:
+        """Returns the number of the first. Of more than half the room, the rest are not kept."""
+        rows, filled, half = rows[: len(self._rows) // 2], self.end - self.first, len(self._rows) // 2
+        if filled + len(rows) > len(self._rows):
+            _bytes(self._rows)[: half // 2] = _bytes(self._rows)[filled - half // 2 : filled]
+            self.first, filled = self.end - half // 2, half // 2
+        _bytes(self._rows)[filled : filled + len(rows)] = _bytes(rows)
+        self.end += len(rows)
+        return self.end - len(rows)
+
+    def since(self, number: int) -> np.ndarray:
+        return self._rows[max(number - self.first, 0) : self.end - self.first]
+
+
+def _bytes(rows: np.ndarray) -> np.ndarray:
+    """NumPy copies these many times faster than records."""
+    return rows.view(np.uint8).reshape(len(rows), rows.itemsize)
+
+
+def take(rows: np.ndarray, which: np.ndarray) -> np.ndarray:
+    return _bytes(rows)[which].ravel().view(rows.dtype)
+
+
+@inner
+def near_hops(row):
+    return range(row["seen_at"], min(row["seen_at"] + NEAR_HOPS, row["hops"]))
+
+
+@inner
+def weight_of(hop):
+    """Of the switch itself."""
+    return max(hop["weights"][SHOWN], hop["weights"][EATEN])
+
+
+@inner
+def heaviest(hop):
+    """Of the switch or its host."""
+    return max(weight_of(hop), hop["weights"][HOST])
+
+
+@inner
+def place_at(places, hop, slot):
+    return place_of(places, signed(hop["node"]), signed(hop["way"]), signed(hop["ports"][slot & 1]), slot)
+
+
+@inner
+def is_placed(row):
+    """Whether its copies say where it was lost."""
+    return not row["loss"]["flags"] & UNMARKED or row["loss"]["flags"] & DEAD_FLOW != 0
+
+
+@inner
+def _weigh_hops(egress, shares, row):
+    """Some chips make their egress copy before the drop, so that copy clears only a ToR, where a host comes next."""
+    loss, chance = row["loss"], 1.0
+    hops, outward, last, limit = signed(loss["hops"]), signed(loss["outward_hops"]), loss["last"], loss["limit"]
+    is_whole = not loss["flags"] & CORRUPTED
+    row["path"][0]["weights"][SHOWN] = last < 0 and is_whole
+    for h in range(max(last >> 1, 0), hops):
+        hop, is_last_hop = row["path"][h + 1], loss["nic"] >= 0 and h == outward - 1
+        weights, own = hop["weights"], shares[hop["node"], hop["cell"] & LARGE]
+        is_named = hop["node"] != NONE and is_whole  # a damaged probe may have been copied with its damage unseen
+        if last < 2 * h <= limit:
+            is_from_host = loss["nic"] >= 0 and h == outward  # that would look just like the host's own loss
+            weights[EATEN] = chance * (is_whole and not is_from_host)
+            chance *= chance_missing(own, loss, 2 * h) if is_named else 1.0
+        if 2 * h < limit:
+            weights[SHOWN] = chance * (last <= 2 * h or not is_last_hop)
+            if is_named and last <= 2 * h and mirrors_egress(egress[hop["node"]], h, outward, hops):
+                chance *= chance_missing(own, loss, 2 * h + 1)
+        weights[HOST] = chance * (is_last_hop and is_whole and 2 * outward <= limit)
+        if is_last_hop and loss["flags"] & (SLOW_HOST | TAIL) and last < 2 * outward:
+            return  # its host is by far likelier than anything beyond
+    row["path"][hops + 1]["weights"][EATEN] = chance * (limit == 2 * hops and is_whole)  # a prober makes no copy
+
+
+@inner
+def _fill_in_path(graph, loss):
+    """A hop that no copy showed is known all the same if only one switch joins the hops on either side of it."""
+    path = loss["path"]
+    for h in range(1, loss["hops"] - 1):
+        lower, upper = (path[h + 1], path[h - 1]) if h < loss["outward_hops"] else (path[h - 1], path[h + 1])
+        if path[h] != NONE or min(lower, upper) == NONE:
+            continue
+        ways, between = 0, NONE
+        for port in range(graph.sides[2 * lower + UPPER], graph.sides[2 * lower + UPPER + 1]):
+            if port_towards(graph, graph.peer[port], UPPER, upper) != NONE:
+                ways, between = ways + 1, graph.peer[port]
+        path[h] = between if ways == 1 else NONE
+
+
+@kernel
+def observe(graph, egress, shares, losses, at, sent_by):
+    """A row for each loss. `shares` are the mirrors'."""
+    rows = np.zeros(len(losses), ROW)
+    for number, row in enumerate(rows):
+        row["loss"], loss = losses[number], row["loss"]
+        hops, outward, nic = signed(loss["hops"]), signed(loss["outward_hops"]), signed(loss["nic"])
+        prober = len(egress) + signed(loss["prober"])
+        row["at"], row["sent_by"], row["hops"], row["seen_at"] = at, sent_by, hops + 2, (loss["last"] >> 1) + 1
+        _fill_in_path(graph, loss)
+        for h in range(-1, hops + 1):
+            hop, node = row["path"][h + 1], signed(loss["path"][h]) if 0 <= h < hops else prober
+            way = way_of_hop(graph, loss["path"], outward, hops, h)
+            hop["node"], hop["way"] = node, way
+            hop["cell"] = cell_of(signed(loss["traffic"]), nic < 0, loss["large"] != 0 and (h < outward or nic < 0))
+            ports = ports_of_hop(graph, loss["path"], outward, hops, h, node, way, prober, nic)
+            hop["ports"][ENTERING], hop["ports"][LEAVING] = ports
+        _weigh_hops(egress, shares, row)
+        for hop in row["path"][row["seen_at"] + NEAR_HOPS : row["hops"]]:
+            row["beyond"] = max(row["beyond"], weight_of(hop))
+    return rows
+
+
+@inner
+def layer_ahead(places, behind):
+    """The place by which a probe enters the next hop, whichever switch that is."""
+    return places.of_layer[behind["node"], behind["way"] & 1, 1] if behind["node"] != NONE else NONE

@@ -1,0 +1,83 @@
+"""How likely each switch's mirror is to miss a copy, measured on probes that are known to have passed it."""
+
+import numpy as np
+
+from hopsight.jit import hot, inner, signed
+from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, SILENT_S
+from hopsight.messages import (
+    CUT,
+    DELIVERED,
+    DUE,
+    ENDINGS,
+    FOR_LARGE,
+    MISSED,
+    SLOW_HOST,
+    STRAYED,
+    TAIL,
+    TALLIES,
+    VOUCHED,
+)
+from hopsight.plan import RUN
+from hopsight.site import Site
+
+# The shares that are kept for each switch and size: of all copies, those that are missing; of those that no policer or
+# gap can have taken, likewise; and of runs, those whose last copies are missing.
+ANY_COPY, LONE_COPY, RUN_END = range(3)
+RATIOS = ((DUE, MISSED), (VOUCHED, STRAYED), (ENDINGS, CUT))
+
+
+class Mirrors:
+    def __init__(self, site: Site) -> None:
+        self.shares = np.full((site.nodes, 2, len(RATIOS)), 1 / FEW)  # until they are measured
+        self.shares[..., RUN_END] = 0  # or a switch that dies before its first trial would seem to have gaps
+        self._sums = np.stack([np.full_like(self.shares, FEW), FEW * self.shares], axis=-1)
+        self.shares[: len(site.fabric)][site.fabric.erspan == 0] = 1
+        self.in_view = np.ones((site.nodes, 2))  # by size: the share of probes that no policer leaves uncopied
+        self.tallies = np.zeros((site.nodes, TALLIES))  # since whoever reads a column last cleared it
+        self.copied_at, self.passed_at = np.full((2, site.nodes), -np.inf)  # the latter when a probe was sent that did
+
+    def add(self, tallies: np.ndarray, sent_at: float) -> None:
+        nodes = tallies["key"] // TALLIES
+        self.passed_at[nodes[tallies["key"] % TALLIES < DELIVERED]] = sent_at
+        _add(tallies, self.tallies, self._sums, self.shares, self.in_view)
+
+    def hear(self, copies: np.ndarray, now: float) -> None:
+        self.copied_at[: len(copies)][copies > 0] = now
+
+    def is_heard(self, now: float) -> np.ndarray:
+        return now - self.copied_at < SILENT_S
+
+
+@hot
+def _add(tallies, totals, sums, shares, in_view):
+    """Each share is of the last few copies, or of all in this look. So a whole comes before its part."""
+    for is_part in range(2):
+        for tally in tallies:
+            node, what = divmod(signed(tally["key"]), TALLIES)
+            if not 0 <= node < len(totals):
+                continue
+            totals[node, what] += tally["probes"] * is_part
+            size, what = divmod(what, FOR_LARGE)
+            for ratio in range(len(RATIOS) * (size < 2)):
+                if what == RATIOS[ratio][is_part]:
+                    kept = 1.0 if is_part else COPIES_KEPT / (COPIES_KEPT + tally["probes"])
+                    own = sums[node, size, ratio]
+                    own[0], own[1] = kept * own[0], kept * own[1]
+                    own[is_part] += tally["probes"]
+                    shares[node, size, ratio] = own[1] / own[0]
+                    by_policer = shares[node, size, ANY_COPY] - shares[node, size, LONE_COPY]
+                    in_view[node, size] = 1 - by_policer * (1 / FEW < by_policer < 1 - 1 / FEW**2)
+
+
+@inner
+def chance_missing(shares, loss, point):
+    """That a probe which passed the point left no copy there. `shares` are its switch's, for its size."""
+    if loss["due"][point]:  # the rest of its run measures the mirror at that very moment
+        share = (loss["missed"][point] + RUN / 2 * shares[LONE_COPY]) / (loss["due"][point] + RUN / 2)
+        return min(1.0, COPY_MARGIN * max(share, shares[LONE_COPY]) + 1 / COPIES_KEPT)
+    is_fragile = loss["flags"] & TAIL or (loss["flags"] & SLOW_HOST and not point & 1)
+    if is_fragile or (loss["flags"] & SLOW_HOST and point > loss["last"] + 1):  # then a policer alone would do it
+        return 1.0
+    alone = min(1.0, COPY_MARGIN * shares[ANY_COPY] + 1 / COPIES_KEPT)
+    in_gaps = GAP_MARGIN * max(shares[RUN_END] - COPY_MARGIN * shares[LONE_COPY] ** 2, 0.0)
+    return min(1.0, alone ** min(loss["together"], 2) + in_gaps)

@@ -1,0 +1,185 @@
+"""The places where a fault can be, and how many marked probes cross each.
+
+A place is a set of ports, by which probes enter or leave: one port, a line chip's, all on one side of a switch, or the
+whole switch; or it is one way through a switch. A *layer* is a mesh of links between two levels, such as a pod's
+leaves and ToRs, and all the ports at one end of its links are a place too.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.jit import hot, inner, signed
+from hopsight.localizer.tuning import RECENT_S
+from hopsight.messages import LARGE, PINNED, SORTS
+from hopsight.site import Site
+from hopsight.topology.graph import NONE, WAYS, Graph, side_of
+
+ENTERING, LEAVING = 0, 1
+# A node's places are numbered in a row, and those of its chips and ports follow these. SPREAD is for probes whose port
+# was not counted. SIDE and SPREAD come in fours: twice the stage, plus the side.
+ALL, WAY, SIDE, SPREAD, OWN = 0, 1, 5, 9, 13
+# The places of one hop, from the widest. From BY_SIDE on they come in twos, one for each stage.
+BY_ALL, BY_WAY, BY_SIDE, BY_CHIP, BY_PORT, BY_LAYER, SLOTS = 0, 1, 2, 4, 6, 8, 10
+PROBES, RUNS = 0, 1
+
+
+class Places(NamedTuple):
+    graph: Graph
+    first: np.ndarray  # each node's first place, and after them the layers'
+    of_port: np.ndarray  # for each port, its place and its chip's; add the stage. A chip may have none
+    of_layer: np.ndarray  # for each node and side, the place at its own end of that layer and at the far end; likewise
+    spread: np.ndarray  # for each place, the SPREAD that it has a `share` of
+    share: np.ndarray
+    total: np.ndarray  # by place, cell and unit, since the node's trial began; kept only where `is_tried`
+    recent: np.ndarray  # the same for all places, fading, as it was at `updated_at`
+    updated_at: np.ndarray
+    is_tried: np.ndarray
+    by_way: np.ndarray  # by node, way, cell and unit, since it was last cleared
+
+    def own(self, node: int) -> np.ndarray:
+        """That node's part of `total`."""
+        return self.total[self.first[node] : self.first[node + 1]]
+
+    def rates(self, places: np.ndarray, now: float) -> np.ndarray:
+        """A second, lately, by cell and unit."""
+        return self.recent[places] * (np.exp((self.updated_at[places] - now) / RECENT_S) / RECENT_S)[..., None, None]
+
+
+def build_places(site: Site) -> Places:
+    graph, ports = site.graph, np.arange(len(site.graph.peer))
+    sides, widths = np.searchsorted(graph.sides, ports, "right") - 1, np.diff(graph.sides)
+    chips, chip_of, sizes = np.unique(sides * 256 + graph.chip, return_inverse=True, return_counts=True)
+    has_place = (sizes > 1) & (sizes < widths[chips // 256])  # or it is only a port, or a side, by another name
+    owners = np.concatenate([chips[has_place] // 512, graph.owner])
+    numbers = np.empty(len(owners), np.int64)
+    numbers[np.argsort(owners, kind="stable")] = 2 * np.arange(len(owners))
+    numbers += OWN * (owners + 1)
+    of_chip, of_port = np.full(len(chips), NONE), numbers[-len(ports) :]
+    of_chip[has_place] = numbers[: -len(ports)]
+    first = np.append(0, np.cumsum(OWN + 2 * np.bincount(owners, minlength=site.nodes)))
+    layers = _layers(graph, sides)
+    ends = (np.arange(len(widths)) % 2)[:, None] ^ np.arange(2)
+    of_layer = np.where(layers[:, None] == NONE, NONE, first[-1] + 4 * layers[:, None] + 2 * ends)
+    count = first[-1] + 4 * (layers.max() + 1)
+    spread, share = np.zeros(count, np.int32), np.zeros(count, np.float32)
+    for places, size in ((of_port, 1), (of_chip[chip_of], sizes[chip_of])):
+        for stage in (ENTERING, LEAVING):
+            at = places != NONE
+            spread[places[at] + stage] = (first[graph.owner] + SPREAD + 2 * stage + sides % 2)[at]
+            share[places[at] + stage] = (size / widths[sides])[at]
+    cells = SORTS * site.classes
+    total, recent = np.zeros((2, count, cells, 2), np.float32)
+    return Places(
+        graph, first, np.stack([of_port, of_chip[chip_of]], axis=1), of_layer.reshape(-1, 2, 2), spread, share, total,
+        recent, np.zeros(count), np.zeros(site.nodes, bool), np.zeros((site.nodes, WAYS, cells, 2), np.float32),
+    )  # fmt: skip
+
+
+def _layers(graph: Graph, sides: np.ndarray) -> np.ndarray:
+    """A number for each side of each node, the same for sides that links join; NONE for those without a link."""
+    links, label = np.flatnonzero(graph.far_port != NONE), np.arange(len(graph.sides) - 1)
+    near, far = sides[links], sides[graph.far_port[links]]
+    while (label[near] != label[far]).any():
+        np.minimum.at(label, near, label[far])
+    layers = np.full(len(label), NONE)
+    layers[near] = np.unique(label[near], return_inverse=True)[1]
+    return layers
+
+
+@inner
+def side_at(way, stage):
+    return way & 1 if stage else way >> 1
+
+
+@inner
+def place_of(places, node, way, port, slot):
+    """NONE if it has none. `port` is that of the slot's stage."""
+    stage, kind = slot & 1, slot & ~1
+    if slot < BY_SIDE:
+        return places.first[node] + slot * (WAY + way)
+    if kind == BY_SIDE:
+        return places.first[node] + SIDE + 2 * stage + side_at(way, stage)
+    if kind == BY_LAYER:
+        place = places.of_layer[node, side_at(way, stage), 0]
+    else:
+        place = NONE if port == NONE else places.of_port[port, int(kind == BY_CHIP)]
+    return NONE if place == NONE else place + stage
+
+
+@inner
+def _add(places, place, cell, probes, runs, kept, now):
+    if place == NONE:
+        return
+    if places.updated_at[place] < now - RECENT_S / 16:
+        fade, places.updated_at[place] = np.float32(math.exp(max(places.updated_at[place] - now, -20) / RECENT_S)), now
+        for each in range(places.recent.shape[1]):
+            for unit in (PROBES, RUNS):
+                count = places.recent[place, each, unit]
+                places.recent[place, each, unit] = count * fade if count > np.float32(1e-6) else np.float32(0)
+    places.recent[place, cell, PROBES] += probes
+    places.recent[place, cell, RUNS] += runs
+    if kept:
+        places.total[place, cell, PROBES] += kept * probes
+        places.total[place, cell, RUNS] += kept * runs
+
+
+@inner
+def add_at(places, node, way, stage, port, cell, probes, runs, kept, now):
+    """To each place by which they entered, or left. `kept` is the share of them that counts for the node's trial."""
+    for slot in range(SLOTS):
+        if stage == (slot & 1) * (slot >= BY_SIDE):
+            place = place_of(places, node, way, port, slot)
+            if port == NONE and slot == BY_PORT + stage:
+                place = places.first[node] + SPREAD + 2 * stage + side_at(way, stage)
+            _add(places, place, cell, probes, runs, kept * (places.is_tried[node] and slot < BY_LAYER), now)
+
+
+@hot
+def add_crossings(places, crossings, in_view, now):
+    """`in_view` is the share of each node's probes, by size, whose loss its mirror would have placed."""
+    graph, cells = places.graph, places.total.shape[1]
+    for crossing in crossings:
+        rest, cell = divmod(signed(crossing["key"]), cells)
+        port, stage, other = rest >> 2, rest >> 1 & 1, rest & 1
+        if 0 <= port < len(graph.peer):
+            node, stages, side = signed(graph.owner[port]), range(stage, stage + 1), side_of(graph, port)
+            way = 2 * other + side if stage else 2 * side + other
+        elif 0 <= port - len(graph.peer) < len(graph.level):
+            node, stages, way, port = port - len(graph.peer), range(2), 2 * stage + other, NONE
+        else:
+            continue
+        for stage in stages:
+            add_at(
+                places,
+                node,
+                way,
+                stage,
+                port,
+                cell,
+                crossing["probes"],
+                crossing["runs"],
+                in_view[node, cell & LARGE],
+                now,
+            )
+            places.by_way[node, way, cell, PROBES] += crossing["probes"] * (stage == ENTERING)
+            places.by_way[node, way, cell, RUNS] += crossing["runs"] * (stage == ENTERING)
+
+
+@inner
+def total_at(places, place, cell, unit):
+    """With its even share of the probes that were not counted by port."""
+    return places.total[place, cell, unit] + places.share[place] * places.total[places.spread[place], cell, unit]
+
+
+@inner
+def note_recent(places, place, cell, counts, now):
+    """Adds to `counts`, by whether they were pinned and by unit, those of that cell's class and at least its size."""
+    if place == NONE:
+        return
+    for each, share in ((signed(place), 1.0), (signed(places.spread[place]), np.float64(places.share[place]))):
+        fade = share * math.exp((places.updated_at[each] - now) / RECENT_S) if share else 0.0
+        for sort in range(cell & LARGE, SORTS if fade else 0, 1 + (cell & LARGE)):
+            for unit in (PROBES, RUNS):
+                counts[sort // PINNED, unit] += fade * places.recent[each, cell - cell % SORTS + sort, unit]

@@ -1,0 +1,138 @@
+"""Learns the limits of sound gear, so that probes can be kept within them.
+
+A policer takes the ends of runs, which random loss does no more than their middles. While it does so, what gets through
+is its limit. A wrong limit costs time and nothing else: `inference.proof` weighs policers for itself.
+"""
+
+import math
+
+import numpy as np
+
+from hopsight.jit import hot
+from hopsight.localizer.evidence.baseline import Baselines
+from hopsight.localizer.evidence.losses import HOST
+from hopsight.localizer.evidence.mirrors import LONE_COPY, RUN_END, Mirrors
+from hopsight.localizer.evidence.places import PROBES, WAY, Places
+from hopsight.localizer.tuning import (
+    FEW,
+    LEAST_LIMITS,
+    LIMIT_GROWTH,
+    LIMIT_S,
+    LIMIT_SHARE,
+    RECENT_S,
+    SILENT_S,
+    STRAY_SHAPE,
+)
+from hopsight.messages import (
+    CUT_SHORT,
+    ENDINGS,
+    FOR_LARGE,
+    HEALTH_S,
+    LOOPED,
+    PINNED,
+    SCATTERED,
+    SLOW_HOST,
+    SORTS,
+    TAIL,
+    UNMARKED,
+)
+from hopsight.site import Site
+from hopsight.topology.graph import UP
+
+# What is policed: the loopbacks through a switch, its copies, and the replies of a ToR's hosts.
+LOOPBACKS, COPIES, REPLIES = range(3)
+TAILS, OTHERS = range(2)  # runs that lost their ends, and those that lost other probes
+
+
+class Policers:
+    def __init__(self, site: Site, baselines: Baselines, mirrors: Mirrors, places: Places, now: float) -> None:
+        self._site, self._baselines, self._mirrors, self._places, self._reviewed_at = (
+            site,
+            baselines,
+            mirrors,
+            places,
+            now,
+        )
+        self.limits, self.policed_at = np.full((3, site.nodes), np.inf), np.full((3, site.nodes), -np.inf)
+        self._lost, self._growth = np.zeros((3, site.nodes, 2)), np.ones((3, site.nodes))
+        self._most = np.zeros((3, site.nodes))  # that has been seen to pass, fading
+        self._least = np.array(LEAST_LIMITS, float)[:, None].repeat(site.nodes, axis=1)
+        self._least[REPLIES, site.fabric.first_tor : len(site.fabric)] *= np.diff(site.fabric.rack_start)
+        self._copies: dict[str, np.ndarray] = {}  # in each analyzer's last report
+
+    def add(self, rows: np.ndarray) -> None:
+        _count(self._lost, self._mirrors.shares, rows)
+
+    def hear(self, analyzer: str, copies: np.ndarray) -> None:
+        self._copies[analyzer] = copies
+
+    def note_policing(self, switch: int) -> None:
+        """It takes whole runs, as one does that is far overrun."""
+        self._lost[LOOPBACKS, switch, TAILS] = FEW + 2 * self._lost[LOOPBACKS, switch, OTHERS]
+
+    def note_refusing(self, switches: list[int], now: float) -> None:
+        """They let so few loopbacks through that no run shows a tail."""
+        self.limits[LOOPBACKS, switches], self.policed_at[LOOPBACKS, switches] = LEAST_LIMITS[LOOPBACKS], now
+        self._growth[LOOPBACKS, switches], self._most[LOOPBACKS, switches] = LIMIT_GROWTH[0], 0
+
+    def review(self, now: float) -> None:
+        """It clears the mirrors' tallies that it reads."""
+        seconds, self._reviewed_at, lost, tallies = now - self._reviewed_at, now, self._lost, self._mirrors.tallies
+        by_chance = STRAY_SHAPE + self._mirrors.shares[:, 0, LONE_COPY] ** 2
+        for column, what, share in ((TAILS, CUT_SHORT, 1), (OTHERS, ENDINGS, by_chance)):
+            lost[COPIES, :, column] += share * (tallies[:, what] + tallies[:, FOR_LARGE + what])
+            tallies[:, [what, FOR_LARGE + what]] = 0
+        self.limits[now - self.policed_at > LIMIT_S] = np.inf
+        is_policing = (lost[..., TAILS] > FEW - 1 + 2 * lost[..., OTHERS]) & (now - self.policed_at > RECENT_S)
+        is_policing[:, len(self._site.fabric) :] = False  # a run that left no copy was not policed by its prober
+        if is_policing.any() or np.isfinite(self.limits).any():
+            self._adjust(is_policing, seconds, now)
+            lost[is_policing, TAILS] = 0
+        lost *= math.exp(-seconds / SILENT_S)
+        tallies[:, LOOPED] *= math.exp(-seconds / RECENT_S)
+
+    def _adjust(self, is_policing: np.ndarray, seconds: float, now: float) -> None:
+        """The most that has passed is a bound from below. A limit grows only as far as a little over that."""
+        passing, before = self._passing(now), self.limits[is_policing]
+        self._most[is_policing & np.isinf(self.limits)] = 0  # it may have been set since
+        self._most = np.maximum(self._most * math.exp(-seconds / LIMIT_S), passing)
+        ceiling = np.maximum(np.maximum(LIMIT_GROWTH[0] * self._most, self._least), self.limits)
+        self.limits[:] = np.minimum(self.limits * self._growth**seconds, ceiling)
+        self.limits[is_policing] = (
+            np.maximum(np.minimum(self._most[is_policing], before), passing[is_policing]) * LIMIT_SHARE
+        )
+        self._most[is_policing] = np.minimum(
+            self._most[is_policing], np.maximum(2 * passing[is_policing], self._least[is_policing])
+        )
+        self.limits[:] = np.maximum(self.limits, self._least)
+        is_again = np.isfinite(before) & (passing[is_policing] > LIMIT_SHARE**2 * before)
+        self._growth[is_policing], self.policed_at[is_policing] = np.array(LIMIT_GROWTH)[is_again * 1], now
+
+    def _passing(self, now: float) -> np.ndarray:
+        site, places, passing = self._site, self._places, np.zeros_like(self.limits)
+        is_pinned = np.arange(SORTS * site.classes) & PINNED > 0
+        looped = places.rates(places.first[:-1], now)[:, is_pinned, PROBES].sum(axis=1)
+        passed = self._mirrors.tallies[:, LOOPED] / RECENT_S
+        passing[LOOPBACKS] = passed + self._baselines.looped * passed / (looped + 1)
+        passing[COPIES, : len(site.fabric)] = sum(self._copies.values()) / HEALTH_S
+        passing[REPLIES] = places.rates(places.first[:-1] + WAY + UP, now)[:, ~is_pinned, PROBES].sum(axis=1)
+        passing[REPLIES, site.fabric.first_tor : len(site.fabric)] += self._baselines.replies()
+        return passing
+
+
+@hot
+def _count(lost, shares, rows):
+    for row in rows:
+        loss, last = row["loss"], row["path"][row["seen_at"]]
+        if (
+            loss["flags"] & UNMARKED
+            or loss["flags"] >= SLOW_HOST
+            or not (loss["nic"] < 0 or last["weights"][HOST] == 1)
+        ):
+            continue
+        counts = lost[LOOPBACKS if loss["nic"] < 0 else REPLIES, last["node"]]
+        is_told = True  # or a mirror's policer may have cut its copies short, before it was lost elsewhere
+        for hop in row["path"][row["seen_at"] + 1 : row["hops"] - 1 if loss["nic"] < 0 else 0]:
+            is_told &= hop["node"] == last["node"] or shares[hop["node"], 0, RUN_END] < 1 / FEW**2
+        counts[TAILS] += loss["flags"] & TAIL != 0 and is_told
+        counts[OTHERS] += loss["flags"] & SCATTERED != 0

@@ -1,0 +1,74 @@
+"""Notes in each new loss how fast the places where it may have happened were being probed."""
+
+import numpy as np
+
+from hopsight.jit import hot, inner, signed
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import (
+    ANY_SIZE,
+    NEAR_HOPS,
+    NEGLIGIBLE,
+    heaviest,
+    layer_ahead,
+    near_hops,
+    place_at,
+)
+from hopsight.localizer.evidence.places import (
+    BY_LAYER,
+    BY_PORT,
+    BY_WAY,
+    LEAVING,
+    PROBES,
+    RUNS,
+    SLOTS,
+    add_at,
+    note_recent,
+)
+from hopsight.localizer.tuning import SILENT_S
+from hopsight.messages import LARGE
+from hopsight.topology.graph import NONE, width
+
+
+@inner
+def _note_any_link(places, links, hop, probed, now):
+    """For a hop whose way out is not known, in the slot of that port: what all its links would carry if each carried no
+    more loopbacks than the least. Loopbacks may be going round the very link that is at fault."""
+    counts, first = probed[BY_PORT + LEAVING], places.graph.sides[2 * hop["node"] + (hop["way"] & 1)]
+    ports, least_probes, least_runs = width(places.graph, hop["node"], hop["way"] & 1), np.inf, np.inf
+    for port in range(first, first + ports):
+        if links[port]["state"] != State.shut:
+            counts[1, PROBES] = counts[1, RUNS] = 0
+            note_recent(places, places.of_port[port, 0] + LEAVING, signed(hop["cell"]), counts, now)
+            if links[port]["deaths"] or links[port]["blocked_at"] > now - SILENT_S:
+                counts[1, PROBES] = counts[1, RUNS] = 0
+            least_probes, least_runs = min(least_probes, counts[1, PROBES]), min(least_runs, counts[1, RUNS])
+    for unit, least in ((PROBES, least_probes), (RUNS, least_runs)):
+        counts[0, unit], counts[1, unit] = probed[BY_WAY, 0, unit], ports * least if least < np.inf else 0
+
+
+@hot
+def note_probing(places, links, rows, now):
+    for row in rows:  # the analyzers count a lost probe only as far as it is known to have got
+        loss, counted = row["loss"], row["seen_at"] + 1
+        if loss["nic"] >= 0 and row["seen_at"] <= loss["outward_hops"]:
+            counted = min(counted, signed(loss["outward_hops"]))
+        for hop in row["path"][counted + 1 : min(row["seen_at"] + NEAR_HOPS, row["hops"])]:
+            for stage in range(2 * (hop["node"] != NONE and heaviest(hop) >= NEGLIGIBLE)):
+                node, way, port, cell = (
+                    signed(hop["node"]),
+                    signed(hop["way"]),
+                    signed(hop["ports"][stage]),
+                    signed(hop["cell"]),
+                )
+                add_at(places, node, way, stage, port, cell, loss["probes"], loss["runs"], 0.0, now)
+    for row in rows:
+        for at in near_hops(row):
+            hop, probed, cell = row["path"][at], row["probed"][at - row["seen_at"]], signed(row["path"][at]["cell"])
+            if hop["node"] == NONE:
+                note_recent(places, layer_ahead(places, row["path"][at - 1]), cell, probed[BY_LAYER], now)
+            elif heaviest(hop) >= NEGLIGIBLE:
+                note_recent(places, places.first[hop["node"]], cell & ~LARGE, probed[ANY_SIZE], now)
+                for slot in range(SLOTS):
+                    note_recent(places, place_at(places, hop, slot), cell, probed[slot], now)
+                if at + 1 < row["hops"] and row["path"][at + 1]["node"] == NONE:
+                    _note_any_link(places, links, hop, probed, now)

@@ -1,0 +1,127 @@
+"""Direct tests of the probes that should have been spared if a supposed fault is what it seems. They read the whole
+log, with the losses of known faults, so they hold even where those faults are not as they were thought to be."""
+
+import numpy as np
+
+from hopsight.jit import inner, kernel, signed
+from hopsight.localizer.evidence.known import is_hit, known_rate
+from hopsight.localizer.evidence.links import State, worst_link
+from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, near_hops
+from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, place_of, total_at
+from hopsight.localizer.inference.patterns import RANDOM, unit_of
+from hopsight.localizer.tuning import FEW, LOUD, RECENT_S
+from hopsight.messages import LARGE, PINNED, SORTS
+from hopsight.topology.graph import NONE, port_towards, side_of, width
+
+
+@kernel
+def is_side_clear(known, shares, fault, hop, events, logged, since):
+    """For `events` routed losses whose last copy is from that hop, and whose next hop no copy showed. Loopbacks must be
+    crossing every link that they could have taken; and they must be more than missing copies would make of the losses
+    that happen further on, or than several switches beside it lose in the same way."""
+    places, node, side, echoes, lost = known.places, signed(hop["node"]), signed(hop["way"]) & 1, 0.0, 0.0
+    first, links, cell = places.graph.sides[2 * node + side], width(places.graph, node, side), hop["cell"] | PINNED
+    by_known, least, unit = known.beside[node, side], np.inf, unit_of(fault["pattern"], True)
+    for port in range(first, first + links):
+        place = place_of(places, node, signed(hop["way"]), port, BY_PORT + LEAVING)
+        looped = total_at(places, place, cell | LARGE, unit) + total_at(places, place, cell, unit) * (not cell & LARGE)
+        peer = min(
+            places.graph.peer[port], len(shares) - 1
+        )  # loopbacks go round a loud fault, and routed probes do not
+        by_known += known.beside[peer, side] * shares[peer, 0, ANY_COPY] / links
+        for onward in range(places.graph.sides[2 * peer + side], places.graph.sides[2 * peer + side + 1]):
+            by_known += fault["pattern"] != RANDOM and known.links[onward]["state"] >= State.blocked
+        least = least if known.links[port]["state"] == State.shut else min(least, looped)
+    alike = np.zeros(len(shares))  # such losses at each other switch that leads to the same ones
+    for row in logged:
+        if row["at"] < since - RECENT_S:
+            continue
+        last, is_routed, odds = row["path"][row["seen_at"]], row["loss"]["nic"] >= 0, 1.0
+        if is_routed and last["way"] == hop["way"] and last["node"] != node and not known_rate(known, row, node):
+            is_alike = port_towards(places.graph, signed(last["node"]), side, signed(places.graph.peer[first])) != NONE
+            alike[last["node"]] += row["loss"]["events"] * (
+                is_alike and row["path"][row["seen_at"] + 1]["node"] == NONE
+            )
+        if (
+            not is_routed
+            and last["node"] == node
+            and last["way"] & 1 == side
+            and last["cell"] // SORTS == cell // SORTS
+        ):
+            lost += row["loss"]["events"] * (not cell & LARGE or last["cell"] & LARGE != 0)
+        for at in range(row["seen_at"], max(row["seen_at"] - FEW, 0) if is_routed else row["seen_at"], -1):
+            missing = shares[row["path"][at]["node"], row["path"][at]["cell"] & LARGE, ANY_COPY]
+            odds *= missing / (1.01 - missing) if row["path"][at]["node"] != NONE else 1.0
+            echoes += (
+                row["loss"]["events"]
+                * odds
+                * (row["path"][at - 1]["node"] == node and row["path"][at - 1]["way"] == hop["way"])
+            )
+    echoes += (alike.sum() - alike.max()) / 2
+    expected = least * links * fault["rate"]
+    return (
+        expected > FEW + FEW * lost
+        and lost < events / FEW + 1
+        and events > FEW * echoes
+        and fault["rate"] > FEW * by_known
+    )
+
+
+@kernel
+def lost_at_hosts(fault, logged, since):
+    """The probes that got through a ToR, or its one port, and were not answered. Some of them lack a copy by chance."""
+    lost = 0.0
+    for row in logged:
+        hop = row["path"][row["loss"]["outward_hops"]]
+        if (
+            row["at"] >= since - RECENT_S
+            and hop["node"] == fault["node"]
+            and hop["weights"][HOST] > 0.5
+            and is_hit(fault, hop["cell"])
+        ):
+            lost += row["loss"]["probes"] * (fault["port"] == NONE or fault["port"] == hop["ports"][LEAVING])
+    return lost
+
+
+@inner
+def _other_links(row, at, stage, unit, is_routed_too):
+    """How many probes lately used the other links of that hop's side, for each that used its own."""
+    probed = row["probed"][at - row["seen_at"], :, :, unit]
+    side = probed[BY_SIDE + stage, 1] + probed[BY_SIDE + stage, 0] * is_routed_too
+    own = probed[BY_PORT + stage, 1] + probed[BY_PORT + stage, 0]
+    return max(side - probed[BY_PORT + stage, 1] - probed[BY_PORT + stage, 0] * is_routed_too, 0.0) / max(own, 1.0)
+
+
+@kernel
+def is_far_end_clear(known, fault, rows, hops, events, logged, is_tor):
+    """For a fault on one link: the switch at its far end must have been probed by its other links, and lose far
+    less."""
+    graph, far_port = known.places.graph, known.places.graph.far_port[fault["port"]]
+    peer, side, expected, lost = signed(graph.owner[far_port]), side_of(graph, far_port), 0.0, 0.0
+    stage, mode, step = (LEAVING, SHOWN, -1) if fault["mode"] == EATEN else (ENTERING, EATEN, 1)
+    # A routed probe that is lost on leaving it shows by which link only if there was just one to take.
+    is_routed_too = stage == ENTERING or is_tor
+    for number, row in enumerate(rows):
+        if 0 <= hops[number] + step - row["seen_at"] < len(row["probed"]):
+            unit = unit_of(fault["pattern"], True)
+            expected += events[number] * _other_links(
+                row, hops[number] + step, stage, unit, is_routed_too and fault["sort"] < PINNED
+            )
+    for row in logged:
+        if row["at"] < rows[0]["at"] - RECENT_S:
+            continue
+        for at in near_hops(row):
+            hop = row["path"][at]
+            port = hop["ports"][stage]
+            if (
+                hop["node"] == peer
+                and hop["weights"][mode] > 0.5
+                and NONE != port != far_port
+                and side_of(graph, port) == side
+            ):
+                is_anothers = known_rate(known, row, peer) > LOUD or (
+                    worst_link(known.links, row) and fault["rate"] < 1 / FEW
+                )
+                lost += row["loss"]["events"] * (is_hit(fault, hop["cell"]) and not is_anothers)
+    return width(graph, peer, side) == 1 or expected > FEW + 1 + FEW * lost

@@ -1,0 +1,196 @@
+"""Explains some losses by the few causes that fit them best: a Poisson mixture, with a cost for each cause used."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.jit import hot, kernel
+
+MOST_CAUSES, MOST_STEPS, FIRST_TRIES = 24, 80, 3
+SETTLED = 0.005  # about what one more step would add to the log likelihood
+
+
+class Mixture(NamedTuple):
+    """Cause c has the entries `starts[c]:starts[c + 1]` of `rows` and `chances`. Its rate at a row is that chance times
+    its count of losses."""
+
+    starts: np.ndarray
+    rows: np.ndarray
+    chances: np.ndarray
+    costs: np.ndarray
+    weights: np.ndarray  # how many losses each row is
+    floors: np.ndarray  # each row's rate with none of these causes
+
+
+@hot
+def settle(mixture, counts, used, rates):
+    """Fits the counts of the causes in use by expectation-maximization. Returns the log likelihood less their costs,
+    and leaves each row's rate in `rates`."""
+    score, moved = 0.0, np.inf
+    for step in range(MOST_STEPS + 1):
+        for row in range(len(rates)):
+            rates[row] = mixture.floors[row]
+        for cause in used:
+            for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
+                rates[mixture.rows[at]] += counts[cause] * mixture.chances[at]
+        if step == MOST_STEPS or moved < SETTLED:
+            break
+        moved = 0.0
+        for cause in used:
+            owned = 0.0
+            for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
+                owned += mixture.weights[mixture.rows[at]] * mixture.chances[at] / rates[mixture.rows[at]]
+            moved, counts[cause] = moved + counts[cause] * (owned - 1) ** 2, max(counts[cause] * owned, 1e-9)
+    for row in range(len(rates)):
+        score += mixture.weights[row] * math.log(rates[row])
+    for cause in used:
+        score -= counts[cause] + mixture.costs[cause]
+    return score
+
+
+@hot
+def gain_of(mixture, cause, rates):
+    """What adding it would gain if no other cause gave way, and its count then."""
+    entries, count = range(mixture.starts[cause], mixture.starts[cause + 1]), 1e6
+    for _ in range(4):
+        owned = 0.0
+        for at in entries:
+            rate = count * mixture.chances[at]
+            owned += mixture.weights[mixture.rows[at]] * rate / (rate + rates[mixture.rows[at]])
+        count = owned
+    gain = -count
+    for at in entries:
+        gain += mixture.weights[mixture.rows[at]] * math.log1p(count * mixture.chances[at] / rates[mixture.rows[at]])
+    return gain, count
+
+
+@kernel
+def prune(mixture, counts):
+    """Drops each cause, but 0, that is not worth its cost. Returns the score and the rates."""
+    rates, spare = np.zeros(len(mixture.floors)), np.zeros(len(mixture.floors))
+    used = np.flatnonzero(counts)
+    score = settle(mixture, counts, used, rates)
+    for cause in used[np.argsort(counts[used])]:
+        fewer = counts.copy()
+        fewer[cause] = 0
+        other = -np.inf if cause == 0 else settle(mixture, fewer, np.flatnonzero(fewer), spare)
+        if other > score:
+            score, counts[:], rates[:] = other, fewer, spare
+    return score, rates
+
+
+@kernel
+def grow(mixture, counts, most):
+    """Adds causes other than 0, the most promising first, for as long as that explains more. Returns the score."""
+    rates, spare, failures = np.zeros(len(mixture.floors)), np.zeros(len(mixture.floors)), 0
+    score = settle(mixture, counts, np.flatnonzero(counts), rates)
+    # A gain only falls as others are added, so the last one worked out is a bound.
+    bounds, is_fresh = np.where(counts > 0, -np.inf, np.inf), np.zeros(len(counts), np.bool_)
+    bounds[0], guesses = -np.inf, np.zeros(len(counts))
+    for cause in np.flatnonzero(bounds > 0):
+        gain, guesses[cause] = gain_of(mixture, cause, rates)
+        bounds[cause], is_fresh[cause] = gain - mixture.costs[cause], True
+    while failures < 3 and np.count_nonzero(counts) < most:
+        cause = bounds.argmax()
+        if bounds[cause] < -min(mixture.costs[cause], 100.0) / 2:
+            break
+        if not is_fresh[cause]:
+            gain, guesses[cause] = gain_of(mixture, cause, rates)
+            bounds[cause], is_fresh[cause] = gain - mixture.costs[cause], True
+            continue
+        more, bounds[cause] = counts.copy(), -np.inf
+        more[cause] = guesses[cause] + 1e-9
+        other = settle(mixture, more, np.flatnonzero(more), spare)
+        if other > score:
+            score, counts[:], rates[:], is_fresh[:] = other, more, spare, False
+        else:
+            failures += 1
+    return prune(mixture, counts)[0]
+
+
+@kernel
+def _replace(mixture, with_it):
+    """The best that can be had by putting other causes in the place of cause 0, and its counts. Each of the few that
+    fit its losses best is tried first, before the causes in use can spread over them."""
+    rates, gains, guesses = prune(mixture, with_it)[1], np.full(len(with_it), -np.inf), np.zeros(len(with_it))
+    before = rates.copy()
+    for at in range(mixture.starts[1]):
+        row = mixture.rows[at]
+        rates[row] = max(rates[row] - with_it[0] * mixture.chances[at], mixture.floors[row])
+    for cause in range(1, len(with_it)):
+        gain, guesses[cause] = gain_of(mixture, cause, rates)
+        if guesses[cause] > 1e-3:  # what it would gain anyway, from other losses, makes it no rival
+            gains[cause] = gain - gain_of(mixture, cause, before)[0] - mixture.costs[cause] * (with_it[cause] == 0)
+    best, without = -np.inf, with_it
+    for cause in np.argsort(-gains)[:FIRST_TRIES]:
+        counts = with_it.copy()
+        counts[cause], counts[0] = counts[cause] + guesses[cause], 0
+        score = grow(mixture, counts, MOST_CAUSES + FIRST_TRIES**2)
+        if score > best:
+            best, without = score, counts
+    return best, without
+
+
+@kernel
+def _split(mixture, with_it, tries):
+    """The best that can be had without the causes that share most of cause 0's losses. A wide cause is the best single
+    step, and then leaves no room for the several narrow ones that would fit better together."""
+    is_own, counts, costs = np.zeros(len(mixture.floors)), with_it.copy(), mixture.costs.copy()
+    is_own[mixture.rows[: mixture.starts[1]]], best, best_counts = 1, -np.inf, with_it
+    for _ in range(tries):
+        shared = np.zeros(len(counts))
+        for cause in np.flatnonzero(counts):
+            for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
+                shared[cause] += is_own[mixture.rows[at]] * counts[cause] * mixture.chances[at]
+        shared[0] /= FIRST_TRIES
+        wide = shared.argmax()
+        if wide == 0:
+            break
+        mixture.costs[wide], counts[wide], counts[0] = 1e9, 0, counts[0] + 1
+        score = grow(mixture, counts, MOST_CAUSES)
+        if score > best:
+            best, best_counts = score, counts.copy()
+    mixture.costs[:] = costs
+    return best, best_counts
+
+
+@kernel
+def _take_over(mixture, counts):
+    """Cause 0 takes the place of each cause that could have lost nothing else."""
+    is_own = np.zeros(len(mixture.floors), np.bool_)
+    is_own[mixture.rows[: mixture.starts[1]]] = True
+    for cause in np.flatnonzero(counts):
+        if is_own[mixture.rows[mixture.starts[cause] : mixture.starts[cause + 1]]].all():
+            counts[0], counts[cause] = counts[0] + counts[cause], 0
+    counts[0] = max(counts[0], gain_of(mixture, 0, mixture.floors)[1] / 2 + 1e-9)
+
+
+@kernel
+def compare(mixture, is_hurried):
+    """By how much the best explanation with cause 0 beats the best without it; the counts of the two; and each row's
+    rate in the first. Each is a start for the other, so that they differ only where cause 0 matters."""
+    with_it, own = np.zeros(len(mixture.costs)), gain_of(mixture, 0, mixture.floors)[1] + 1e-9
+    best_without, without = grow(mixture, with_it, MOST_CAUSES), with_it.copy()
+    with_it[0] = own
+    best_with, rates = prune(mixture, with_it)
+    if is_hurried and with_it[0] < FIRST_TRIES:  # too few losses are left to it for any proof
+        return min(best_with - best_without, 0.0), with_it, without, rates
+    best_with = grow(mixture, with_it, MOST_CAUSES)
+    for _ in range(1 if is_hurried else FIRST_TRIES):
+        before = best_with + best_without
+        score, counts = _split(mixture, with_it, 1 if is_hurried else FIRST_TRIES)
+        if score > best_with:
+            best_with, with_it = score, counts
+        score, counts = _replace(mixture, with_it)
+        if score > best_without:
+            best_without, without = score, counts
+        counts = without.copy()
+        _take_over(mixture, counts)
+        prune(mixture, counts)
+        score = grow(mixture, counts, MOST_CAUSES)
+        if score > best_with:
+            best_with, with_it = score, counts
+        if best_with + best_without < before + 1 or not -3 * FIRST_TRIES < best_with - best_without < 20:
+            break
+    return best_with - best_without, with_it, without, prune(mixture, with_it)[1]

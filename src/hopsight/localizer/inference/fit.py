@@ -1,0 +1,127 @@
+"""Which fault in a switch fits its trial's losses best? This is a proposal, which `proof` may refuse."""
+
+import math
+
+import numpy as np
+
+from hopsight.jit import inner, kernel, signed
+from hopsight.localizer.evidence.known import ANY, FAULT, acts_at, is_hit
+from hopsight.localizer.evidence.losses import EATEN, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
+from hopsight.localizer.evidence.places import BY_CHIP, BY_LAYER, BY_PORT, BY_SIDE, LEAVING, PROBES, total_at
+from hopsight.localizer.inference.patterns import QUEUE, RANDOM, unit_of
+from hopsight.localizer.tuning import ENOUGH, NARROW_COST
+from hopsight.messages import CORRUPTED, LARGE, PINNED, SORTS
+from hopsight.topology.graph import NONE
+
+WIDE, CHIP, LINK = range(3)
+
+
+@inner
+def hop_hit(places, fault, row):
+    """The hop at which the fault is likeliest to have lost it, or NONE. A hop counts if it is next to the last copy, or
+    if all between are known and their mirrors were working."""
+    best, weight, mode = NONE, NEGLIGIBLE, fault["mode"]
+    for at in near_hops(row):
+        hop = row["path"][at]
+        if hop["node"] == NONE or row["is_deniable"]:
+            break
+        is_told = hop["weights"][mode] < 0.5 or is_next_to_copy(row, at, mode)
+        if is_told and hop["weights"][mode] > weight and acts_at(places, fault, hop):
+            best, weight = at, hop["weights"][mode]
+    return best
+
+
+@inner
+def is_next_to_copy(row, at, mode):
+    """A damaged probe's copies show where it was still whole, and where no longer."""
+    return at == row["seen_at"] + (mode == EATEN) or row["loss"]["flags"] & CORRUPTED != 0
+
+
+@inner
+def size_of(loss, pattern):
+    """In the unit that the pattern goes by."""
+    return loss["probes"] if unit_of(pattern, loss["nic"] < 0) == PROBES else loss["runs"]
+
+
+@kernel
+def probed_by(places, fault):
+    """Since its trial began."""
+    probed = 0.0
+    for cell in range(places.total.shape[1]):
+        if is_hit(fault, cell):
+            probed += total_at(places, fault["place"], cell, unit_of(fault["pattern"], cell & PINNED != 0))
+    return probed
+
+
+@inner
+def narrowness(fault):
+    """What it costs in odds to have chosen so particular a fault."""
+    choices = (fault["traffic"] != ANY) + (fault["sort"] & LARGE != 0) + (fault["sort"] & PINNED != 0)
+    return NARROW_COST * (choices + (fault["slot"] >= BY_CHIP) + (fault["slot"] >= BY_PORT))
+
+
+@kernel
+def _fit(places, fault, rows, others, scale, weights):
+    """Fills in its rate, events and odds. `others` is each row's rate by other causes."""
+    fault["probed"], rate, lost, events, gain = probed_by(places, fault), 1.0, 0.0, 0.0, 0.0
+    for number, row in enumerate(rows):
+        at = hop_hit(places, fault, row)
+        weights[number] = 0.0 if at == NONE else row["path"][at]["weights"][fault["mode"]]
+    for _ in range(4):
+        lost = events = gain = 0.0
+        for number, row in enumerate(rows):
+            if weights[number]:
+                ratio = rate * weights[number] / others[number]
+                lost += row["loss"]["probes"] * ratio / (1 + ratio)
+                events += row["loss"]["events"] * ratio / (1 + ratio)
+                gain += row["loss"]["probes"] * math.log1p(ratio)
+        rate = min(lost / max(fault["probed"], 1.0), 1.0)
+    fault["rate"], fault["events"], fault["odds"] = rate, events, scale * (gain - lost) - narrowness(fault)
+
+
+@kernel
+def best_fault(places, node, rows, others, is_congestion):
+    """`precise` is by how much it beats the best of another extent: the switch, one chip or one link."""
+    graph, has_classes, faults = places.graph, places.total.shape[1] > SORTS, np.zeros(4, FAULT)
+    fault, tried, weights = faults[3], {(0, 0, 0)}, np.zeros(len(rows))
+    fault["node"], fault["pattern"] = node, QUEUE if is_congestion else RANDOM
+    faults["odds"][:] = -np.inf
+    telling, events, probes = np.zeros(len(rows)), 0.0, 1e-9
+    for number, row in enumerate(rows):
+        for hop in row["path"][row["seen_at"] : min(row["seen_at"] + 2, row["hops"])]:
+            telling[number] += (hop["node"] == node and weight_of(hop) == 1 and not row["is_deniable"]) / others[number]
+    chosen = np.flatnonzero(telling > telling.max() / ENOUGH)
+    for each in chosen:
+        events, probes = events + rows[each]["loss"]["events"], probes + rows[each]["loss"]["probes"]
+    for each in chosen[:: 1 + len(chosen) // (ENOUGH // 4)]:
+        row = rows[each]
+        for hop in row["path"][row["seen_at"] : min(row["seen_at"] + 2, row["hops"])]:
+            for slot in range(BY_LAYER * (hop["node"] == node)):
+                port = signed(hop["ports"][slot & 1]) if slot >= BY_PORT else NONE
+                fault["slot"], fault["place"], fault["port"] = slot, place_at(places, hop, slot), port
+                if fault["place"] == NONE or (is_congestion and slot != BY_SIDE + LEAVING):
+                    continue
+                if (
+                    port != NONE
+                    and graph.far_port[port] != NONE
+                    and min(graph.level[graph.peer[port]], graph.level[node]) < 0
+                ):
+                    continue  # a prober's link is not told from its NIC
+                for option in range(16 if has_classes else 8):
+                    fault["mode"], fault["sort"] = EATEN if option & 1 else SHOWN, option >> 1 & (LARGE | PINNED)
+                    fault["traffic"] = hop["cell"] // SORTS if option & 8 else ANY
+                    key = signed(fault["place"]), option, signed(fault["traffic"])
+                    if hop["weights"][fault["mode"]] < 1 or not is_hit(fault, hop["cell"]) or key in tried:
+                        continue
+                    if is_congestion and (fault["mode"] == EATEN or fault["sort"]):
+                        continue
+                    tried.add(key)
+                    _fit(places, fault, rows, others, min(events, ENOUGH) / probes, weights)
+                    extent = LINK if slot >= BY_PORT else CHIP if slot >= BY_CHIP else WIDE
+                    if fault["odds"] > faults[extent]["odds"]:
+                        faults[extent] = fault
+    order = np.argsort(-faults["odds"][:3])
+    best = faults[order[0] : order[0] + 1]
+    runner_up = faults[WIDE if order[0] == CHIP else LINK if order[0] == WIDE else order[1]]
+    best[0]["precise"] = best[0]["odds"] - max(runner_up["odds"], 0.0)
+    return best

@@ -1,0 +1,54 @@
+"""How likely each kind of cause is to leave a run as it was left.
+
+Random loss takes one probe here and there. An outage takes whole runs, and so does a black hole, unless each probe has
+a flow of its own, as loopbacks do. A full queue takes several probes of the few runs that meet it. A policer takes
+ends.
+"""
+
+import math
+
+from hopsight.jit import inner, step
+from hopsight.localizer.evidence.places import PROBES, RUNS
+from hopsight.localizer.tuning import FULL_SHARE, QUEUE_DROPS, STRAY_SHAPE, UNHELD_SHARE, WHOLE_SHARE
+from hopsight.messages import CORRUPTED, HELD, SCATTERED, TAIL, UNHELD, WHOLE_RUN
+
+RANDOM, OUTAGE, FLOWS, QUEUE, POLICER, ANY_FAULT, ANYTHING = range(PATTERNS := 7)
+
+
+@step
+def unit_of(pattern, is_pinned):
+    """What its losses are independent in."""
+    return RUNS if pattern == OUTAGE or (pattern == FLOWS and not is_pinned) else PROBES
+
+
+@inner
+def _if_each_drops(share, loss):
+    """The chance of so many lost, in such an order, given that any was."""
+    arrived, lost = float(loss["arrived"]), float(loss["together"])
+    orders = math.exp(math.lgamma(arrived + 1) - math.lgamma(lost + 1) - math.lgamma(arrived - lost + 1))
+    one_order = share**lost * (1 - share) ** (arrived - lost) / (1 - (1 - share) ** arrived)
+    return one_order * (max(orders - 1, 1) if loss["flags"] & SCATTERED else 1)
+
+
+@inner
+def chances_of(loss, rate, chances):
+    """Fills in one for each pattern. `rate` is the loss at the place in question, over the last half second."""
+    flags, rate = loss["flags"], min(max(rate, 1e-6), 1 - 1e-6)
+    is_alone = not flags & (SCATTERED | TAIL | WHOLE_RUN)
+    chances[RANDOM], chances[QUEUE] = _if_each_drops(rate, loss), 0.0
+    chances[OUTAGE] = 1.0 if is_alone or flags & WHOLE_RUN else chances[RANDOM] * rate
+    chances[FLOWS] = chances[RANDOM] if loss["nic"] < 0 else chances[OUTAGE]
+    for drop in QUEUE_DROPS:
+        excess = max(rate / (FULL_SHARE * drop), 1.0)  # over what such a queue can drop
+        chances[QUEUE] = max(chances[QUEUE], _if_each_drops(drop, loss) * math.exp(1 - 1 / excess) / excess)
+    chances[QUEUE] *= UNHELD_SHARE if flags & UNHELD else 1.0
+    chances[POLICER] = 2 / loss["arrived"] if flags & TAIL else STRAY_SHAPE if flags & SCATTERED else 1.0
+    chances[POLICER] *= max(rate, WHOLE_SHARE) if flags & WHOLE_RUN else 1.0
+    for pattern in range(POLICER + 1):
+        if flags & CORRUPTED:
+            chances[pattern] = pattern == RANDOM
+        elif flags & HELD:
+            chances[pattern] = 1.0 if pattern == QUEUE else STRAY_SHAPE * chances[pattern]
+        chances[pattern] = max(chances[pattern], STRAY_SHAPE**2)
+    chances[ANY_FAULT] = max(chances[RANDOM], chances[OUTAGE])
+    chances[ANYTHING] = max(chances[ANY_FAULT], chances[QUEUE], chances[POLICER])

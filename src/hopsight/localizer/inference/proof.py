@@ -1,0 +1,258 @@
+"""The one check before an alert. It reads only evidence, and has no memory of how the suspect was found.
+
+A supposed fault may be alerted only if
+1. marked probes of several runs were lost at its place, and lately;
+2. that is beyond background, by the false-alarm budget;
+3. no other explanation comes close: other switches, hosts, probers, full queues, policers or missing copies;
+4. its switch's mirror was working; and, if it is on one link, neither end has wider trouble.
+It is `critical` only if the loss is also shown to be more than what never pages.
+"""
+
+import math
+from dataclasses import dataclass
+from enum import Enum
+
+import numpy as np
+
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
+from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, SIDE
+from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear, lost_at_hosts
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
+from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    ALERT_ODDS,
+    BACKGROUND,
+    CRITICAL_ODDS,
+    FEW,
+    LOUD,
+    QUIET_SHARE,
+    RECENT_S,
+    RIVAL_ODDS,
+    SHUT_S,
+    SILENT_S,
+    STRAY_SHAPE,
+    SURE,
+)
+from hopsight.messages import CORRUPTED, SCATTERED
+from hopsight.topology.graph import NONE, ports_of, side_of
+
+
+class Wait(Enum):
+    losses = "it has lost too few marked probes to tell from background"
+    rival = "another switch, its hosts, a full queue or a policer could have lost the same probes"
+    link = "it is not yet clear which of its links lose them, or whether those are shut"
+    far_end = "the loss is on one link, and is to be named from the other end"
+    severity = "it is not yet clear whether the loss is critical"
+    mirror = "its mirror is not working"
+    maintenance = "it is in maintenance"
+
+
+@dataclass(frozen=True)
+class Proof:
+    fault: np.void
+    rows: np.ndarray  # the losses that are surest to be its own
+    hops: np.ndarray  # at which each was lost
+    critical_odds: float
+    is_covered: bool  # if not, the loss is there but no alert may name the switch
+    at: float
+    lost_at: float  # of the latest of its losses
+
+    @property
+    def is_critical(self) -> bool:
+        return self.critical_odds > CRITICAL_ODDS
+
+
+def odds_against(rate: float, other: float, events: float) -> float:
+    """Of so many losses at that rate, against a lower one."""
+    ratio = max(rate / other, 1.0)
+    return events * (math.log(ratio) - 1 + 1 / ratio)
+
+
+def _critical_odds(critical: float, rate: float, events: float) -> float:
+    """For the critical loss or half of it, against what never pages. It is a true likelihood ratio, so it may be looked
+    at as often as one likes."""
+    quiet = QUIET_SHARE * critical
+    odds = [events * (math.log(loud / quiet) - (loud - quiet) / rate) for loud in (critical, critical / 2)]
+    return float(np.logaddexp.reduce(odds)) - math.log(2)
+
+
+def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
+    site, fault, rows = evidence.site, weighing.fault, weighing.rows
+    rate, events, is_congestion = float(fault["rate"]), float(fault["events"]), fault["pattern"] == QUEUE
+    times = rows["at"][weighing.shares > 0.5]
+    if events < FEW or len(times) < FEW - 1 or now - times[-1] > SILENT_S:
+        return Wait.losses
+    if odds_against(rate, BACKGROUND, events) < ALERT_ODDS + math.log(site.nodes) or rate < site.alerting.warning / 2:
+        return Wait.losses
+    if is_congestion and (
+        odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW
+    ):
+        return Wait.losses
+    is_dead = bool(_dead_ports(evidence, int(fault["node"])))
+    # There are dozens of hosts' ports to each switch, and each has a queue and a host of its own to be taken for a
+    # fault.
+    is_at_host = fault["port"] != NONE and site.graph.far_port[fault["port"]] == NONE
+    if weighing.margin < RIVAL_ODDS * (1 + is_at_host) or (not is_congestion and weighing.supposed_rate > FEW * rate):
+        return Wait.rival
+    is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing)  # the rest may be errors in others' rates
+    if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
+        return Wait.rival
+    is_sure &= rows["at"] > now - ACTIVE_S - SILENT_S * (rate < site.alerting.critical)
+    is_like_gear = not is_dead and _is_like_a_policer(rows["loss"][(weighing.shares > SURE) & ~_may_be_hosts(weighing)])
+    if not len(best := _surest(weighing, is_sure)) or (is_like_gear and _may_be_policed(evidence, weighing, now)):
+        return Wait.rival
+    least_s = (
+        SILENT_S / 2
+        if is_congestion or is_like_gear
+        else SHUT_S
+        if fault["pattern"] == OUTAGE and not is_dead
+        else RECENT_S / 2
+    )
+    if times[-1] - times[0] < least_s:
+        return Wait.losses  # one burst, or a link in the moment of being shut
+    if wait := _doubt_about_link(evidence, weighing, now):
+        return wait
+    critical_odds = -math.inf if is_congestion else _critical_odds(site.alerting.critical, rate, events)
+    is_covered = _is_covered(evidence, int(fault["node"]), now)
+    return Proof(
+        _widened(evidence, weighing),
+        take(rows, best),
+        weighing.hops[best],
+        critical_odds,
+        is_covered,
+        now,
+        float(times[-1]),
+    )
+
+
+def _may_be_hosts(weighing: Weighing) -> np.ndarray:
+    return weighing.rows["path"]["weights"][np.arange(len(weighing.rows)), weighing.hops, HOST] > 0.5
+
+
+def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """Which losses neither a host nor one neighbour could have had instead. Those that lie between two switches count
+    against a whole switch only if they lie on several of its links, or if `controls` clears those links."""
+    fault, rows, every = weighing.fault, weighing.rows, np.arange(len(weighing.rows))
+    step, events = -1 if fault["mode"] == EATEN else 1, rows["loss"]["events"].astype(float) * (weighing.shares > SURE)
+    own, beside = (
+        rows["path"][every, weighing.hops],
+        rows["path"][every, np.minimum(weighing.hops + step, rows["hops"] - 1)],
+    )
+    is_shared = (beside["weights"][:, :HOST].max(axis=1) > 0.5) & (beside["node"] != own["node"])
+    is_located, unnamed = ~_may_be_hosts(weighing), is_shared & (beside["node"] == NONE)
+    known, logged = evidence.known, evidence.log.since(0)
+    if (by_host := is_located & (own["weights"][:, HOST] > 0)).any():
+        at_hosts, lost = (
+            lost_at_hosts(fault, logged, rows["at"][0]),
+            (rows["loss"]["probes"] * weighing.shares)[by_host].sum(),
+        )
+        is_down = fault["pattern"] != RANDOM and at_hosts > lost  # then no reply vouches for whole runs of copies
+        is_located[by_host] = lost > FEW / 2 * at_hosts * own["weights"][by_host, HOST].mean() and not (
+            is_down and fault["rate"] > LOUD
+        )
+    if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
+        is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
+        return is_located & is_far_end_clear(known, fault, rows, weighing.hops, events * is_shared, logged, is_tor)
+    by_neighbour = np.sort(
+        np.bincount(
+            beside["node"] + 1, rows["loss"]["events"] * weighing.shares * (weighing.shares > 1 / FEW) * is_shared, 3
+        )[1:]
+    )
+    is_spread = by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW)
+    if is_spread and fault["slot"] < BY_CHIP:
+        is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
+    is_located &= ~is_shared | unnamed | (fault["port"] != NONE or is_spread)
+    for side in {*(own["way"][unnamed] & 1).tolist()}:
+        those = np.flatnonzero(unnamed & (own["way"] & 1 == side))
+        hop, since = own[those[-1]], rows["at"][those[0]]
+        is_located[those] &= is_side_clear(
+            known, evidence.mirrors.shares, fault, hop, events[those].sum(), logged, since
+        )
+    return is_located
+
+
+def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, step: int) -> bool:
+    """With several losses for each link, a fault of the whole switch would have shown on nearly all that are in use."""
+    graph, sides = evidence.site.graph, own["way"] & 1 if step > 0 else own["way"] >> 1
+    ports = np.array(ports_of(graph, own["node"][0], side := int(np.bincount(sides).argmax())))
+    peers = graph.peer[ports][evidence.links.table["state"][ports] < State.blocked]
+    peers = peers[peers < evidence.site.nodes]
+    peers = peers[evidence.can_loop[peers] & (evidence.known.faults["rate"][peers] == 0)]
+    lossy = beside["node"][sides == side]
+    return len(lossy) < (FEW - 1) * len(peers) or np.isin(peers, lossy).sum() >= (1 - 1 / FEW) * len(peers)
+
+
+def _is_like_a_policer(losses: np.ndarray) -> bool:
+    """One takes only loopbacks, from some probe of their run to its end."""
+    is_like = (losses["nic"] < 0) & (losses["flags"] & (SCATTERED | CORRUPTED) == 0)
+    return bool(losses["events"][~is_like].sum() < max(FEW - 1, losses["events"].sum() / FEW**2))
+
+
+def _may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
+    """At the switches that last copied those losses."""
+    rows = take(weighing.rows, np.flatnonzero(weighing.shares > SURE))
+    nodes = {*rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]].tolist()}
+    is_limited = np.isfinite(evidence.policers.limits[LOOPBACKS])
+    policed = sum(is_limited[node] or evidence.links.has_newly_blocked(node, now) for node in nodes)
+    return policed > len(nodes) / 2 or (weighing.fault["mode"] == SHOWN and not weighing.spares_loopbacks)
+
+
+def _surest(weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
+    """As many rows as can be listed with hardly a chance that two are another's; none if three cannot."""
+    rows, mode = weighing.rows, weighing.fault["mode"]
+    weights, own = rows["path"]["weights"], rows["path"]["weights"][np.arange(len(rows)), weighing.hops, mode]
+    doubts = 1 - weighing.shares * own + STRAY_SHAPE / FEW * (weights.sum(axis=(1, 2)) - own) + ~is_sure
+    order = np.argsort(doubts, kind="stable")[: 2 * FEW]
+    count = max(FEW - 1, int(np.count_nonzero(np.cumsum(doubts[order]) < STRAY_SHAPE / 2)))
+    return np.sort(order[:count]) if len(order) >= count and doubts[order[count - 1]] < 2 * (1 - SURE) else order[:0]
+
+
+def _dead_ports(evidence: Evidence, node: int) -> list[int]:
+    graph, dead = evidence.site.graph, evidence.links.having(State.dead)
+    return sorted({*dead[graph.owner[dead] == node].tolist(), *graph.far_port[dead[graph.peer[dead] == node]].tolist()})
+
+
+def _widened(evidence: Evidence, weighing: Weighing) -> np.void:
+    """Several dead links, to switches that have no other, are one fault of this switch or of one of its chips."""
+    graph, places, fault = evidence.site.graph, evidence.places, np.array([weighing.fault])[0]
+    ports = [port for port in _dead_ports(evidence, fault["node"]) if len(_dead_ports(evidence, graph.peer[port])) == 1]
+    if len(ports) > 1 and fault["port"] in ports:
+        is_chip = graph.chip[ports_of(graph, fault["node"])].any() and len({*graph.chip[ports].tolist()}) == 1
+        stage, port = fault["slot"] & 1, fault["port"]
+        whole_side = places.first[fault["node"]] + SIDE + 2 * stage + side_of(graph, port)
+        fault["place"] = places.of_port[port, 1] + stage if is_chip else whole_side
+        fault["slot"], fault["port"], fault["precise"] = (BY_CHIP if is_chip else BY_SIDE) + stage, NONE, np.inf
+    return fault
+
+
+def _doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wait | None:
+    """One link of a line chip is not told from the chip, so such a link is named from the end that has chips."""
+    graph, fault, node = evidence.site.graph, weighing.fault, int(weighing.fault["node"])
+    if fault["slot"] >= BY_CHIP and evidence.links.is_unsettled(node):
+        return Wait.link
+    if not is_on_link.py_func(graph, fault) or (weighing.rows["loss"]["flags"] & CORRUPTED).all():
+        return None
+    far_port = graph.far_port[fault["port"]]
+    peer = int(graph.peer[fault["port"]])
+    if far_port in (dead := _dead_ports(evidence, peer)) and len(dead) > 1:
+        return Wait.far_end
+    theirs, has_chips = evidence.known.faults[peer], [graph.chip[ports_of(graph, end)].any() for end in (node, peer)]
+    if theirs["rate"] and theirs["port"] not in (NONE, far_port) and not has_chips[1]:
+        return None
+    if theirs["rate"] > fault["rate"] / FEW**2 or (has_chips == [False, True] and evidence.mirrors.is_heard(now)[peer]):
+        return Wait.far_end
+    return Wait.link if evidence.links.is_unsettled(peer) else None
+
+
+def _is_covered(evidence: Evidence, node: int, now: float) -> bool:
+    """A dead switch takes its mirror with it. One whose mirror had stopped before was not covered."""
+    links, mirrors = evidence.links, evidence.mirrors
+    into = links.having(State.dead)[evidence.site.graph.peer[links.having(State.dead)] == node]
+    since = links.table["died_at"][into].min(initial=now)
+    return bool(mirrors.copied_at[node] > since - SILENT_S / 2 and mirrors.shares[node, 0, ANY_COPY] < 0.98)

@@ -1,0 +1,293 @@
+"""Sets a supposed fault beside its rivals, and shares out the losses among them."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.jit import inner, kernel, signed
+from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
+from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, ENTERING, LEAVING, PROBES, RUNS, WAY, total_at
+from hopsight.localizer.inference.explain import Mixture, compare
+from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
+from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
+from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, is_on_link, list_rivals, probed_at
+from hopsight.localizer.tuning import (
+    BACKGROUND,
+    ENOUGH,
+    FAULT_COST,
+    FEW,
+    KNOWN_MARGIN,
+    LARGE_FLEET,
+    LOUD,
+    NARROW_COST,
+    RECENT_S,
+    RIVAL_ODDS,
+)
+from hopsight.messages import PINNED, SCATTERED
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, ports_of, side_of, width
+
+MOST_TRIES = 3
+
+
+class Weighing(NamedTuple):
+    fault: np.void  # with the pattern, rate and events of the losses that are its own
+    supposed_rate: float  # by which its runs were read
+    margin: float  # the odds by which it beats the best explanation without its switch
+    rival: int  # the node that would take most of its losses in that; NONE for several alike
+    is_policer: bool  # whether that is by policing IP-in-IP
+    spares_loopbacks: bool  # others than it hits come down to its switch and are not lost, so no policer is at work
+    numbers: np.ndarray  # of the rows that it could have lost, among those given
+    rows: np.ndarray
+    hops: np.ndarray  # at which it would have
+    shares: np.ndarray  # the chance that each is its own
+    others: np.ndarray  # each one's rate by other causes, on the fault's own scale
+
+
+def best_weighing(
+    known: Known, node: int, rows: np.ndarray, is_congestion: bool = False, least: float = 0
+) -> Weighing | None:
+    """Of the fault that fits best, once other causes have had their share. `rows` are from `nearby.rows_near`.
+    `least` is the rate of the likeliest fault, where congestion is supposed instead."""
+    others, weighing = _floors(known, node, rows), None
+    for _ in range(MOST_TRIES):
+        [supposed] = best_fault(known.places, node, rows, others, is_congestion)
+        if supposed["odds"] == -np.inf or (weighing and supposed["events"] < weighing.fault["events"] + 1):
+            break
+        supposed["rate"] = max(supposed["rate"], least)
+        if not (found := weigh(known, supposed, rows)):
+            break
+        weighing = found if not weighing or found.fault["events"] > weighing.fault["events"] else weighing
+        if found.fault["events"] > 0.75 * supposed["events"]:
+            break
+        others[found.numbers] = np.maximum(others[found.numbers], found.others)
+    if weighing and weighing.margin < RIVAL_ODDS and not is_congestion and (link := _worst_link(known, weighing)):
+        found = weigh(known, link[0], rows)
+        return found if found and found.margin > RIVAL_ODDS else weighing
+    return weighing
+
+
+def _worst_link(known: Known, weighing: Weighing) -> list[np.void]:
+    """Of a whole switch's links, one that has most of its losses, and so many that its far end has been given them."""
+    fault, graph, rows = np.array([weighing.fault])[0], known.places.graph, weighing.rows
+    stage, theirs = LEAVING if fault["mode"] == SHOWN else ENTERING, rows["loss"]["events"] * (1 - weighing.shares)
+    ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops, stage]
+    port = np.bincount(ports + 1, theirs).argmax() - 1
+    is_most = theirs[ports == port].sum() > max(rows["loss"]["events"].sum() / 2, ENOUGH / 2)
+    if fault["slot"] >= BY_CHIP or port == NONE or not is_most or graph.far_port[port] == NONE:
+        return []
+    fault["slot"], fault["port"], fault["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage
+    lost, probed = rows["loss"]["probes"], max(probed_by(known.places, fault), 1)
+    fault["rate"] = min(lost[ports == port].sum() / probed, 1)
+    elsewhere = lost[(ports != port) & (ports != NONE)].sum() / max(weighing.fault["probed"] - probed, 1)
+    return [fault] * bool(
+        fault["rate"] > FEW * max(weighing.fault["rate"], elsewhere) > 0 and weighing.fault["events"] > FEW
+    )
+
+
+def _is_on_every_link(known: Known, fault: np.void, hops: np.ndarray) -> bool:
+    """About evenly, on one side. More losses then cannot tell the switch from a fault on each link, and would only
+    magnify the errors in the links' counts."""
+    graph, ports = known.places.graph, hops["ports"][:, LEAVING if fault["mode"] == SHOWN else ENTERING]
+    ports, counts = np.unique(ports[ports != NONE], return_counts=True)
+    if fault["slot"] >= BY_CHIP or len(ports) < 2:
+        return False
+    side = ports_of(graph, int(fault["node"]), side_of(graph, ports[counts.argmax()]))
+    return bool(np.isin(side, ports[counts > counts.max() / FEW]).all())
+
+
+def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
+    """None if it could have lost none of the rows."""
+    fault = np.array([supposed])[0]
+    numbers = np.flatnonzero((rows["loss"]["nic"] < 0) | (fault["sort"] < PINNED))
+    rows = take(rows, numbers) if len(numbers) < len(rows) else rows
+    hops, chances = _read_runs(known.places, fault, rows)
+    if not len(own := np.flatnonzero(hops != NONE)):
+        return None
+    if fault["pattern"] == RANDOM:  # or a rival would gain from each run in which chance took two, at no cost
+        few = own[(rows["loss"]["flags"][own] == SCATTERED) & (rows["loss"]["together"][own] <= FEW / 2)]
+        chances[few, ANYTHING] = chances[few, ANY_FAULT]
+    mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
+    margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
+    own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
+    # Where all the causes are quiet, an error in one's rate is small beside another, and more losses may count.
+    is_quiet = fault["pattern"] == RANDOM and fault["rate"] < LOUD and with_it.sum() < FEW**2 * with_it[0]
+    is_quiet = is_quiet and not _is_on_every_link(known, fault, rows["path"][own, hops[own]])
+    more = min(own_events, ENOUGH * (FEW if is_quiet else 1)) / max(with_it[0], FEW)
+    if -RIVAL_ODDS < margin < RIVAL_ODDS and with_it[0] > FEW and more > KNOWN_MARGIN:
+        mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
+        margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
+    own_rates = with_it[0] * mixture.chances[: len(own)]
+    shares = own_rates / rates[own]
+    _count_own(fault, rows, own, shares)
+    others = (rates[own] - own_rates).clip(1e-12) / chances[own, fault["pattern"]]
+    rival = causes[(without - with_it)[1:].argmax()] if len(causes) else {"node": NONE, "key": 0}
+    is_policer = bool(rival["key"] % KINDS == DECAP_POLICER)
+    return Weighing(
+        fault,
+        float(supposed["rate"]),
+        margin,
+        int(rival["node"]),
+        is_policer,
+        _spares_loopbacks(known.places, fault, rows),
+        numbers[own],
+        take(rows, own),
+        hops[own],
+        shares,
+        others,
+    )
+
+
+@kernel
+def _spares_loopbacks(places, fault, rows):
+    """Only a run's first visit counts: a policer leaves the later ones only what it let through."""
+    probed, lost = 0.0, 0.0
+    for way in (DOWN, BOUNCE):
+        is_inside = False
+        for row in rows:
+            is_inside |= row["path"][row["seen_at"]]["way"] == way and acts_at(
+                places, fault, row["path"][row["seen_at"]]
+            )
+        for cell in range(places.total.shape[1]):
+            is_spared = cell & PINNED != 0 and not (is_inside and is_hit(fault, cell))
+            probed += total_at(places, places.first[fault["node"]] + WAY + way, cell, RUNS) * is_spared
+    for row in rows:
+        hop = row["path"][row["seen_at"]]
+        if row["loss"]["nic"] < 0 and hop["node"] == fault["node"] and hop["way"] >> 1 == UPPER:
+            lost += row["loss"]["runs"] * (not acts_at(places, fault, hop))
+    return probed * fault["rate"] > FEW * (lost + FEW / 2)
+
+
+@kernel
+def _floors(known, node, rows):
+    others = np.zeros(len(rows))
+    for number, row in enumerate(rows):
+        others[number] = sum(floor_of(known, row, node))
+    return others
+
+
+@kernel
+def floor_of(known, row, but):
+    """The rate at which background, known faults and hops far beyond its last copy would lose it."""
+    shown = 0.0
+    for at in near_hops(row):
+        shown += row["path"][at]["weights"][SHOWN]
+    return BACKGROUND / FEW * max(shown, 1 / FEW), KNOWN_MARGIN * (
+        known_rate(known, row, but) + unnamed_rate(known, row)
+    ) + row["beyond"]
+
+
+@kernel
+def _local_rate(fault, rows, hops, number, slot):
+    """The share that was being lost just then, at that row's place in the slot."""
+    row, lost = rows[number], 0.0
+    port = row["path"][hops[number]]["ports"][slot & 1]
+    for other in np.flatnonzero(hops != NONE):
+        earlier, age_s = rows[other], row["at"] - rows[other]["at"]
+        hop = earlier["path"][hops[other]]
+        if other != number and age_s >= 0 and (slot < BY_PORT or hop["ports"][slot & 1] == port):
+            lost += hop["weights"][fault["mode"]] * earlier["loss"]["probes"] * math.exp(-age_s / RECENT_S)
+    routed, pinned = row["probed"][hops[number] - row["seen_at"], slot, :, PROBES]
+    return max(lost / (pinned + routed * (fault["sort"] < PINNED) + ENOUGH), fault["rate"])
+
+
+@kernel
+def _read_runs(places, fault, rows):
+    """Where it could have lost each row, and the row's chance by each pattern. Sets its pattern to the likeliest."""
+    hops, chances, fits = np.full(len(rows), NONE), np.zeros((len(rows), PATTERNS)), np.zeros(FLOWS + 1)
+    fits[FLOWS], in_run, beside = -NARROW_COST, 0.0, 1.0
+    for number, row in enumerate(rows):
+        hops[number] = hop_hit(places, fault, row)
+    for number, row in enumerate(rows):
+        if hops[number] == NONE:  # it is another place's, and may be loud
+            rate = max((row["loss"]["together"] - 1) / row["loss"]["arrived"] / FEW, fault["rate"])
+        elif fault["pattern"] == QUEUE:  # a fault on either of its ports would do as well, if it is as loud
+            rate = max(
+                _local_rate(fault, rows, hops, number, BY_PORT), _local_rate(fault, rows, hops, number, BY_PORT + 1)
+            )
+        else:
+            rate = _local_rate(fault, rows, hops, number, fault["slot"])
+        at = hops[number]
+        if at != NONE and row["loss"]["flags"] & SCATTERED:
+            in_run, beside = in_run + row["loss"]["together"] - 1, beside + (row["loss"]["arrived"] - 1) * rate
+        chances_of(row["loss"], rate, chances[number])
+        if at != NONE and fault["pattern"] != QUEUE:
+            weight = row["path"][at]["weights"][fault["mode"]] * row["loss"]["events"]
+            fits += weight * np.log(chances[number, : FLOWS + 1])
+    fault["clustering"] = in_run / beside
+    fault["pattern"] = QUEUE if fault["pattern"] == QUEUE else fits.argmax()
+    for own in np.flatnonzero(hops != NONE) if fault["pattern"] == RANDOM else hops[:0]:
+        # A row counts once for each probe that it lost, but its run is only one sample of the pattern.
+        loss = rows[own]["loss"]
+        usual = fault["rate"] * loss["arrived"] / (1 - (1 - min(fault["rate"], 1.0)) ** loss["arrived"] + 1e-12)
+        chances[own] **= min(max(usual / loss["together"], 0.5), 2.0)
+    return hops, chances
+
+
+@inner
+def _unnamed_rate_of(graph, fault, row):
+    """A fault that eats copies, or is on a link, also loses routed probes that no copy ties to it. They are no evidence
+    either way."""
+    last = row["path"][row["seen_at"]]
+    if last["node"] == NONE or row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"] != NONE:
+        return 0.0
+    node, side, is_next = signed(last["node"]), signed(last["way"]) & 1, False
+    if is_on_link(graph, fault):
+        port = signed(graph.far_port[fault["port"]]) if fault["mode"] == EATEN else signed(fault["port"])
+        is_next = graph.owner[port] == node and side_of(graph, port) == side
+    elif fault["mode"] == EATEN and fault["slot"] < BY_CHIP:
+        is_next = port_towards(graph, node, side, fault["node"]) != NONE
+    return fault["rate"] / width(graph, node, side) if is_next and is_hit(fault, last["cell"]) else 0.0
+
+
+@kernel
+def _mix(known, fault, rows, hops, chances, entries):
+    """The fault is cause 0. Also returns an entry of each other cause."""
+    own, weights, floors = np.flatnonzero(hops != NONE), np.zeros(len(rows)), np.zeros(len(rows))
+    for number, row in enumerate(rows):
+        background, by_faults = floor_of(known, row, fault["node"])
+        if by_faults < LOUD:  # a quiet fault is fitted afresh from the least that it may be, at no cost
+            by_faults -= known_rate(known, row, fault["node"]) * (KNOWN_MARGIN - 1 / KNOWN_MARGIN**2)
+        by_faults += _unnamed_rate_of(known.places.graph, fault, row)
+        weights[number] = size_of(row["loss"], fault["pattern"])
+        floors[number] = background * chances[number, RANDOM] + by_faults * (
+            1 if by_faults > LOUD else chances[number, ANY_FAULT]
+        )
+    own_chances, events, size, lately = np.zeros(len(own)), 1e-9, 1e-9, 1e-9
+    for at in range(len(own)):
+        number = signed(own[at])
+        row, probed = rows[number], probed_at(rows[number], hops[number], fault["slot"], fault)
+        weight = row["path"][hops[number]]["weights"][fault["mode"]]
+        own_chances[at] = weight * chances[number, fault["pattern"]] / probed
+        telling = weight * chances[number, fault["pattern"]] / chances[number].max()
+        events, size = events + telling * row["loss"]["events"], size + telling * weights[number]
+        lately += telling * row["loss"]["events"] * probed
+    # Losses that came together count as one, and all counts are scaled to make them rates.
+    fault["probed"], scale = probed_by(known.places, fault), min(events, ENOUGH) / size
+    span = scale * max(fault["probed"] * events / lately, 1.0)
+    starts = np.flatnonzero(np.concatenate((np.ones(1, np.bool_), entries["key"][1:] != entries["key"][:-1])))[
+        : len(entries)
+    ]
+    for start in starts:
+        entry, theirs = entries[start], known.faults[entries[start]["node"]]
+        if entry["node"] != NONE and theirs["rate"] and entry["key"] == theirs["place"] * KINDS + theirs["mode"]:
+            entry["cost"] = NARROW_COST
+    mixture = Mixture(
+        np.concatenate((np.zeros(1, np.int64), len(own) + starts, np.full(1, len(own) + len(entries)))),
+        np.concatenate((own, entries["row"])),
+        np.concatenate((own_chances, entries["chance"])) / span,
+        np.concatenate((np.full(1, FAULT_COST), entries["cost"][starts])),
+        scale * weights,
+        floors,
+    )
+    return mixture, entries[starts]
+
+
+@kernel
+def _count_own(fault, rows, own, shares):
+    fault["events"] = lost = 0.0
+    for at, number in enumerate(own):
+        fault["events"] += shares[at] * rows[number]["loss"]["events"]
+        lost += shares[at] * size_of(rows[number]["loss"], fault["pattern"])
+    fault["rate"] = min(lost / max(fault["probed"], 1.0), 1.0)

@@ -1,0 +1,142 @@
+"""Shares out the fleet's marked probes, and tells the probers what to send and what to go round.
+
+In order of need: troubled links, proved faults, suspects, switches to watch, and suspicions of quiet loss.
+"""
+
+import math
+from itertools import islice
+from random import Random
+from typing import Any
+
+import numpy as np
+
+from hopsight import messages
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
+from hopsight.localizer.search.room import ZIGZAG_VISITS, Room
+from hopsight.localizer.search.screen import Screen
+from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
+from hopsight.localizer.search.trial import Stage
+from hopsight.localizer.search.trials import Trials, leisure_rate
+from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
+from hopsight.messages import LARGE, SORTS
+from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
+from hopsight.topology.graph import NONE
+
+STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
+
+
+class Dispatcher:
+    def __init__(self, evidence: Evidence, screen: Screen, trials: Trials) -> None:
+        self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
+        self._streams, self._room, self._random = Streams(evidence, trials), Room(evidence), Random(0)
+        self.avoided, self._ordered_at = Avoided(), -math.inf
+        self._levels = np.bincount(self._site.fabric.level)
+
+    def orders(self, watched: list[tuple[int, int, int]], now: float) -> messages.Orders:
+        """`watched` has the node, way and class of each test that unmarked probes cannot pass, in order of need."""
+        site, streams, by_stage = self._site, self._streams, {stage: list[Stream]() for stage in Stage}
+        fade, self._ordered_at = math.exp(max(self._ordered_at - now, -RECENT_S) / SILENT_S), now
+        urgent = {
+            node: list[Stream]() for node, trial in self._trials.items() if trial.stage in (Stage.suspect, Stage.proved)
+        }
+        for node, trial in self._trials.items():
+            urgent.get(node, by_stage[trial.stage]).extend(streams.of_trial(trial, now))
+        self._room.reset([node for node in urgent if self._trials[node].is_promising])
+        self._rows, self._left = list[tuple](), site.rates.marked
+        self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
+        self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
+        leisure = leisure_rate(site)
+        watches = [stream for each in watched[: int(leisure / WATCH_RATE)] for stream in streams.of_watch(*each)]
+        given = self._give(watches, STEADY_SHARE / 2, self._left / FEW)
+        self._give_by_need(urgent, fade)
+        self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, min(self._left / 2, leisure))
+        rest = [stream._replace(rate=stream.rate - rate) for stream, rate in zip(watches, given, strict=True)]
+        self._give([stream for stream in rest if stream.rate > 1], 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
+        self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
+        rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
+        rows = rows[np.argsort(rows["marked"] == 0, kind="stable")]  # as in any plan
+        caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start)
+        racks = np.flatnonzero(np.isfinite(caps))
+        limited = tuple(zip(racks.tolist(), caps[racks].tolist(), strict=True))
+        return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=self.boosts())
+
+    def _give_by_need(self, wanted: dict[int, list[Stream]], fade: float) -> None:
+        """Most trials end soon, and one that has not is unlikely to. So those that have had the fewest probes lately
+        are served first, a few at a time, and each few may take most of what is left."""
+        trials, least_left = self._trials, self._left * (1 - FOCUS) / 2
+        order = sorted(wanted, key=lambda node: trials[node].spent / (1 + trials[node].is_promising))
+        for turn in np.array_split(order, max(1, min(FEW, len(order)))):
+            streams = [stream for node in turn for stream in wanted[node]]
+            given = iter(
+                self._give(streams, 1 - STEADY_SHARE * (len(order) > 1), (self._left - least_left) * (1 - STEADY_SHARE))
+            )
+            for node in turn:
+                trials[node].spent = fade * trials[node].spent + (1 - fade) * sum(islice(given, len(wanted[node])))
+
+    def _give(self, streams: list[Stream], share_of_room: float, most: float) -> list[float]:
+        scale = min(1.0, most / (sum(stream.rate for stream in streams) + 1e-9))
+        streams = [stream._replace(rate=scale * stream.rate) for stream in streams]
+        given = self._room.share(streams, share_of_room).tolist()
+        for stream, rate in zip(streams, given, strict=True):
+            self._rows.append(self._segment(stream._replace(rate=rate)))
+            self._left -= rate
+        return given
+
+    def _segment(self, stream: Stream) -> tuple:
+        site, (kind, node, rate, cell, run, port, marked) = self._site, stream
+        runs, every = (
+            int(rate / run + self._random.random()),
+            1 if run == SHORT_RUN and rate > 2 * WATCH_RATE else EVERY_MS,
+        )
+        shape: dict[str, Any] = {
+            "traffic": cell // SORTS,
+            "large": bool(cell & LARGE),
+            "run": run,
+            "every": every,
+            "marked": marked,
+        }
+        if kind == ROUTED and port != NONE:
+            return segment(NICS, int(site.graph.peer[port]) - site.nodes, runs, **shape)
+        if kind == ROUTED:
+            return segment(RACKS, node - site.fabric.first_tor, runs, **shape)
+        if node >= len(site.fabric):  # a prober, which is tested beside the others
+            return segment(SWITCHES, 0, runs, span=int(self._levels[0]), visits=1, **shape)
+        if kind == ZIGZAG and site.graph.level[node] == 0:
+            return segment(SWITCHES, 0, runs, span=int(self._levels[0]), visits=1, **shape)
+        return segment(
+            SWITCHES, node, runs, visits={CROSSING: 0, ZIGZAG: ZIGZAG_VISITS}.get(kind, 1), via=port, **shape
+        )
+
+    def boosts(self) -> np.ndarray:
+        """A rack is boosted by its prober, at once. A route waits for this, since it may cross a policer."""
+        level, probes, rows = self._site.graph.level, int(FEW / self._site.promise.loss), []
+        for loss, is_marked in self._screen.leads:
+            path = loss["path"][: loss["hops"]]
+            if np.isinf(self._evidence.policers.limits[: 1 + is_marked, path]).all():
+                lowest, shape = int(level[path].max()), {name: loss[name] for name in ("traffic", "large", "key")}
+                shape |= {"marked": is_marked, "run": 1 + is_marked, "visits": (len(path) + 1) // 2 - lowest}
+                rows.append(segment(SWITCHES, path[lowest], probes // (1 + is_marked), **shape))
+        self._screen.leads.clear()
+        return np.array(rows, SEGMENT)
+
+    def _avoided(self, now: float) -> Avoided:
+        """What would only lose loopbacks, and so hide other faults. The baseline also spares what it would hinder."""
+        evidence, graph, switches = self._evidence, self._site.graph, len(self._site.fabric)
+        ports, limits = (
+            {*evidence.links.having(State.blocked, State.shut, State.dead).tolist()},
+            evidence.policers.limits,
+        )
+        nodes = {*evidence.unreachable, *np.flatnonzero(limits[LOOPBACKS] < WATCH_RATE / 2).tolist()}
+        spared = {*np.flatnonzero(limits[LOOPBACKS] < FULL_RATE / 2).tolist()}
+        for node, trial in self._trials.items():
+            if trial.fault is None or now - trial.lost_at > ACTIVE_S or node >= switches:
+                continue
+            port, rate = int(trial.fault["port"]), trial.fault["rate"]
+            if port != NONE:
+                ports |= {port} if graph.far_port[port] != NONE and rate > LOUD else set()
+            elif rate > BACKGROUND * self._levels[graph.level[node]]:
+                (nodes if rate > LOUD else spared).add(node)
+        self.avoided = Avoided(*(tuple(sorted(numbers)) for numbers in (ports, nodes, spared - nodes)))
+        return self.avoided

@@ -1,0 +1,91 @@
+"""Keeps streams of marked probes within what the policers on their way let through."""
+
+from collections import Counter, defaultdict
+from functools import lru_cache
+
+import numpy as np
+
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
+from hopsight.localizer.search.streams import CROSSING, ROUTED, ZIGZAG, Stream
+from hopsight.localizer.tuning import LIMIT_SHARE
+from hopsight.topology.fabric import EGRESS_ALL
+from hopsight.topology.graph import LOWER, UPPER, ports_of
+
+ZIGZAG_VISITS = 4
+ROUNDS = 3  # in each, what one stream cannot use goes to the others
+
+
+class Room:
+    def __init__(self, evidence: Evidence) -> None:
+        site, self._evidence, self._graph = evidence.site, evidence, evidence.site.graph
+        self._copies = np.append(1 + (site.fabric.egress == EGRESS_ALL), np.ones(site.nodes - len(site.fabric)))
+        self._copies[site.fabric.first_tor :] = 1.5
+        self._above, self._visits = lru_cache(4096)(self._spread_up), lru_cache(4096)(self._count_visits)
+        self._left = np.zeros((0, 0))
+        self._known_loads: dict[tuple[int, int], tuple[np.ndarray, np.ndarray]] = {}  # since the last reset
+
+    def reset(self, suspects: list[int]) -> None:
+        """A mirror's limit matters only at a suspect, or next to one; elsewhere missing copies cost nothing."""
+        graph, self._left = self._graph, self._evidence.policers.limits.copy()
+        self._left[LOOPBACKS] -= self._evidence.baselines.looped
+        self._left[COPIES] *= LIMIT_SHARE / self._copies
+        self._is_suspect = np.zeros(len(graph.level), bool)
+        self._is_suspect[suspects] = True
+        self._is_limited = np.isfinite(self._left.min(axis=0))
+        self._left, self._known_loads = self._left.clip(0), {}
+
+    def share(self, streams: list[Stream], most: float) -> np.ndarray:
+        """The rate that each may have, taking at most that share of what is left at any switch."""
+        wanted = np.array([stream.rate for stream in streams])
+        if not streams or not self._is_limited.any():
+            return wanted
+        keys, known = [(stream.kind, stream.node) for stream in streams], self._known_loads
+        known |= {key: self._loads(*key) for key in {*keys} - known.keys()}
+        slots, loads = map(np.concatenate, zip(*map(known.__getitem__, keys), strict=True))
+        owners = np.repeat(np.arange(len(keys)), [len(known[key][0]) for key in keys])
+        slots, where = np.unique(slots, return_inverse=True)
+        room, given = most * self._left.ravel()[slots], np.zeros(len(streams))
+        for _ in range(ROUNDS):
+            scales, demand = np.ones(len(streams)), np.bincount(where, wanted[owners] * loads, len(slots))
+            np.minimum.at(scales, owners, (room / (demand + 1e-9))[where])
+            used, given = np.bincount(where, (scales * wanted)[owners] * loads, len(slots)), given + scales * wanted
+            room, wanted = (room - used).clip(0), wanted * (1 - scales)
+            self._left.ravel()[slots] = (self._left.ravel()[slots] - used).clip(0)
+            wanted[owners[room[where] < 1]] = 0
+        return given
+
+    def _loads(self, kind: int, node: int) -> tuple[np.ndarray, np.ndarray]:
+        """The limits that a stream of that kind meets, and how much of each one of its probes takes."""
+        nodes, visits = self._visits(kind, node)
+        nodes, visits, size = nodes[self._is_limited[nodes]], visits[self._is_limited[nodes]], len(self._is_limited)
+        is_near = abs(self._graph.level[nodes] - self._graph.level[node]) <= (kind != ROUTED)
+        matters = is_near | (self._is_suspect[nodes] & (self._graph.level[nodes] > 0))
+        slots, loads = [COPIES * size + nodes[matters]], [visits[matters]]
+        slots.append(np.array([REPLIES * size + node]) if kind == ROUTED else LOOPBACKS * size + nodes)
+        loads.append(np.ones(1) if kind == ROUTED else visits)
+        is_finite = np.isfinite(self._left.ravel()[all_slots := np.concatenate(slots)])
+        return all_slots[is_finite], np.concatenate(loads)[is_finite]
+
+    def _count_visits(self, kind: int, node: int) -> tuple[np.ndarray, np.ndarray]:
+        """The switches that a probe of that kind may cross, and how often it does on average."""
+        graph, visits = self._graph, Counter({each: 2 * share for each, share in self._above(node).items()})
+        visits[node] += {ROUTED: 2, CROSSING: 3}.get(kind, 1)
+        if kind == CROSSING:
+            below = graph.peer[ports_of(graph, node, LOWER)].tolist()
+            visits.update(dict.fromkeys(below, 2 / len(below)))
+        if kind == ZIGZAG and graph.level[node] > 0:
+            above = graph.peer[ports_of(graph, node, UPPER)].tolist()
+            beside = graph.peer[ports_of(graph, above[0], LOWER)].tolist()
+            for nodes in (above, beside):
+                visits.update(dict.fromkeys(nodes, (ZIGZAG_VISITS - 1) / len(nodes)))
+        return np.array([*visits], np.int64), np.array([*visits.values()], float)
+
+    def _spread_up(self, node: int) -> dict[int, float]:
+        """The switches above it, and the share of the ways home that cross each."""
+        graph, shares = self._graph, defaultdict[int, float](float)
+        peers = [peer for peer in graph.peer[ports_of(graph, node, UPPER)].tolist() if graph.level[peer] >= 0]
+        for peer in peers:
+            for each, share in {peer: 1.0, **self._above(peer)}.items():
+                shares[each] += share / len(peers)
+        return shares

@@ -1,0 +1,171 @@
+"""Chooses the switches to try. Each has a cumulative-sum test for each way through it, class, size and sought loss.
+
+A loss adds to every switch that may have had it, but little if a known fault or a suspect explains it, or if its path
+has long been losing as much: that is its *noise*. Each probe that is not lost takes a little off.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.jit import hot, inner
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import unnamed_rate
+from hopsight.localizer.evidence.links import worst_link
+from hopsight.localizer.evidence.losses import is_placed, weight_of
+from hopsight.localizer.evidence.places import PROBES
+from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, KNOWN_MARGIN, NOISE_PROBES, SOUGHT, SUSPECT_ODDS
+from hopsight.messages import HELD, LARGE, PINNED, SLOW_HOST, SORTS, TAIL, UNMARKED
+from hopsight.topology.graph import NONE
+
+LOUDER, QUIETER = range(2)
+MOST_LEADS = 16
+BATCH_S = 0.04  # derived: the losses of one follow-up round are told together, ahead of the probes between them
+# A test of small probes is for either size. `at_probes` is how many there had been at its last loss; its `lost` and
+# `probed` are of the latest that may be noise: unmarked ones, and those that a full queue dropped.
+TEST = np.dtype([("odds", "f4", 2), ("at_probes", "f8"), ("lost", "f4"), ("probed", "f4"), ("noise", "f4")])
+SUSPICION = np.dtype([("excess", "f4"), ("way", "i2"), ("cell", "i2"), ("at", "f8")])  # its odds, less those needed
+
+
+class Tables(NamedTuple):
+    tests: np.ndarray  # by node, way, class and size, as the next two are
+    rates: np.ndarray
+    probes: np.ndarray  # ever, up to the last review
+    suspicions: np.ndarray  # by node and sought loss
+    suspected: np.ndarray  # for each node, the loss that it may turn out to have
+    needed: float
+
+
+class Screen:
+    def __init__(self, evidence: Evidence, now: float) -> None:
+        nodes, rates, self._evidence, self._reviewed_at = evidence.site.nodes, evidence.baselines.rates, evidence, now
+        self.tables = Tables(
+            np.zeros(rates.shape, TEST), rates, np.zeros(rates.shape), np.zeros((nodes, len(SOUGHT)), SUSPICION),
+            np.zeros(nodes), max(SUSPECT_ODDS + math.log(nodes), FEW),
+        )  # fmt: skip
+        self.leads: list[tuple[np.void, bool]] = []  # lost loopbacks whose routes are to be boosted; whether marked
+        self._boosted: dict[int, int] = {}  # the losses on each route that was lately boosted, by its key
+
+    def add(self, rows: np.ndarray, now: float) -> np.ndarray:
+        """Returns which rows are not of a route's boost. What that loses would make a suspect of every switch on the
+        route, so it only calls for a marked boost, which shows where."""
+        losses, is_steady, is_lead = rows["loss"], np.ones(len(rows), bool), np.zeros(len(rows), bool)
+        for number in np.flatnonzero((losses["nic"] < 0) & (losses["flags"] == UNMARKED)).tolist():
+            if (key := int(losses["key"][number])) in self._boosted:
+                is_steady[number], self._boosted[key] = False, self._boosted[key] + 1
+                self.leads += [(losses[number].copy(), True)] * (self._boosted[key] == 2)
+        _add(self._evidence.known, self.tables, rows, is_steady, now - self._reviewed_at, now, is_lead)
+        for number in np.flatnonzero(is_lead)[: max(MOST_LEADS - len(self.leads), 0)].tolist():
+            self.leads.append((losses[number].copy(), False))
+            self._boosted[int(losses["key"][number])] = 0
+            if len(self._boosted) > 100 * MOST_LEADS:
+                del self._boosted[next(iter(self._boosted))]
+        return is_steady
+
+    def add_boosts(self, where: tuple[np.ndarray, ...], probes: np.ndarray) -> None:
+        np.add.at(self.tables.probes, where, probes)
+
+    def review(self, marked: np.ndarray, now: float) -> None:
+        """Call it before the baseline's rates change. `marked` is by node, way, class, whether pinned, size and
+        unit."""
+        self.tables.probes[:] += self.tables.rates * (now - self._reviewed_at) + marked[..., 0, :, PROBES]
+        self.tables.probes[:] += marked[..., 1, :, PROBES]
+        self._reviewed_at = now
+
+    def suspects(self, tier: int, since: float) -> list[tuple[int, int, int]]:
+        """The node, way and cell of each, the likeliest first."""
+        found = self.tables.suspicions[:, tier]
+        nodes = np.flatnonzero((found["excess"] > 0) & (found["at"] > since))
+        nodes = nodes[np.argsort(-found["excess"][nodes])]
+        return list(zip(nodes.tolist(), found["way"][nodes].tolist(), found["cell"][nodes].tolist(), strict=True))
+
+    def forget_loud(self, node: int) -> np.ndarray:
+        """Until a loud cause at that node is known, all that share a path with it seem to lose. Returns those."""
+        tables, tests = self.tables, self.tables.tests
+        is_loud = tests["lost"] > FEW + SOUGHT[LOUDER] * tests["probed"]
+        nodes = np.setdiff1d(np.flatnonzero(is_loud.reshape(len(tests), -1).any(axis=1)), [node])
+        tests["lost"][is_loud] = tests["noise"][is_loud] = tests["odds"][is_loud] = 0
+        tables.suspicions["excess"][nodes] = 0
+        return nodes
+
+    def clear(self, node: int, tier: int) -> None:
+        tests = self.tables.tests[node]
+        tests["odds"][..., tier], self.tables.suspicions[node, tier]["excess"] = 0, 0
+        tests["noise"] = _noise.py_func(tests["lost"], tests["probed"])
+
+
+@inner
+def _noise(lost, probed):
+    return np.maximum(lost - FEW / 2, 0) / (probed + NOISE_PROBES / ENOUGH)
+
+
+@inner
+def _advance(known, tables, hop, size, seconds):
+    """Takes the probes since its last loss off a test, which is returned."""
+    node, way, traffic, probes, batch = hop["node"], hop["way"], hop["cell"] // SORTS, 0.0, 0.0
+    for large in range(size, 2):
+        batch += BATCH_S * tables.rates[node, way, traffic, large]
+        probes += tables.probes[node, way, traffic, large] + seconds * tables.rates[node, way, traffic, large]
+        for cell in (SORTS * traffic + large, SORTS * traffic + large + PINNED):
+            probes += known.places.by_way[node, way, cell, PROBES]
+    test = tables.tests[node, way, traffic, size]
+    more, test["at_probes"] = max(probes - test["at_probes"], 0.0), max(probes, test["at_probes"])
+    fade = math.exp(-more * max(1 / NOISE_PROBES, test["lost"] / (test["probed"] + 1) * FEW / ENOUGH))
+    test["lost"], test["probed"] = test["lost"] * fade, (test["probed"] + more / 2) * fade + more / 2
+    for tier in range(len(SOUGHT)):
+        test["odds"][tier] = max(test["odds"][tier] - SOUGHT[tier] * more, -SOUGHT[tier] * batch)
+    noise = _noise(test["lost"], test["probed"])
+    test["noise"] = min(test["noise"], noise) if test["odds"][LOUDER] > 0 else noise
+    return test
+
+
+@inner
+def _weight(row, hop):
+    weight = 0.0 if hop["node"] == NONE else weight_of(hop) if is_placed(row) else 1.0
+    return weight * (weight > 0.5)
+
+
+@hot
+def _add(known, tables, rows, is_steady, seconds, now, is_lead):
+    for number, row in enumerate(rows):
+        loss, path = row["loss"], row["path"][: row["hops"]]
+        is_policed = loss["flags"] & TAIL and loss["together"] > 1
+        if not is_steady[number] or loss["flags"] >= SLOW_HOST or is_policed or worst_link(known.links, row):
+            continue
+        causes, suspected = KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row)), 0.0
+        least, most, is_noise = 1.0, BACKGROUND, loss["flags"] & (UNMARKED | HELD) != 0
+        for hop in path:
+            for size in range(1 + (hop["cell"] & LARGE) if _weight(row, hop) else 0):
+                noise = _advance(known, tables, hop, size, seconds)["noise"] * is_noise
+                least, most = min(least, noise), max(most, noise)
+            suspected += _weight(row, hop) * tables.suspected[hop["node"]]
+        is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < SOUGHT[LOUDER]
+        for tier in range(len(SOUGHT)):
+            noise, best = (
+                most
+                if tier == LOUDER
+                else min(max(least, BACKGROUND), SOUGHT[QUIETER] / 2) + most * (most > SOUGHT[LOUDER] / 2),
+                -np.inf,
+            )
+            for turn in range(2):  # only the likeliest on its path become suspects
+                for hop in path:
+                    node, way, traffic, weight = hop["node"], hop["way"], hop["cell"] // SORTS, _weight(row, hop)
+                    for size in range(hop["cell"] & LARGE if weight else -1, -1, -1):
+                        test, others = tables.tests[node, way, traffic, size], noise + causes
+                        if not turn:
+                            others += max(suspected - weight * tables.suspected[node], 0)
+                            test["odds"][tier] += loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
+                            test["odds"][tier] = min(test["odds"][tier], FEW * tables.needed)
+                            test["lost"] += (tier == LOUDER and is_noise) * most / (most + causes + suspected / ENOUGH)
+                        # A busy test has more chances to pass any threshold.
+                        rates = tables.rates[node, way, traffic]
+                        chances = max(SOUGHT[tier] * (rates[LARGE] + rates[0] * (not size)), 1)
+                        excess, found = (
+                            test["odds"][tier] - tables.needed - math.log(chances),
+                            tables.suspicions[node, tier],
+                        )
+                        best = max(best, excess)
+                        if turn and excess > max(best - 1, found["excess"] * (found["at"] > now - 1)):
+                            found["excess"], found["way"], found["at"] = excess, way, now
+                            found["cell"] = hop["cell"] & ~LARGE | size

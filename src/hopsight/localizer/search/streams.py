@@ -1,0 +1,198 @@
+"""The marked probes that each trial, each switch to watch and each troubled link calls for."""
+
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
+from hopsight.localizer.inference.proof import Wait
+from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.localizer.search.trials import Trials
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    BACKGROUND,
+    CLEAR_ODDS,
+    ENOUGH,
+    FEW,
+    FOCUS,
+    FULL_RATE,
+    LARGE_FLEET,
+    QUIET_S,
+    TEST_RATE,
+    WATCH_RATE,
+)
+from hopsight.messages import LARGE, PINNED, SORTS
+from hopsight.plan import RUN
+from hopsight.topology.graph import ACROSS, BOUNCE, LOWER, NONE, UPPER, ports_of, side_of
+
+# To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn.
+ROUTED, BOUNCED, CROSSING, ZIGZAG = range(4)
+SHORT_RUN = 2  # an outage takes a run of any length as one, so it is found by many short ones
+
+
+class Stream(NamedTuple):
+    kind: int
+    node: int
+    rate: float
+    cell: int
+    run: int = RUN
+    port: int = NONE
+    marked: bool = True
+
+
+class Streams:
+    def __init__(self, evidence: Evidence, trials: Trials) -> None:
+        self._evidence, self._trials, self._site, self._random = evidence, trials, evidence.site, Random(0)
+
+    def of_trial(self, trial: Trial, now: float) -> list[Stream]:
+        if trial.stage is Stage.followed:
+            return [self._following(trial, now), *self._for_repeats(trial, now)]
+        lead, aim, rate = trial.lead, trial.aim, self._rate(trial, now)
+        is_whole = lead is not None and lead["events"] > 0.5 and lead["pattern"] in (OUTAGE, FLOWS)
+        is_whole &= lead is not None and (lead["pattern"] == OUTAGE or not aim.cell & PINNED)
+        short = 1 if is_whole else FOCUS if trial.stage is Stage.lingering else 0 if trial.is_promising else 1 - FOCUS
+        if lead is not None and lead["events"] > ENOUGH / 2 and trial.wait is Wait.rival:
+            aim = Aim(aim.way, aim.cell, NONE, aim.side)  # more by that port would only outweigh the controls
+        if self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:  # its large copies do not arrive
+            aim = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side)
+        streams = self._through(trial.node, aim, (1 - short) * rate, RUN) + self._through(
+            trial.node, aim, short * rate, SHORT_RUN
+        )
+        run = SHORT_RUN if is_whole else RUN
+        if trial.stage is not Stage.quiet or not trial.is_promising:  # other probes show whether it spares them
+            cell = self._random.randrange(self._site.classes) * SORTS + (not aim.cell & LARGE)
+            other = Aim(BOUNCE if aim.way != BOUNCE and self._is_tor(trial.node) else ACROSS, cell)
+            other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
+            streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)
+        if trial.is_promising and not self._is_everyday(trial) and (trial.fault is None or trial.wait is Wait.rival):
+            streams += self._controls(trial, rate / 2, run)
+        return streams + self._for_repeats(trial, now)
+
+    def _is_everyday(self, trial: Trial) -> bool:
+        """A large fleet always has full queues, which need only enough probes to show a fault beside them."""
+        return trial.is_congested and len(self._site.fabric) > LARGE_FLEET
+
+    def _rate(self, trial: Trial, now: float) -> float:
+        if self._is_everyday(trial):
+            return FULL_RATE / FEW
+        if trial.stage is Stage.quiet:
+            return FULL_RATE / (1 if trial.is_promising else 2)
+        if not trial.is_promising or trial.lead is None:
+            return FULL_RATE / (FEW if trial.stage is Stage.lingering else 1)
+        enough = 2 * ENOUGH / trial.lead["rate"] + 2 * WATCH_RATE if trial.lead["events"] > FEW else np.inf
+        is_stuck = trial.is_congested or (trial.wait is Wait.rival and now - trial.promising_since > ACTIVE_S)
+        return min(2 * FULL_RATE, enough) / (FEW if is_stuck or trial.wait is Wait.far_end else 1)
+
+    def _following(self, trial: Trial, now: float) -> Stream:
+        """Enough to resolve its alert in time, and to see its fault about once a second."""
+        assert trial.fault is not None
+        rate = 3 * CLEAR_ODDS / (self._trials.sought_of(trial.fault) - 2 * BACKGROUND) / QUIET_S
+        rate *= 1 / 2 if trial.clean > 3 * CLEAR_ODDS else 1 if trial.is_active(now) else 2
+        run = SHORT_RUN if trial.fault["pattern"] in (OUTAGE, FLOWS) else RUN
+        rate = max(rate, ENOUGH * run / FEW) * (run if run == SHORT_RUN else 1)
+        aim = trial.fault_aim or trial.aim
+        return self._aimed(trial.node, aim, rate * (1 + (aim.port != NONE) / 2), run)
+
+    def _for_repeats(self, trial: Trial, now: float) -> list[Stream]:
+        """Only unmarked probes are sent again when lost, and a quiet fault takes too few of the baseline's."""
+        fault, aim = trial.fault, trial.fault_aim or trial.aim
+        if fault is None or fault["pattern"] == QUEUE or not self._evidence.flows.needs_repeats(trial.node, now):
+            return []
+        return [self._aimed(trial.node, aim, min(WATCH_RATE, 2 / fault["rate"]), 1)._replace(marked=False)]
+
+    def _is_tor(self, node: int) -> bool:
+        return self._site.fabric.first_tor <= node < len(self._site.fabric)
+
+    def _can_loop(self, node: int) -> bool:
+        return bool(self._evidence.can_loop[node])
+
+    def _aimed(self, node: int, aim: Aim, rate: float, run: int) -> Stream:
+        graph = self._site.graph
+        if node >= len(self._site.fabric):  # only probes over all of its links tell it from one border
+            is_looped = np.isinf(
+                self._evidence.policers.limits[LOOPBACKS, graph.peer[ports_of(graph, node, LOWER)]]
+            ).all()
+            return (
+                Stream(BOUNCED, node, rate, aim.cell, run)
+                if is_looped
+                else Stream(ROUTED, self._tor_below(0), rate, aim.cell, run)
+            )
+        if not self._can_loop(node) or (self._is_tor(node) and aim.way != BOUNCE):
+            is_at_host = aim.port != NONE and graph.far_port[aim.port] == NONE
+            is_pinned = aim.port != NONE and not is_at_host and self._can_loop(node)
+            if not is_pinned:
+                return Stream(ROUTED, self._tor_below(node), rate, aim.cell, run, aim.port if is_at_host else NONE)
+        is_above = aim.way == BOUNCE or self._is_tor(node)
+        port = aim.port if aim.port != NONE and (not is_above or side_of(graph, aim.port) == UPPER) else NONE
+        return Stream(BOUNCED if is_above else CROSSING, node, rate, aim.cell, run, port)
+
+    def _through(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
+        """If one port is suspected, then half go by the others."""
+        aims = [aim] if aim.port == NONE else [aim, Aim(aim.way, aim.cell)]
+        return [self._aimed(node, each, rate / len(aims), run) for each in aims if rate]
+
+    def _controls(self, trial: Trial, rate: float, run: int) -> list[Stream]:
+        """Probes that cross its rivals and not the suspect."""
+        graph, node, aim, switches = self._site.graph, trial.node, trial.aim, len(self._site.fabric)
+        if node >= switches:
+            return []
+        streams, rival = [], trial.rival
+        if aim.port != NONE and aim.side != NONE and graph.far_port[aim.port] != NONE:
+            far_port = graph.far_port[aim.port]
+            peer, others = (
+                int(graph.owner[far_port]),
+                [*ports_of(graph, graph.owner[far_port], side_of(graph, far_port))],
+            )
+            port = self._random.choice([port for port in others if port != far_port] or [NONE])
+            if peer < switches:
+                streams.append(self._aimed(peer, Aim(ACROSS, aim.cell | PINNED, port), rate, run))
+        elif rival not in (NONE, node) and rival < switches:
+            is_below = graph.level[rival] > graph.level[node]
+            streams += self._through(rival, Aim(BOUNCE if is_below else ACROSS, aim.cell | PINNED), rate / 2, run)
+        if aim.side != NONE and aim.port == NONE:
+            lower = node if aim.side == UPPER else int(self._random.choice(graph.peer[ports_of(graph, node, LOWER)]))
+            if lower < switches and self._can_loop(lower):
+                streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))
+            if not aim.cell & PINNED and lower == node and self._can_loop(node):
+                streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
+        if run == SHORT_RUN and not self._is_tor(node):  # no policer or shut link takes routed probes
+            streams.append(Stream(ROUTED, self._tor_below(node), rate, aim.cell, run))
+        elif run == SHORT_RUN and aim.way == BOUNCE:
+            streams.append(Stream(ROUTED, node, rate, aim.cell, run))
+        return streams
+
+    def _tor_below(self, node: int) -> int:
+        while node < self._site.fabric.first_tor:
+            node = int(self._random.choice(self._site.graph.peer[ports_of(self._site.graph, node, LOWER)]))
+        return node
+
+    def of_watch(self, node: int, way: int, traffic: int) -> list[Stream]:
+        """Single large probes, each of which counts in full towards `healthy`. A ToR whose hosts seldom answer cannot
+        earn that, and gets runs: in those its numbering of its copies shows a drop without any reply."""
+        is_routed = self._is_tor(node) and way != BOUNCE
+        is_mute = is_routed and self._evidence.baselines.is_mute(node)
+        aim = Aim(way, SORTS * traffic + LARGE + PINNED * (not is_routed))
+        rate = WATCH_RATE / (max(self._evidence.baselines.passing, 1 / FEW) if is_routed and not is_mute else 1)
+        return [self._aimed(node, aim, rate, RUN if is_mute else 1)] if is_routed or self._can_loop(node) else []
+
+    def of_links(self) -> list[Stream]:
+        """Each test goes down a link and back up it. Routed probes tell whether one that is blocked is dead."""
+        graph, links, streams = self._site.graph, self._evidence.links, list[Stream]()
+        lower_ends = np.where(
+            links.troubled >= graph.sides[2 * graph.owner[links.troubled] + 1],
+            graph.far_port[links.troubled],
+            links.troubled,
+        )
+        is_unsettled = links.table["state"][links.troubled] <= State.blocked
+        unsettled, traffic = {*lower_ends[is_unsettled].tolist()}, self._random.randrange(self._site.classes)
+        for port in np.unique(lower_ends).tolist():
+            rate = TEST_RATE * min(1, ENOUGH / len(unsettled)) if port in unsettled else TEST_RATE / ENOUGH * FEW
+            streams.append(Stream(BOUNCED, int(graph.owner[port]), rate, SORTS * traffic, SHORT_RUN, port))
+        nodes = {*graph.owner[lower_ends[is_unsettled & (links.table["deaths"][links.troubled] >= FEW)]].tolist()}
+        rate = WATCH_RATE / max(2, len(nodes) / FEW)
+        return streams + [Stream(ROUTED, self._tor_below(node), rate, SORTS * traffic, 1) for node in sorted(nodes)]

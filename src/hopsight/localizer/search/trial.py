@@ -1,0 +1,103 @@
+"""A trial counts one switch's marked probes from zero, until a fault is proved or it is cleared."""
+
+import math
+from dataclasses import dataclass, field
+from enum import Enum
+
+import numpy as np
+
+from hopsight.localizer.inference.patterns import QUEUE
+from hopsight.localizer.inference.proof import Proof, Wait, odds_against
+from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, CLEAR_ODDS, FEW, HEALTHY_ODDS, QUIET_S
+from hopsight.topology.graph import NONE
+
+
+class Stage(Enum):
+    suspect = "it is probed hard, for the promised loss"
+    lingering = "it was cleared, but is a suspect too often: its loss may come and go"
+    quiet = "it is probed at leisure, for a warning's loss"
+    proved = "it is probed hard, until the fault's extent and severity are settled too"
+    followed = "it is probed just enough to see its fault change or end"
+
+
+NEXT_STAGES = {  # any of the first three may also end
+    Stage.suspect: {Stage.lingering, Stage.quiet, Stage.proved, Stage.followed},
+    Stage.lingering: {Stage.suspect, Stage.quiet, Stage.proved, Stage.followed},
+    Stage.quiet: {Stage.suspect, Stage.proved, Stage.followed},
+    Stage.proved: {Stage.followed},
+    Stage.followed: {Stage.proved},
+}
+
+
+@dataclass
+class Aim:
+    """The probes that are suspected."""
+
+    way: int
+    cell: int
+    port: int = NONE
+    side: int = NONE  # beyond which the neighbours could have lost the same probes
+
+
+@dataclass
+class Trial:
+    node: int
+    stage: Stage
+    aim: Aim
+    staged_at: float
+    cost_s: float = 0.0  # of its last weighing; more if it is in no hurry
+    spent: float = 0.0  # marked probes a second, lately
+    # Since its counts began
+    began_at: float = 0.0
+    first_row: int = 0
+    weighed: float = 0.0  # of `Evidence.news`
+    weighed_at: float = -math.inf
+    lead: np.void | None = None  # the FAULT that fits best
+    odds: float = 0.0  # of the loss that is sought, against background
+    wait: Wait = Wait.losses
+    rival: int = NONE
+    is_explained: bool = False  # its lead, by other switches' known faults
+    promising_since: float = math.inf
+    # Once a fault has been proved
+    fault: np.void | None = None
+    fault_aim: Aim | None = None
+    proof: Proof | None = None  # the latest, until the alert has been compared with it
+    lost_at: float = -math.inf  # when it last lost a probe
+    clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
+    probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew
+    clean: float = 0.0  # the odds that it has ended
+    tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed, in the counts that are over
+
+    def move(self, stage: Stage, now: float) -> None:
+        if stage is not self.stage:
+            assert stage in NEXT_STAGES[self.stage]
+            self.stage, self.staged_at = stage, now
+
+    @property
+    def is_promising(self) -> bool:
+        return self.lead is not None and self.lead["events"] > 1.5 and self._odds_of_lead() > CLEAR_ODDS
+
+    @property
+    def is_doubted(self) -> bool:
+        """It has lost too much to read healthy."""
+        return self.lead is not None and self.lead["events"] > FEW - 1 and self._odds_of_lead() > HEALTHY_ODDS
+
+    def _odds_of_lead(self) -> float:
+        assert self.lead is not None
+        return odds_against(self.lead["rate"], BACKGROUND, self.lead["events"])
+
+    @property
+    def is_congested(self) -> bool:
+        return self.lead is not None and self.lead["pattern"] == QUEUE
+
+    def is_active(self, now: float) -> bool:
+        """Whether its fault is losing probes now. A loud one would soon have lost another."""
+        return self.fault is not None and now - self.lost_at < min(ACTIVE_S, 1 + 0.01 / self.fault["rate"]) + 1
+
+    def is_over(self, now: float) -> bool:
+        return (
+            self.clean_s > QUIET_S
+            and self.clean >= 3 * CLEAR_ODDS
+            and now - self.probed[1] < 1
+            and not self.is_promising
+        )

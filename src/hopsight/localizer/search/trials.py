@@ -1,0 +1,351 @@
+"""Opens a trial for each suspect, puts its best lead to `proof.check`, and follows each proved fault to its end."""
+
+import math
+from collections.abc import Callable
+
+import numpy as np
+import structlog
+
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
+from hopsight.localizer.inference.fit import probed_by
+from hopsight.localizer.inference.nearby import rows_near
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
+from hopsight.localizer.inference.proof import Proof, Wait, check, odds_against
+from hopsight.localizer.inference.weigh import Weighing, best_weighing
+from hopsight.localizer.search.doubt import is_explained
+from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
+from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    BACKGROUND,
+    CLEAR_ODDS,
+    ENOUGH,
+    FEW,
+    FULL_RATE,
+    LARGE_FLEET,
+    PRECISE_ODDS,
+    QUEUE_DROPS,
+    QUIET_RATE,
+    QUIET_S,
+    QUIET_SHARE,
+    RECENT_S,
+    SOUGHT,
+    WATCH_RATE,
+)
+from hopsight.messages import LARGE, PINNED
+from hopsight.plan import RUN
+from hopsight.site import Site
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, ports_of, side_of, width
+
+MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
+
+MOST_PASS_S = 0.06  # chosen: of weighing, before the evidence that has come meanwhile is read
+Clock = Callable[[], float]  # the machine's; one that stands still sets no limit
+
+log = structlog.get_logger()
+
+
+def leisure_rate(site: Site) -> float:
+    """The marked probes for each need that is in no hurry. In a large fleet background would take them all, always."""
+    return QUIET_RATE / (FEW if len(site.fabric) > LARGE_FLEET else 1)
+
+
+class Trials(dict[int, Trial]):
+    def __init__(self, evidence: Evidence, screen: Screen) -> None:
+        self._evidence, self._screen, self._site = evidence, screen, evidence.site
+        self._cleared_at = np.full((self._site.nodes, len(SOUGHT)), -np.inf)
+        self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
+        self._blocked = 0  # links
+        self._was_late = False
+        self.changes = 0  # of what is known
+
+    def advance(self, now: float, is_review: bool, clock: Clock) -> None:
+        """Once a pass has run out of time, the next begins with those that have waited longest for what they cost."""
+        is_crowded, until, by_news = len(self._site.fabric) > LARGE_FLEET, clock() + MOST_PASS_S, self._evidence.news
+        order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
+        if self._was_late:
+            order.sort(key=lambda trial: (trial.weighed_at - now) / (trial.cost_s + MOST_PASS_S / ENOUGH))
+        self._was_late = False
+        for trial in order:
+            if self.get(trial.node) is not trial:
+                continue
+            if trial.first_row < self._evidence.log.first:
+                self.count_afresh(trial, now)
+            news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
+            is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_congested)
+            if (
+                is_crowded
+                and not is_urgent
+                and news > trial.weighed
+                and now - trial.weighed_at < 1 + trial.is_congested / 2
+            ):
+                continue  # nor is it cleared, by probes whose losses have not been weighed
+            is_waiting = news and is_urgent and now - trial.weighed_at > RECENT_S / 2
+            if is_due and (
+                news > MORE_NEWS * trial.weighed or is_waiting or (news > trial.weighed and now - trial.weighed_at > 1)
+            ):
+                if (began := clock()) > until:
+                    self._was_late = True
+                    continue
+                self._weigh(trial, now)
+                trial.cost_s = (clock() - began) * (1 if is_urgent and trial.fault is None else FEW)
+            if is_due:
+                self._follow(trial, now) if trial.fault is not None else self._clear(trial, now)
+        if self._blocked < (blocked := len(self._evidence.links.having(State.blocked, State.shut, State.dead))):
+            self._drop_bystanders(NONE)
+        self._blocked = blocked
+        self._open_new(now)
+
+    def count_afresh(self, trial: Trial, now: float) -> None:
+        evidence, node = self._evidence, trial.node
+        if trial.fault is not None and trial.lead is not None:
+            trial.tally += trial.lead["rate"] * trial.lead["probed"], trial.lead["probed"]
+        elif trial.fault is not None and node in self:
+            trial.tally[1] += probed_by(evidence.places, trial.fault)
+        trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
+        trial.probed = 0.0, trial.probed[1]
+        self[node], evidence.places.is_tried[node], evidence.places.own(node)[:], evidence.news[node] = (
+            trial,
+            True,
+            0,
+            0,
+        )
+
+    def end(self, node: int) -> None:
+        if self.pop(node).fault is not None:
+            self._evidence.known.set(node, None)
+        self._evidence.places.is_tried[node], self._screen.tables.suspected[node] = False, 0
+
+    # Opening
+
+    def _open_new(self, now: float) -> None:
+        graph, rates, dead = self._site.graph, self._site.rates, self._evidence.links.having(State.dead)
+        explained = self._evidence.known.faults["rate"] > 0
+        for port in dead[~explained[graph.owner[dead]] & ~explained[graph.peer[dead]]].tolist():
+            for end in (port, int(graph.far_port[port])):
+                self._suspect(int(graph.owner[end]), Aim(DOWN, PINNED), now)
+        for trial in [trial for trial in self.values() if trial.wait is Wait.far_end and trial.lead is not None]:
+            if (far_port := int(graph.far_port[trial.aim.port])) != NONE and not explained[graph.owner[far_port]]:
+                way = BOUNCE if side_of(graph, far_port) == UPPER else DOWN
+                self._suspect(int(graph.owner[far_port]), Aim(way, trial.aim.cell | PINNED, far_port), now)
+        fresh = sum(trial.stage is Stage.suspect and not trial.is_promising for trial in self.values())
+        for node, way, cell in self._screen.suspects(LOUDER, now - 1):
+            is_quiet = node in self and self[node].stage is Stage.quiet
+            if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
+                continue  # quiet loss alone often gets that far, and would never be proved if its count began again
+            fresh += fresh < 1 + rates.marked / FULL_RATE and self._suspect(node, Aim(way, cell), now)
+        room = int(min(leisure_rate(self._site), rates.marked / 2) / WATCH_RATE) - sum(
+            t.stage is Stage.quiet for t in self.values()
+        )
+        for node, way, cell in self._screen.suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
+            if room > 0 and node not in self and now - self._cleared_at[node, QUIETER] > ACTIVE_S:
+                self.count_afresh(Trial(node, Stage.quiet, Aim(way, cell), now), now)
+                room -= 1
+
+    def _suspect(self, node: int, aim: Aim, now: float) -> bool:
+        """Whether that is news. A long count would hide a loss that has just begun, so it is counted afresh."""
+        trial = self.get(node) or Trial(node, Stage.suspect, aim, now)
+        if node in self and trial.stage in (Stage.suspect, Stage.proved):
+            return False
+        is_long = node not in self or now - trial.began_at > 1 or trial.fault is not None
+        trial.move(Stage.suspect if trial.fault is None else Stage.proved, now)
+        if is_long:
+            trial.aim, trial.promising_since = aim, math.inf
+            self.count_afresh(trial, now)
+        self._screen.tables.suspected[node] = 2 * SOUGHT[LOUDER]
+        return True
+
+    # Weighing
+
+    def _weigh(self, trial: Trial, now: float) -> None:
+        evidence, node = self._evidence, trial.node
+        trial.weighed, trial.weighed_at, trial.wait = evidence.news[node], now, Wait.losses
+        rows = rows_near(evidence.known, node, evidence.log.since(trial.first_row))
+        weighing = best_weighing(evidence.known, node, rows) if len(rows) else None
+        may_be_congested = trial.fault is None or trial.fault["pattern"] == QUEUE
+        if weighing and may_be_congested and weighing.margin < 0 and (rows["loss"]["together"] > 1).any():
+            queue = best_weighing(
+                evidence.known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW)
+            )
+            is_heavy = (
+                queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
+            )
+            weighing = queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
+        if weighing and weighing.is_policer and weighing.margin < 0 and weighing.fault["events"] > ENOUGH / 2:
+            evidence.policers.note_policing(weighing.rival)
+        trial.lead = weighing.fault if weighing else None
+        if not weighing or not trial.is_promising:
+            trial.promising_since = math.inf
+            return
+        trial.lost_at = max(trial.lost_at, weighing.rows["at"][weighing.shares > 0.5].max(initial=-math.inf))
+        trial.promising_since, trial.rival = min(trial.promising_since, now), weighing.rival
+        lead, harmless = weighing.fault, QUIET_SHARE * self._site.promise.loss
+        is_harmless = lead["pattern"] == RANDOM and odds_against(lead["rate"], harmless, lead["events"]) < CLEAR_ODDS
+        trial.is_explained = trial.is_doubted and is_explained(evidence.known, weighing)
+        if trial.is_doubted and not (is_harmless or trial.is_explained) and now - trial.lost_at < ACTIVE_S:
+            self.doubted_at[node] = now
+        if trial.stage is not Stage.followed:
+            trial.aim = _aim_at(weighing)
+        if trial.stage is Stage.lingering or (trial.stage is Stage.quiet and weighing.fault["rate"] > SOUGHT[LOUDER]):
+            trial.move(Stage.suspect, now)
+        self._screen.tables.suspected[node] = weighing.fault["rate"] * (
+            trial.fault is None and trial.stage is not Stage.quiet
+        )
+        match check(evidence, weighing, now):
+            case Wait() as wait:
+                trial.wait = wait
+            case Proof() as proof:
+                self._accept(trial, proof, _aim_at(weighing), now)
+
+    def _accept(self, trial: Trial, proof: Proof, aim: Aim, now: float) -> None:
+        """It waits a little for the rest, so that one alert says it all."""
+        fault, waited_s = proof.fault, now - trial.promising_since
+        is_sure = proof.is_critical or proof.critical_odds < -CLEAR_ODDS
+        is_precise = fault["precise"] > PRECISE_ODDS or fault["pattern"] == QUEUE
+        if not is_precise and (waited_s < RECENT_S or trial.stage is Stage.followed):
+            trial.wait = Wait.link
+            return
+        is_new = trial.fault is None or not 1 / FEW < fault["rate"] / trial.fault["rate"] < FEW
+        if is_new:
+            log.info(
+                "proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds
+            )
+        is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
+        trial.fault, trial.fault_aim, trial.clean_s, trial.clean = fault, aim, 0, 0
+        trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
+        if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
+            self._drop_bystanders(trial.node)
+        if is_new:
+            self._lift_doubts(trial.node, now)
+        self._evidence.known.set(trial.node, fault)
+        if is_new:
+            self._evidence.flows.count_afresh(trial.node, now)
+        self._screen.tables.suspected[trial.node], self.changes = 0, self.changes + 1
+        trial.move(Stage.followed if is_sure and is_precise and not is_news else Stage.proved, now)
+        if is_sure and is_precise:
+            self._screen.clear(trial.node, LOUDER)
+            self.count_afresh(trial, now)
+
+    # Ending
+
+    def _lift_doubts(self, node: int, now: float) -> None:
+        """Its fault may explain what its neighbours seemed to lose. If not, they are doubted again at once."""
+        for peer in self._site.graph.peer[ports_of(self._site.graph, node)].tolist():
+            if peer < self._site.nodes:
+                self.doubted_at[peer] = min(self.doubted_at[peer], now - ACTIVE_S + RECENT_S)
+            if peer in self:
+                self[peer].weighed = 0
+
+    def _drop_bystanders(self, node: int) -> None:
+        for other in self._screen.forget_loud(node).tolist():
+            self._cleared_at[other] = -math.inf
+            if other in self and self[other].stage in (Stage.lingering, Stage.quiet) and not self[other].is_promising:
+                self.end(other)
+
+    def _clear(self, trial: Trial, now: float) -> None:
+        """A sequential test of the sought loss against background."""
+        node, tier, seconds = trial.node, QUIETER if trial.stage is Stage.quiet else LOUDER, now - trial.began_at
+        is_top = trial.aim.way == BOUNCE and node < self._site.fabric.first_tor
+        counts = self._evidence.places.own(node)[SIDE + UPPER if is_top else WAY + trial.aim.way]
+        cells = counts[trial.aim.cell // 4 * 4 :][:4][trial.aim.cell & LARGE :: 1 + (trial.aim.cell & LARGE)]
+        by_runs = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] != RANDOM
+        is_clear = _odds(trial, cells[:, RUNS if by_runs else PROBES].sum(), SOUGHT[tier]) < -CLEAR_ODDS
+        is_stale = seconds > (2 * QUIET_S if tier else ACTIVE_S * (1 + 2 * trial.is_promising))
+        is_again = now - self._cleared_at[node, tier] < 2 * ACTIVE_S and tier == LOUDER
+        if trial.stage is Stage.lingering and now - trial.staged_at > ACTIVE_S:
+            self._cleared_at[node, tier] = -math.inf
+            self.end(node)
+        elif is_clear or (is_stale and not trial.is_doubted):
+            self._screen.clear(node, tier)
+            self._cleared_at[node, tier], self._screen.tables.suspected[node] = now, 0
+            if is_clear and tier == LOUDER and trial.is_promising and not by_runs:
+                trial.move(Stage.quiet, now)
+            elif is_again:
+                trial.move(Stage.lingering, now)
+                self.count_afresh(trial, now)
+            else:
+                self.end(node)
+        elif is_stale or self._has_enough(trial, now):
+            lead = trial.lead
+            self.count_afresh(trial, now)
+            trial.lead = lead if not is_stale else None
+
+    def _has_enough(self, trial: Trial, now: float) -> bool:
+        """More losses would add nothing, and the first may date from before a neighbour's fault was known."""
+        is_full = self._evidence.news[trial.node] > 2 * ENOUGH and now - trial.began_at > 2
+        return bool(is_full and trial.lead is not None and trial.lead["events"] > ENOUGH)
+
+    def sought_of(self, fault: np.void) -> float:
+        """The loss whose absence shows that the fault has ended, in events for each probe or run."""
+        graph, port, rate = self._site.graph, fault["port"], float(fault["rate"])
+        if fault["pattern"] == QUEUE:
+            return max(rate / FEW, self._site.alerting.congestion / 2) / (RUN * QUEUE_DROPS[-1]) + 2 * BACKGROUND
+        if self._site.rates.marked < WATCH_RATE:  # the census alone cannot show that the promised loss is absent
+            return max(rate / FEW, SOUGHT[QUIETER])
+        ports = 1 if port == NONE else max(width(graph, fault["node"], side_of(graph, port)) / 2, 1)
+        return min(max(rate / 2, SOUGHT[QUIETER]), ports * self._site.promise.loss / 2)
+
+    def _follow(self, trial: Trial, now: float) -> None:
+        """A cumulative-sum test of whether its fault has ended."""
+        assert trial.fault is not None
+        if not self._evidence.can_loop[trial.node] or now - max(trial.probed[1], trial.lost_at) > ACTIVE_S:
+            trial.fault = np.array([trial.fault])[0]
+            trial.fault["sort"] &= ~PINNED  # routed probes must do
+        known, before, probed = self._evidence.known, trial.odds, probed_by(self._evidence.places, trial.fault)
+        if probed > trial.probed[0]:
+            trial.clean_s, trial.probed = trial.clean_s + min(now - trial.probed[1], 1), (probed, now)
+        sought = self.sought_of(trial.fault)
+        trial.odds = _odds(trial, probed, sought)
+        trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
+        if trial.odds > before and trial.clean < CLEAR_ODDS:
+            is_going_on = (
+                trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
+            )  # beyond background
+            trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
+        if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
+            known.set(trial.node, trial.fault if trial.is_active(now) else None)
+            self.changes += trial.is_active(now)
+        is_lapsed = now - trial.staged_at > 2 * ACTIVE_S or (trial.odds < -CLEAR_ODDS and trial.stage is Stage.proved)
+        if trial.stage is Stage.proved and is_lapsed:
+            self._screen.clear(trial.node, LOUDER)
+            self._screen.tables.suspected[trial.node] = 0
+            trial.move(Stage.followed, now)
+        is_old = now - max(trial.lost_at, trial.began_at) > ACTIVE_S * SOUGHT[LOUDER] / min(
+            SOUGHT[LOUDER], trial.fault["rate"]
+        )
+        if trial.odds < -CLEAR_ODDS or is_old or self._has_enough(trial, now):
+            self.count_afresh(trial, now)
+
+
+def _odds(trial: Trial, probed: float, sought: float) -> float:
+    events = 0 if trial.lead is None else trial.lead["events"]
+    if (
+        trial.lead is not None
+        and trial.fault is not None
+        and (trial.fault["pattern"], trial.lead["pattern"]) == (OUTAGE, RANDOM)
+    ):
+        events /= RUN  # these are of single probes, and are set against runs
+    return float(events * math.log(sought / BACKGROUND) - probed * (sought - BACKGROUND))
+
+
+def _aim_at(weighing: Weighing) -> Aim:
+    """At probes like the last that it surely lost, and small ones if it has lost some."""
+    fault, number = weighing.fault, np.flatnonzero(weighing.shares >= weighing.shares.max() / 2)[-1]
+    row, at = weighing.rows[number], weighing.hops[number]
+    hop, stage = row["path"][at], int(fault["slot"]) & 1
+    way, cell = int(hop["way"]), int(hop["cell"])
+    if fault["slot"] >= BY_SIDE and cell & PINNED and way >> 1 - stage & 1 == UPPER:
+        way = BOUNCE  # which is enough to test the side that faces the probers
+    is_large = (
+        np.average(weighing.rows["loss"]["large"], weights=weighing.shares + 1e-9) > 0.75 or fault["sort"] & LARGE
+    )
+    side = int(hop["way"]) >> 1 if fault["mode"] == EATEN else int(hop["way"]) & 1
+    is_shared = (
+        row["path"][at + (-1 if fault["mode"] == EATEN else 1) if at < row["hops"] - 1 else at]["weights"][:2].max()
+        > 0.5
+    )
+    port = int(hop["ports"][stage]) if fault["slot"] >= BY_CHIP and fault["events"] > FEW - 1 else NONE
+    return Aim(way, cell if is_large else cell & ~LARGE, port, side if is_shared else NONE)

@@ -1,0 +1,60 @@
+"""All that a localizer builds up from evidence, and drops when that may have gone stale."""
+
+import numpy as np
+
+from hopsight import messages
+from hopsight.localizer.coverage.healthy import LossBounds
+from hopsight.localizer.coverage.survey import Surveyor
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.search.orders import Dispatcher
+from hopsight.localizer.search.screen import Screen
+from hopsight.localizer.search.trials import Clock, Trials
+from hopsight.localizer.tuning import RECENT_S, WINDOW_S
+from hopsight.site import Site
+from hopsight.topology.graph import WAYS
+
+REVIEW_S = 0.15  # of links, policers and the trials that are in no hurry
+
+
+class Watch:
+    def __init__(self, site: Site, now: float) -> None:
+        self._site, self.evidence = site, Evidence(site, now)
+        self.screen, self.bounds = Screen(self.evidence, now), LossBounds(self.evidence, now)
+        self.trials = Trials(self.evidence, self.screen)
+        self.dispatcher = Dispatcher(self.evidence, self.screen, self.trials)
+        self.surveyor = Surveyor(self.evidence, self.bounds, self.trials, now)
+        self._reviewed_at, self._period, self._changes = now, 0, 0
+
+    def read(self, sender: str, message: tuple, now: float) -> None:
+        evidence, fabric = self.evidence, self._site.fabric
+        match message:
+            case messages.Evidence() if message.age_s < WINDOW_S and len(rows := evidence.add(message, now)):
+                self.bounds.add_losses(rows, self.screen.add(rows, now))
+                self.surveyor.notices.add(rows)
+            case messages.Boosted(crossings):
+                self.screen.add_boosts(*evidence.baselines.note_boosts(crossings))
+            case messages.MirrorHealth() if len(message.copies) == len(fabric):
+                evidence.hear_mirrors(sender, message.copies, now)
+                self.surveyor.hear(sender, message, now)
+            case messages.Baseline() if sender in fabric.prober_names:
+                evidence.baselines.hear(sender, message, now)
+
+    def advance(self, now: float, clock: Clock = float) -> None:
+        if self._period != int(now / RECENT_S):
+            self._period = int(now / RECENT_S)
+            self._sum_up(now)
+        if is_review := now - self._reviewed_at >= REVIEW_S:
+            self._reviewed_at = now
+            self.evidence.review(now)
+        self.trials.advance(now, is_review, clock)
+
+    def _sum_up(self, now: float) -> None:
+        site, baselines, by_way = self._site, self.evidence.baselines, self.evidence.places.by_way
+        marked = np.reshape(by_way, (site.nodes, WAYS, site.classes, 2, 2, 2))
+        self.screen.review(marked, now)
+        self.bounds.add_probes(baselines.counts, marked, now)
+        by_way[:] = baselines.counts[:] = 0
+        baselines.review(now)
+        if self._changes != (changes := self.trials.changes + len(self.evidence.links.troubled)):
+            self._changes = changes
+            self.bounds.revise()

@@ -1,0 +1,91 @@
+"""A boost is a few thousand more probes where one was lost. A fault soon loses another of them; background does not."""
+
+from collections import Counter
+
+import numpy as np
+
+from hopsight.jit import kernel, signed
+from hopsight.messages import COUNT, SORTS, cell_of
+from hopsight.plan import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, join, pick
+from hopsight.prober.tuning import BOOST_DROPS, BUSY_BOOST, FIRST_BOOST_LARGE, NIC_BOOST, SAVED_BOOSTS, TRIED_RATE
+from hopsight.site import Site
+from hopsight.topology.graph import DOWN, UP, WAYS
+
+
+class Boosts:
+    def __init__(self, site: Site, counters: Counter[str]) -> None:
+        self._site, self._counters, racks = site, counters, len(site.fabric.rack_start) - 1
+        self._size = BOOST_DROPS / site.promise.loss
+        self._owed_until, self._is_tried = np.zeros(racks), np.zeros(racks, bool)
+        self.flows = np.zeros(0, SEGMENT)  # their `runs` are those still to be sent; the marked ones come first
+
+    def give_way(self, ordered: np.ndarray) -> None:
+        """A rack for which many probes a second are ordered gets no boost, which would take their room."""
+        self._is_tried = ordered > TRIED_RATE
+
+    def add_routes(self, flows: np.ndarray) -> None:
+        if len(flows):
+            flows["stride"] = 0
+            self._add([flows])
+
+    def add_racks(self, lost: np.ndarray, now: float) -> None:
+        """For lost probes to NICs. Over time a rack's boosts add up to no more than the promise's own rate.
+
+        Most losses are background, and boosts for those are a fifth of all probes. So a busy prober makes a rack's
+        first boost mostly of small probes, and only another loss soon after earns a whole one of large.
+        """
+        rates, racks = self._site.rates, self._site.rack_of[lost["first"]]
+        is_first, each_s = self._owed_until[racks] < now, self._size / rates.needed
+        chosen = _take_credit(racks, self._is_tried, self._owed_until, now, each_s)
+        if not chosen.any():
+            return
+        to_nics = pick(lost, chosen)
+        to_nics["every"], to_nics["stride"], to_nics["port"], to_nics["run"] = EVERY_MS, 1, 0, 1
+        to_racks, whole = to_nics.copy(), (BUSY_BOOST if rates.is_busy else 1 - NIC_BOOST) * self._size
+        to_racks["kind"], to_racks["first"], to_nics["runs"] = RACKS, racks[chosen], NIC_BOOST * self._size
+        is_mixed = is_first[chosen] & (to_racks["large"] > 0) & rates.is_busy
+        small = pick(to_racks, is_mixed)
+        small["large"], small["runs"] = False, (1 - FIRST_BOOST_LARGE) * whole
+        to_racks["runs"] = np.where(is_mixed, FIRST_BOOST_LARGE, 1) * whole
+        self._add([to_racks, small, to_nics])
+        self._counters["boosts"] += len(to_nics)
+
+    def _add(self, more: list[np.ndarray]) -> None:
+        """Those of one size are together, so that they share a train."""
+        flows = join([self.flows, *more])
+        flows["purpose"] = BOOST
+        self.flows = pick(flows, np.lexsort((flows["kind"] == SWITCHES, flows["large"], flows["marked"] == 0)))
+
+    def spend(self, sent: np.ndarray, seconds: float) -> None:
+        """What a cap holds back is not kept for long, since it would come too late to help."""
+        flows, is_rack = self.flows, self.flows["kind"] == RACKS
+        least = np.where(flows["kind"] == NICS, NIC_BOOST, 1) * self._size * seconds
+        flows["runs"] -= np.maximum(sent, least.astype(np.int64))
+        self.flows = pick(flows, (flows["runs"] > 0) & ~(is_rack & self._is_tried[flows["first"] * is_rack]))
+
+
+@kernel
+def _take_credit(racks, is_tried, owed_until, now, each_s):
+    chosen = np.zeros(len(racks), np.bool_)
+    for at, rack in enumerate(racks):
+        if not is_tried[rack] and owed_until[rack] < now + (SAVED_BOOSTS - 0.5) * each_s:
+            owed_until[rack], chosen[at] = max(owed_until[rack], now) + each_s, True
+    return chosen
+
+
+def crossings_of(site: Site, segments: np.ndarray) -> np.ndarray:
+    """The `crossings` of messages.Boosted."""
+    return _crossings(site.fabric.first_tor, site.rack_of, segments, site.classes)
+
+
+@kernel
+def _crossings(first_tor, rack_of, segments, classes):
+    found, filled = np.zeros(2 * len(segments), COUNT), 0
+    for row in segments:
+        if row["purpose"] == BOOST and row["kind"] != SWITCHES:
+            rack = signed(row["first"] if row["kind"] == RACKS else rack_of[row["first"]])
+            for way in (DOWN, UP):
+                node, large = first_tor + rack, row["large"] != 0 and way == DOWN  # a reply is always small
+                found[filled]["key"] = (node * WAYS + way) * classes * SORTS + cell_of(row["traffic"], False, large)
+                found[filled]["probes"], filled = row["runs"], filled + 1
+    return found[:filled]

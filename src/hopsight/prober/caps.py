@@ -1,0 +1,169 @@
+"""Keeps follow-up within what each NIC may get: see journal/caps.md.
+
+`nic_cap` is kept by counting. Each run of follow-up is charged to its NIC for a second after it has left, and a
+run that does not fit beside the most that the baseline can send is left out. Apart from that, each NIC's runs are
+spaced evenly at the rate that is left for it, which is what a host's own policer needs.
+"""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.jit import hot, inner, kernel, signed
+from hopsight.plan import NICS, RACKS, REPEAT, SEGMENT, SWITCHES, key_of, nic_of, rack_turn
+from hopsight.prober.rows import SLICE_S
+from hopsight.prober.tuning import (
+    FOLLOW_UP_SLICES,
+    HANDOVER_S,
+    HANDOVER_SHARE,
+    LONGEST_DEBT_S,
+    POLICER_BURST_S,
+    REPEAT_AHEAD_S,
+    SINGLE_SHARE,
+)
+from hopsight.site import Site
+
+FOLLOW_UP_S = FOLLOW_UP_SLICES * SLICE_S
+EDGES_S = 2 * SLICE_S  # a second may take in part of a slice at each end
+# For a NIC of each rack: the follow-up that it may get in any second and in one round, the rate to space it at, and
+# how far a run may go ahead of its time.
+ROOM = np.dtype([(name, "f8") for name in ("in_second", "in_round", "rate", "ahead_s")])
+# For each NIC: the follow-up that it has got, and when its next run is due.
+ACCOUNT = np.dtype([("in_second", "i4"), ("in_round", "i4"), ("due_at", "f8")])
+CHARGE = np.dtype([("nic", "i4"), ("probes", "i4")])
+
+
+class NicLoad(NamedTuple):
+    """What the baseline sends to a NIC of each rack."""
+
+    rate: np.ndarray  # a second, as last planned
+    highest_rate: np.ndarray  # that it ever plans
+    rounding: float  # in any stretch of time a NIC gets at most this many more than its rate gives
+    limit: np.ndarray  # a second, for all probes: `nic_cap`, or less if the rack's hosts answer no more
+
+
+class NicCaps:
+    def __init__(self, site: Site, load: NicLoad) -> None:
+        self._site, self.load = site, load
+        self._accounts = np.zeros(len(site.rack_of), ACCOUNT)
+        self._owned_since = np.full(len(load.rate), math.inf)
+        self._room = np.zeros(len(load.rate), ROOM)
+        self._sending = np.zeros(0, CHARGE)
+        self._sent: deque[tuple[float, np.ndarray]] = deque()
+
+    def own(self, racks: range, now: float) -> None:
+        """A rack that is handed over gets no more follow-up from its old prober, and at first little from its new one,
+        since the baselines of the two overlap."""
+        since, mine = np.full_like(self._owned_since, math.inf), slice(racks.start, racks.stop)
+        since[mine] = np.minimum(self._owned_since[mine], now)
+        self._owned_since = since
+
+    def open_round(self, now: float, late_s: float) -> np.ndarray:
+        """Only once the last round has left. `late_s` is the most that the sender has been behind in the last second,
+        which its baseline makes up for. Returns the follow-up a second that a NIC of each rack has room for."""
+        self._sent.append((now + SLICE_S, self._sending))
+        self._sending = self._sending[:0]
+        while self._sent[0][0] < now - 1:
+            _refund(self._accounts, self._sent.popleft()[1])
+        load, room, owned_s = self.load, self._room, now - self._owned_since
+        share = np.where(owned_s >= HANDOVER_S, 1.0, HANDOVER_SHARE * (owned_s >= 0))
+        spare = self._site.probing.nic_cap - load.rounding - (1 + EDGES_S) * load.highest_rate
+        room["in_second"] = share * (spare - late_s * load.highest_rate)
+        room["in_round"] = (
+            spare - LONGEST_DEBT_S * load.highest_rate
+        )  # a pause may put it among the slices that are owed
+        room["rate"] = np.minimum(share * (load.limit - load.rate), room["in_second"]).clip(0)
+        room["ahead_s"] = np.where(load.limit < self._site.probing.nic_cap, 1, 3) * FOLLOW_UP_S
+        return room["rate"].copy()
+
+    def shorten_runs(self, segments: np.ndarray) -> None:
+        """A run that no NIC could take at once is sent as more and shorter ones."""
+        routed = np.flatnonzero(segments["kind"] != SWITCHES)
+        racks, run = self._site.racks_of(segments)[routed], segments["run"][routed]
+        limit = self.load.limit[racks]
+        burst = POLICER_BURST_S * limit - np.maximum(REPEAT_AHEAD_S * limit, self.load.rounding)
+        burst[limit >= self._site.probing.nic_cap] = math.inf
+        shorter = np.minimum(self._room["in_round"][racks], burst).clip(1, run).astype(np.uint8)
+        segments["runs"][routed], segments["run"][routed] = segments["runs"][routed] * (run / shorter), shorter
+
+    def admit(self, segments: np.ndarray, now: float) -> tuple[np.ndarray, np.ndarray]:
+        """The round's segments, cut round the runs that are left out; and how many runs each has kept."""
+        routed_runs = int(segments["runs"] @ (segments["kind"] != SWITCHES))
+        pieces, charges = np.empty(len(segments) + routed_runs, SEGMENT), np.empty(routed_runs, CHARGE)
+        kept = np.zeros(len(segments), np.int64)
+        filled, charged = _admit(
+            segments, self._site.graph.rack_start, self._site.rack_of, self._room, self._accounts, now, pieces,
+            charges, kept,
+        )  # fmt: skip
+        self._sending = charges[:charged]
+        return pieces[:filled].view(np.uint8).copy().view(SEGMENT), kept
+
+
+@kernel
+def share_room(segments, runs, rack_of, rack_start, room):
+    """Cuts each segment's `runs` down to its share of its rack's `room`, and takes that off the room."""
+    singles, most_single, whole = {-1: 0.0}, np.zeros(len(room)), np.zeros(len(room))
+    for at, row in enumerate(segments):
+        if row["kind"] == NICS:
+            singles[signed(row["first"])] = singles.get(signed(row["first"]), 0.0) + runs[at] * row["run"]
+        elif row["kind"] == RACKS:
+            whole[row["first"]] += runs[at] * row["run"] / (rack_start[row["first"] + 1] - rack_start[row["first"]])
+    for at, row in enumerate(segments):
+        if row["kind"] == NICS:
+            rack, wanted = rack_of[row["first"]], singles[signed(row["first"])]
+            given = min(wanted, max(SINGLE_SHARE * room[rack], room[rack] - whole[rack]))
+            runs[at], most_single[rack] = runs[at] * given / max(wanted, 1e-9), max(most_single[rack], given)
+    for at, row in enumerate(segments):
+        if row["kind"] == RACKS:
+            runs[at] *= min(1.0, (room[row["first"]] - most_single[row["first"]]) / max(whole[row["first"]], 1e-9))
+    for rack in range(len(room)):
+        room[rack] = max(room[rack] - most_single[rack] - whole[rack], 0.0)
+
+
+@hot
+def _refund(accounts, charges):
+    for charge in charges:
+        accounts[charge["nic"]]["in_second"] -= charge["probes"]
+
+
+@inner
+def _charge(account, room, probes, now, may_hurry):
+    """Whether the NIC has room for the run, which is then charged to it."""
+    if account["in_second"] + probes > room["in_second"] or account["in_round"] + probes > room["in_round"]:
+        return False
+    if room["rate"] <= 0 or account["due_at"] > now + room["ahead_s"] + may_hurry * (REPEAT_AHEAD_S - FOLLOW_UP_S):
+        return False
+    account["in_second"] += probes
+    account["in_round"] += probes
+    account["due_at"] = max(account["due_at"], now) + probes / room["rate"]
+    return True
+
+
+@hot
+def _admit(segments, rack_start, rack_of, rooms, accounts, now, pieces, charges, kept):
+    """A rack's run that its NIC has no room for passes to the next NIC, until all have been tried."""
+    filled = charged = 0
+    for number, row in enumerate(segments):
+        if row["kind"] == SWITCHES:
+            pieces[filled], kept[number], filled = row, row["runs"], filled + (row["runs"] > 0)
+            continue
+        first, is_rack, run, refused, is_cut = signed(row["first"]), row["kind"] == RACKS, 0, 0, True
+        patience = 2 * (rack_start[first + 1] - rack_start[first]) if is_rack else 1
+        while kept[number] < row["runs"] and refused < patience:
+            key, run = key_of(row, run), run + 1
+            lap, item = rack_turn(key, signed(row["span"])) if is_rack else divmod(key, signed(row["span"]))
+            nic = nic_of(rack_start, first + item, lap + item) if is_rack else first + item
+            if not _charge(accounts[nic], rooms[rack_of[nic]], signed(row["run"]), now, row["purpose"] == REPEAT):
+                refused, is_cut = refused + 1, True
+                continue
+            if is_cut:
+                pieces[filled] = row
+                pieces[filled]["key"], pieces[filled]["runs"], filled = key, 0, filled + 1
+            pieces[filled - 1]["runs"] += 1
+            charges[charged]["nic"], charges[charged]["probes"], charged = nic, row["run"], charged + 1
+            kept[number], refused, is_cut = kept[number] + 1, 0, False
+    for charge in charges[:charged]:
+        accounts[charge["nic"]]["in_round"] = 0
+    return filled, charged

@@ -1,0 +1,52 @@
+"""A writer and a socket. A busy prober has more than one, so that other cores can send its unmarked probes."""
+
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.prober.rows import Round
+from hopsight.prober.writer import Writer
+from hopsight.wire.trains import Packets
+
+
+class Slice(NamedTuple):
+    rounds: list[Round]
+    number: int
+    due_at: float
+    answered: int  # the newest slice that has had a reply
+
+
+class Sent(NamedTuple):
+    probes: int
+    failures: int
+    is_whole: bool
+    ended_at: float
+
+
+class Socket(NamedTuple):
+    send: Callable[[Packets], bool]
+    lent_lots: int = 0  # see blanks.py
+
+
+class Outlet:
+    """Writes its share of each slice, and sends it."""
+
+    def __init__(
+        self, writer: Writer, rows: np.ndarray, send: Callable[[Packets], bool], now: Callable[[], float]
+    ) -> None:
+        self.writer, self._rows, self._send, self._now = writer, rows, send, now
+        self._thread: ThreadPoolExecutor | None = None
+
+    def send(self, work: Slice) -> Sent:
+        deadline, sent, failures = min(each.deadline for each in work.rounds), 0, 0
+        for packets, probes in self.writer.slice(work.rounds, work.number, self._rows, work.due_at, work.answered):
+            if self._now() > deadline:  # it was paused
+                return Sent(sent, failures, False, self._now())
+            sent, failures = sent + probes, failures + (not self._send(packets))
+        return Sent(sent, failures, True, self._now())
+
+    def send_in_background(self, work: Slice) -> Future[Sent]:
+        self._thread = self._thread or ThreadPoolExecutor(1, "sender")
+        return self._thread.submit(self.send, work)

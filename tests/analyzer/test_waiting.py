@@ -1,0 +1,116 @@
+"""One round at its owner, while another analyzer's capture is behind. The round's look is asked for at second 10."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from hopsight import messages
+from hopsight.analyzer.analyzer import NO_COPIES, Analyzer
+from hopsight.analyzer.capture import Capture
+from hopsight.lab.network.model import Network
+from hopsight.plan import NICS, Plan, segment
+from hopsight.records import Outcome, batch_id
+from hopsight.wire.trains import pack, unpack
+
+FIRST, PROBES, VICTIM = batch_id(2, 5), 20, 7
+ROWS = [segment(NICS, 3, PROBES, port=20000)]
+PLAN = Plan.of(0, ROWS)
+
+
+@pytest.fixture(scope="module")
+def records(site, small_scenario, write) -> np.ndarray:
+    """Of all the copies but the victim's."""
+    network, capture = Network(small_scenario, site.fabric), Capture(site, Counter())
+    probes = write(ROWS, first=FIRST).packets
+    network.carry("prober-0", pack(probes[:VICTIM] + probes[VICTIM + 1 :]), 1.0)
+    capture.read(pack([copy for name, due in network.due(2.0) if "analyzer" in name for copy in unpack(due)]))
+    return capture.shuffle(["owner"])[0][1]
+
+
+class Owner:
+    """The analyzer, with its post, its ledger and its peer. That has all the copies, from second 10 on."""
+
+    name = "owner"
+
+    def __init__(self, site, records: np.ndarray, paused: tuple[float, float] = (0, 0)) -> None:
+        self.now, self.said, self.analyzers, self.overflows = 5.0, [], ["owner", "peer"], Counter()
+        self._records, self._paused, self.number = records, paused, 0
+        self.analyzer = Analyzer(site, lambda: None, self, self, lambda: self.overflows["owner"])
+        self.run_until(9.9, messages.Expect(FIRST, PLAN.encode()))
+        self.run_until(10, messages.Sent(FIRST))
+
+    def live(self, role: str) -> list[str]:
+        return list(self.analyzers) if role == messages.ANALYZER else ["localizer"]
+
+    def send(self, role: str, name: str, message: tuple) -> None:
+        self.said.append((self.now, message))
+
+    def ask(self, method: str, *args: object, then: object) -> None:
+        self.said += [(self.now, seal) for seal in args if method == "seal"]
+
+    def run_until(self, second: float, *then: tuple) -> None:
+        while self.now < second:
+            self.now, letters = round(self.now + 0.01, 2), []
+            if not self._paused[0] <= self.now < self._paused[1]:
+                records, self.number = self._records if self.now >= 10 else NO_COPIES, self.number + 1
+                letters = [("peer", messages.Copies(records, 0.0, self.number, self.overflows["peer"]))]
+            self.analyzer.tick(letters, self.now)
+        self.analyzer.tick([("prober", message) for message in then], self.now)
+
+    def first(self, kind: str) -> tuple:
+        return next((at, message) for at, message in self.said if type(message).__name__ == kind)
+
+    def victims_outcome(self) -> Outcome:
+        missing = np.array([VICTIM], np.uint32)
+        part = messages.RoundReport(FIRST, PLAN.encode(), missing, missing[:0], True, True)
+        self.run_until(12, messages.Report(FIRST, [part], False))
+        self.run_until(12.6)
+        return Outcome(self.first("Seal")[1].outcomes[0])
+
+
+@pytest.mark.parametrize(("resumes_at", "look_at"), [(0, 10.03), (10.8, 10.8), (99, 11.2)])
+def test_a_look_waits_for_a_paused_capture_but_not_for_ever(site, records, resumes_at: float, look_at: float) -> None:
+    owner = Owner(site, records, paused=(9.95, resumes_at))
+    owner.run_until(12)
+    assert owner.first("Traced")[0] == pytest.approx(look_at, abs=0.025)
+    assert owner.analyzer.counters["looks_incomplete"] == (resumes_at == 99)
+
+
+def test_its_own_pause_is_no_wait_and_a_look_asked_for_long_ago_is_dropped(site, records) -> None:
+    owner = Owner(site, records, paused=(9.95, 12.5))
+    owner.now = 12.0
+    owner.run_until(13, messages.Sent(FIRST, age_s=2))
+    owner.run_until(14)
+    assert [at for at, message in owner.said if isinstance(message, messages.Traced)] == [pytest.approx(12.5)]
+
+
+def test_nor_for_one_that_is_gone(site, records) -> None:
+    owner = Owner(site, records, paused=(9.95, 99))
+    owner.run_until(10.1)
+    owner.analyzers.remove("peer")
+    owner.run_until(12)
+    assert owner.first("Traced")[0] == pytest.approx(10.11)
+
+
+@pytest.mark.parametrize(
+    ("paused", "expected"),
+    [
+        pytest.param((0, 0), Outcome.network_timeout, id="in time"),
+        pytest.param((9.95, 12.3), Outcome.network_timeout, id="the seal waits"),
+        pytest.param((10.2, 99), Outcome.insufficient_evidence, id="late copies may still be in its socket"),
+    ],
+)
+def test_a_seal_counts_a_copy_as_missing_only_once_every_capture_has_caught_up(site, records, paused, expected) -> None:
+    assert Owner(site, records, paused).victims_outcome() == expected
+
+
+@pytest.mark.parametrize("mishap", ["owner", "peer", "message lost", "peer gone"])
+def test_no_mirror_is_sound_while_a_capture_overflows(site, records, mishap: str) -> None:
+    owner = Owner(site, records)
+    owner.overflows[mishap] += 9
+    owner.number += mishap == "message lost"
+    owner.analyzers = ["owner"] if mishap == "peer gone" else owner.analyzers
+    assert owner.victims_outcome() == Outcome.insufficient_evidence
+    health = [message for _, message in owner.said if isinstance(message, messages.MirrorHealth)]
+    assert health[-1].counters["copies_overflowed"] == 9 * (mishap == "owner")

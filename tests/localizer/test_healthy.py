@@ -1,0 +1,251 @@
+"""What `healthy` takes. Each test is a timeline of what one prober and one analyzer report: see conftest.py."""
+
+import math
+
+import numpy as np
+import pytest
+
+from hopsight.localizer.coverage.healthy import SHARPNESS, is_bounded
+from hopsight.localizer.evidence.known import ANY, FAULT
+from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.localizer.tuning import HEALTHY_ODDS, QUIET_SHARE, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.messages import LARGE
+from hopsight.records import Reason
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP
+
+LEAF, SPINE, TOR = "leaf-0-0", "spine-0-0", "tor-0-0"
+ROUND_S, PROMISED = 0.125, 0.001
+
+
+class Timeline:
+    def __init__(self, bench, headroom: float = 2.0) -> None:
+        """`looped` and `routed` are the unmarked probes a second, as for `Bench.report_unmarked`."""
+        fabric, self.bench, needed = bench.site.fabric, bench, bench.site.rates.needed
+        self.looped, self.routed = bench.unmarked(0), np.zeros((len(fabric) - fabric.first_tor, bench.site.classes, 2))
+        self.looped[: fabric.first_tor, [BOUNCE, ACROSS], :, LARGE] = headroom * needed
+        self.looped[fabric.first_tor :, BOUNCE, :, LARGE] = self.routed[..., LARGE] = headroom * needed
+        self._owed = 0.0
+
+    def run(self, seconds: float, switch: str = TOR, heard: bool = True, lost: tuple = (0, []), **said) -> list[Reason]:
+        """The switch's reason every half second. `lost` is how many unmarked probes a second are, and their routes."""
+        reasons = []
+        for _ in range(round(seconds / RECENT_S)):
+            for _ in self.bench.rounds(RECENT_S):
+                if heard:
+                    self.bench.report_unmarked(self.looped, self.routed)
+                    self.bench.send(self.bench.loopbacks(switch), 8, 2)  # these test its mirror
+                whole, self._owed = divmod(self._owed + lost[0] * ROUND_S, 1)
+                self.bench.lose_unmarked(lost[1], int(whole), large=True)
+            reasons.append(self.bench.reason(switch, **said))
+        return reasons
+
+
+def first_healthy_s(reasons: list[Reason]) -> float:
+    first = reasons.index(Reason.watched)
+    assert {*reasons[first:]} == {Reason.watched}
+    return (first + 1) * RECENT_S
+
+
+def is_cleared(bench, switch: str) -> bool:
+    """By the check alone, whatever else its coverage takes."""
+    return bool(is_bounded(bench.watch.bounds.odds()[0])[bench.number[switch]])
+
+
+# Enough probes
+
+
+@pytest.mark.parametrize(("headroom", "earned_s"), [(4.1, 3), (2.1, 5), (1.1, 8.5)])
+@pytest.mark.parametrize("switch", [SPINE, TOR])
+def test_after_a_start_healthy_takes_the_probes_that_the_promise_needs(bench, switch, headroom, earned_s):
+    first_s, rate = first_healthy_s(Timeline(bench, headroom).run(15, switch)), headroom * bench.site.rates.needed
+    assert max(SILENT_S, HEALTHY_ODDS / (PROMISED * rate)) <= first_s <= earned_s
+
+
+@pytest.mark.parametrize("switch", [SPINE, TOR])
+def test_too_few_probes_never_add_up_to_healthy(bench, switch):
+    timeline = Timeline(bench, HEALTHY_ODDS / (PROMISED * WINDOW_S) / bench.site.rates.needed)
+    assert {*timeline.run(25, switch)[2:]} == {Reason.too_few_probes}
+
+
+@pytest.mark.parametrize(
+    ("switch", "way", "traffic"),
+    [(SPINE, ACROSS, 0), (SPINE, BOUNCE, 0), (SPINE, ACROSS, 1), (TOR, BOUNCE, 1), (TOR, DOWN, 0), (TOR, DOWN, 1)],
+)
+@pytest.mark.parametrize("small_instead", [False, True], ids=["no probes", "only small probes"])
+def test_one_way_class_or_size_that_is_not_probed_keeps_it_partial(bench, switch, way, traffic, small_instead):
+    timeline, node = Timeline(bench, 10), bench.number[switch]
+    rates = timeline.routed[node - bench.site.fabric.first_tor] if way == DOWN else timeline.looped[node, way]
+    rates[traffic] = 100_000 * small_instead, 0
+    assert timeline.run(10, switch)[-1] == Reason.too_few_probes
+    assert bench.reason("spine-1-1") == bench.reason("tor-1-1") == Reason.watched
+
+
+@pytest.mark.parametrize(("way", "is_enough"), [(DOWN, False), (UP, False), (BOUNCE, True)])
+def test_its_ports_towards_the_probers_are_tested_both_in_and_out(bench, way, is_enough):
+    timeline = Timeline(bench, 4)
+    timeline.looped[bench.number[SPINE], BOUNCE], timeline.looped[bench.number[SPINE], way] = 0, 10_000
+    assert (timeline.run(5, SPINE)[-1] == Reason.watched) == is_enough
+
+
+@pytest.mark.parametrize(("run", "is_enough"), [(1, True), (24, False)])
+@pytest.mark.parametrize("way", [DOWN, UP, BOUNCE])
+def test_a_marked_run_counts_as_one_probe_since_an_outage_takes_it_whole(bench, way, run, is_enough):
+    """Each time, only that way is left to the marked probes. Replies are small, and so test the way up."""
+    timeline, routes = Timeline(bench, 4), bench.loopbacks(TOR) if way == BOUNCE else bench.to_hosts(TOR)
+    if way == BOUNCE:
+        timeline.looped[bench.number[TOR], BOUNCE, 0] = 0
+    else:
+        timeline.routed[0, 0] = 5000 * (way == DOWN), 0
+        timeline.looped[bench.number[TOR], DOWN, 0, LARGE] = 5000 * (way == UP)
+    for _ in bench.rounds(4):
+        bench.report_unmarked(timeline.looped, timeline.routed)
+        bench.send(routes, 480 // run, run, large=True)
+    assert is_cleared(bench, TOR) == is_enough
+
+
+# Loss
+
+
+@pytest.mark.parametrize("headroom", [1.1, 4, 20])
+@pytest.mark.parametrize("switch", [SPINE, TOR])
+def test_loss_at_the_promises_rate_ends_healthy_within_the_promises_time(bench, switch, headroom):
+    timeline = Timeline(bench, headroom)
+    assert timeline.run(10, switch)[-1] == Reason.watched
+    routes = bench.to_hosts(TOR) if switch == TOR else bench.loopbacks(SPINE)
+    reasons = timeline.run(15, switch, lost=(PROMISED * headroom * bench.site.rates.needed, routes))
+    assert Reason.watched not in reasons[round(WINDOW_S / RECENT_S) :]
+
+
+def test_background_loss_does_not(bench):
+    timeline = Timeline(bench, 20)
+    assert first_healthy_s(timeline.run(20, lost=(2e-5 * 20 * bench.site.rates.needed, bench.to_hosts(TOR)))) <= 3
+
+
+def whole_switch(bench, switch: str, rate: float) -> np.void:
+    fault, node = np.zeros(1, FAULT)[0], bench.number[switch]
+    fault["node"], fault["place"], fault["rate"] = node, bench.evidence.places.first[node], rate
+    fault["port"], fault["traffic"] = NONE, ANY
+    return fault
+
+
+@pytest.mark.parametrize(("known", "is_healthy"), [(None, False), (LEAF, True), ("leaf-0-1", False)])
+def test_loss_counts_against_every_switch_on_its_path_unless_a_known_fault_there_explains_it(bench, known, is_healthy):
+    timeline = Timeline(bench, 4)
+    if known:
+        bench.evidence.known.set(bench.number[known], whole_switch(bench, known, 0.01))
+    lost = 0.01 * 2 * bench.site.rates.needed, bench.to_hosts(LEAF, TOR)
+    assert (timeline.run(10, lost=lost)[-1] == Reason.watched) == is_healthy
+
+
+def test_a_known_fault_does_not_explain_more_than_it_loses(bench):
+    """The leaf loses 0.1% of half the ToR's probes, and the ToR itself 0.1% of all."""
+    timeline, rate = Timeline(bench, 4), 4 * bench.site.rates.needed
+    bench.evidence.known.set(bench.number[LEAF], whole_switch(bench, LEAF, PROMISED))
+    routes = bench.to_hosts(TOR) + bench.to_hosts(LEAF, TOR)
+    assert Reason.watched not in timeline.run(20, lost=(1.5 * PROMISED * rate, routes))[round(WINDOW_S / RECENT_S) :]
+
+
+def test_nor_a_far_louder_loss_on_its_own_paths(bench):
+    timeline = Timeline(bench, 4)
+    bench.evidence.known.set(bench.number[LEAF], whole_switch(bench, LEAF, PROMISED))
+    lost = 10 * PROMISED * 2 * bench.site.rates.needed, bench.to_hosts(LEAF, TOR)
+    assert Reason.watched not in timeline.run(10, lost=lost)
+
+
+@pytest.mark.parametrize("lie", ["never suspects it", "clears it at once", "has it as a quiet suspect"])
+def test_a_search_that_lies_cannot_make_a_lossy_switch_healthy(bench, lie):
+    timeline, node, trials = Timeline(bench, 4), bench.number[TOR], bench.watch.trials
+    reasons = timeline.run(10)
+    for _ in range(30):
+        if lie != "never suspects it":
+            trials.count_afresh(Trial(node, Stage.quiet, Aim(DOWN, 0), bench.now), bench.now)
+            bench.send(bench.loopbacks(TOR), 1000)  # a trial of the wrong probes, which loses none
+            bench.send(bench.to_hosts(TOR), 1000, 1, traffic=1, large=True)
+        if lie == "clears it at once":
+            bench.watch.screen.clear(node, 0)
+            trials.end(node)
+        reasons += timeline.run(RECENT_S, lost=(PROMISED * 4 * bench.site.rates.needed, bench.to_hosts(TOR)))
+    assert reasons[19] == Reason.watched and Reason.watched not in reasons[20 + round(WINDOW_S / RECENT_S) :]
+
+
+# Gaps, mirrors and hosts
+
+
+@pytest.mark.parametrize("gap", ["no probes", "no copies", "maintenance"])
+def test_after_a_long_gap_it_is_earned_again(bench, gap):
+    timeline = Timeline(bench, 4.1)
+    timeline.run(15)
+    bench.missing[TOR] = float(gap == "no copies")
+    assert timeline.run(9, heard=gap != "no probes", maintenance=(TOR,) * (gap == "maintenance"))[-1] != Reason.watched
+    bench.missing.clear()
+    assert first_healthy_s(timeline.run(15)) == 3
+
+
+def test_a_gap_that_the_headroom_covers_costs_nothing_afterwards(bench):
+    timeline = Timeline(bench, 4.1)
+    timeline.run(15)
+    timeline.run(5, heard=False)
+    assert {*timeline.run(15)} == {Reason.watched}
+
+
+def test_a_mirror_that_has_missed_most_of_a_few_copies_is_not_yet_taken_for_sound(bench):
+    timeline, reasons = Timeline(bench, 4.1), []
+    bench.missing[TOR] = 0.999
+    for _ in range(12):
+        for _ in bench.rounds(RECENT_S):
+            bench.report_unmarked(timeline.looped, timeline.routed)
+        bench.send(bench.loopbacks(TOR), 2, 1)
+        reasons.append(bench.reason(TOR))
+    assert Reason.watched not in reasons
+
+
+def test_a_mirror_that_was_sound_is_lossy_within_three_seconds_of_counts(bench):
+    timeline = Timeline(bench)
+    timeline.run(20)
+    bench.missing[TOR] = 0.999
+    assert timeline.run(3)[-1] == Reason.mirror_lossy
+
+
+@pytest.mark.parametrize(
+    ("counter", "value", "is_sound"),
+    [
+        ("copies_overflowed", 9, False),
+        ("copies_overflowed", 0, True),
+        ("capture_behind_seconds", 1.2, False),
+        ("capture_behind_seconds", 0.3, True),
+    ],
+)
+def test_no_mirror_is_sound_while_a_capture_overflows_or_is_far_behind(bench, counter, value, is_sound):
+    timeline = Timeline(bench, 4.1)
+    timeline.run(5)
+    bench.counters[counter] = value
+    timeline.run(RECENT_S)
+    expected = Reason.watched if is_sound else Reason.mirror_lossy
+    assert {bench.reason(name) for name in bench.number} == {expected}
+    bench.counters.pop("capture_behind_seconds", None)  # a count of overflows only stops growing
+    assert timeline.run(4)[-1] == Reason.watched
+
+
+@pytest.mark.parametrize(("answering", "reason"), [(1.0, Reason.watched), (0.25, Reason.hosts_not_answering)])
+def test_a_tor_whose_hosts_answer_few_probes_is_not_healthy_however_many_are_sent(bench, answering, reason):
+    timeline = Timeline(bench, 20)
+    for _ in bench.rounds(5):
+        bench.report_unmarked(timeline.looped, timeline.routed, answering)
+    assert bench.reason(TOR) == reason
+
+
+@pytest.mark.parametrize(("sent", "answered", "is_short"), [(4000, 2000, True), (4000, 4000, False), (2, 1, False)])
+def test_hosts_are_called_silent_only_on_a_fair_share_of_their_probes(bench, sent, answered, is_short):
+    timeline = Timeline(bench, 0)
+    timeline.routed[:, 0, LARGE] = sent / ROUND_S
+    for _ in bench.rounds(ROUND_S):
+        bench.report_unmarked(timeline.looped, timeline.routed, answered / sent)
+    assert {*bench.evidence.baselines.is_short_of_replies().tolist()} == {is_short}
+
+
+def test_the_promised_loss_passes_a_test_no_more_often_than_the_odds_say():
+    gain = math.log((1 + QUIET_SHARE / 100) / (QUIET_SHARE * 1.01))
+    for expected in np.arange(1, 80, 0.01):
+        most = math.floor(((1 - QUIET_SHARE) * expected - HEALTHY_ODDS / SHARPNESS) / gain)
+        chance = sum(math.exp(-expected) * expected**lost / math.factorial(lost) for lost in range(most + 1))
+        assert chance <= math.exp(-HEALTHY_ODDS)
