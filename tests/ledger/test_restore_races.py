@@ -1,0 +1,79 @@
+"""A restore that meets another restore, or stores that have come back meanwhile."""
+
+import shutil
+
+import pytest
+
+from hopsight.inputs import BadInput
+from hopsight.ledger.store import backup
+from hopsight.ledger.store.reports import ask
+
+pytestmark = pytest.mark.cluster
+
+
+def test_a_restore_that_a_returning_store_overtakes_does_not_undo_later_writes(stores, tmp_path, monkeypatch):
+    backup.back_up(stores.config, tmp_path / "backup")
+    stores.supervisor.kill()
+    stores.supervisor.start("store-0", "store-1")
+    stores.eventually(lambda: stores.state("store-0") == stores.state("store-1") == "waiting")
+    amend = backup._amend
+
+    def amend_while_the_third_returns(*arguments):
+        last = amend(*arguments)
+        stores.supervisor.start("store-2")
+        stores.await_serving()
+        return last
+
+    monkeypatch.setattr(backup, "_amend", amend_while_the_third_returns)
+    try:
+        backup.restore(stores.config, "store-0", tmp_path / "backup")
+        was_refused = False
+    except BadInput:
+        was_refused = True
+    assert stores.ledger.append_alert(stores.alert("tor", 1))
+    acknowledgement = stores.history().acknowledge("tor", "ada")
+
+    stores.supervisor.restart()
+    stores.await_serving()
+    assert acknowledgement in stores.connect().alerts_after(0)
+    assert was_refused
+
+
+def test_a_restored_copy_that_lands_beside_a_serving_store_does_not_undo_later_writes(stores, tmp_path):
+    """As when the guard did not answer the command, or began to start in the instant after its last look."""
+    backup.back_up(stores.config, tmp_path / "backup")
+    stores.supervisor.kill()
+    backup.restore(stores.config, "store-0", tmp_path / "backup")
+    restored = stores.config.state_dir / "store-0/restored"
+    restored.rename(tmp_path / "late")
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    shutil.move(tmp_path / "late", restored)
+    confirmed = stores.seal_batches(5)
+    stores.eventually(lambda: not restored.exists())
+
+    stores.supervisor.restart()
+    stores.await_serving()
+    assert stores.feed()[0] == confirmed
+
+
+def test_a_second_restore_takes_the_place_of_the_first_under_a_waiting_guard(stores, tmp_path):
+    backup.back_up(stores.config, tmp_path / "wrong")
+    confirmed = stores.seal_batches(5)
+    backup.back_up(stores.config, tmp_path / "right")
+    stores.supervisor.kill()
+    stores.supervisor.start("store-0")
+    guard = stores.config.stores["store-0"].guard.reach
+    stores.eventually(lambda: stores.state("store-0") == "waiting")
+    backup.restore(stores.config, "store-0", tmp_path / "wrong")
+    stores.eventually(lambda: ask(guard).unserved)
+    backup.restore(stores.config, "store-0", tmp_path / "right")
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+
+    stores.supervisor.kill("store-0")
+    confirmed += stores.seal_batches(5)
+    stores.supervisor.kill()
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    assert stores.feed()[0] == confirmed
