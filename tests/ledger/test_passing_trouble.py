@@ -1,0 +1,68 @@
+"""Trouble that passes must not leave the stores or the archiver stopped for good."""
+
+import errno
+import socket
+import time
+from contextlib import ExitStack, closing
+
+import pytest
+
+from hopsight.config import split_address
+from hopsight.ledger import archiver
+from hopsight.ledger.archive import SECONDS_PER_DAY, Archive
+from hopsight.ledger.archiver import Archiver
+from hopsight.ledger.etcd import MAX_TXN_OPS, Member, get_under, put, rpc
+from hopsight.ledger.store import contents
+from hopsight.ledger.store.reports import ask
+
+pytestmark = pytest.mark.cluster
+
+
+def test_stores_on_which_etcd_could_not_start_try_again(stores):
+    """Here its port is taken. A full disk or an unreadable certificate does the same."""
+    confirmed = stores.seal_batches(5)
+    stores.supervisor.kill()
+    with ExitStack() as stack:
+        for store in stores.config.stores.values():
+            stack.enter_context(socket.create_server(split_address(store.peer.local)))
+        stores.supervisor.start(*stores.names)
+        guards = [store.guard.reach for store in stores.config.stores.values()]
+        stores.eventually(lambda: any((report := ask(guard)) and report.damage for guard in guards))
+        time.sleep(3)
+    stores.await_serving()
+    assert stores.feed()[0] == confirmed
+
+
+def test_a_full_archive_drops_the_files_that_are_past_their_retention(start_stores, monkeypatch):
+    stores, put_file = start_stores(file_seconds=0.06), Archive._put
+    stores.seal_batches(5)
+    assert Archiver(stores.config, stores.ledger).archive_next()
+    (old_file,) = stores.config.archive.path.rglob("*.parquet")
+
+    def put_if_there_is_room(*arguments) -> None:
+        if old_file.exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        put_file(*arguments)
+
+    monkeypatch.setattr(Archive, "_put", put_if_there_is_room)
+    stores.config.archive.retention_days = 2 / SECONDS_PER_DAY
+    stores.seal_batches(5)
+    mover = archiver.start(stores.config, stores.connect())
+    try:
+        stores.eventually(lambda: stores.ledger.room().unarchived_seals == 0)
+    finally:
+        mover.stop()
+
+
+def test_the_digest_of_a_long_backlog_costs_a_few_readings_of_it(start_stores):
+    """Nothing is served after a total outage until it is made. For each page, etcd walks all the keys that follow."""
+    stores, how_many = start_stores(how_many=1), 100_000
+    with closing(Member(stores.config.stores["store-0"].client.reach)) as member:
+        for first in range(0, how_many, MAX_TXN_OPS):
+            puts = [put(b"seal/%d" % number) for number in range(first, first + MAX_TXN_OPS)]
+            revision = member.call("KV/Txn", rpc.TxnRequest(success=puts), 10).header.revision
+        began_at = time.monotonic()
+        member.call("KV/Txn", rpc.TxnRequest(success=[get_under(b"seal/")]), 10)
+        read_at = time.monotonic()
+        contents.digest(member, revision)
+        assert time.monotonic() - read_at < 15 * (read_at - began_at)
