@@ -17,9 +17,10 @@ def call_comparison(member: Member, key: bytes, occasion: str) -> None:
     member.call("KV/Txn", rpc.TxnRequest(compare=[is_called], failure=[put(key, occasion.encode())]), CALL_S)
 
 
-def revision_to_compare(member: Member, key: bytes) -> int:
+def last_comparison(member: Member, key: bytes) -> tuple[str, int]:
+    """Its occasion, and its revision on this store. Damage that fails a condition puts a store's revisions behind."""
     stored = member.call("KV/Range", rpc.RangeRequest(key=key), CALL_S).kvs
-    return stored[0].mod_revision if stored else 0
+    return (stored[0].value.hex(), stored[0].mod_revision) if stored else ("", 0)
 
 
 def digest(member: Member, revision: int) -> str:

@@ -212,7 +212,8 @@ class Guard:
             with self._node.client() as etcd:
                 note_loss(etcd, decided.loss)
         contents.call_comparison(member, keys.RECOVERED, "".join(decided.stops.values()))
-        digest = contents.digest(member, contents.revision_to_compare(member, keys.RECOVERED))
+        _, revision = contents.last_comparison(member, keys.RECOVERED)
+        digest = contents.digest(member, revision)
         if self._in_use.generation != decided.generation:
             self._in_use.begin_generation(decided.generation)
         # Agreeing with the store that it was just copied from would prove nothing.

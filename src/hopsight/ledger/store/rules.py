@@ -47,7 +47,7 @@ class Report(BaseModel):
     committed: tuple[int, int] = (0, 0)  # the highest generation and log index that it has seen or heard to be
     round: Round | None = None  # on which it started
     digest: str | None = None  # of its contents in that round
-    recent_digest: str | None = None  # at the last comparison while it served
+    recent_digest: str | None = None  # at the last comparison while it served, whose occasion comes before a colon
     differs_from: list[str] = []  # stores whose contents were not the same as its own
     gone: list[str] = []  # stores whose disks an operator has given up
     free_mb: int = 0

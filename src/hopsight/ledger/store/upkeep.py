@@ -27,8 +27,8 @@ class Comparisons:
         if is_leader and time.monotonic() > self._call_at and status.dbSizeInUse < LIVE_BYTES:
             self._call_at = time.monotonic() + COMPARE_S
             contents.call_comparison(member, keys.COMPARED, secrets.token_hex(8))
-        seen, self._revision = self._revision, contents.revision_to_compare(member, keys.COMPARED)
-        return contents.digest(member, self._revision) if self._revision not in (0, seen) else None
+        seen, (occasion, self._revision) = self._revision, contents.last_comparison(member, keys.COMPARED)
+        return f"{occasion}:{contents.digest(member, self._revision)}" if self._revision not in (0, seen) else None
 
 
 def flag_full_disks(leader: Member, reports: Reports, min_free_mb: int) -> None:
