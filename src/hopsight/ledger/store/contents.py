@@ -9,6 +9,7 @@ from hopsight.ledger.etcd import Member, put, rpc
 
 CALL_S, READ_S = 1.0, 10.0
 KEYS_PER_READ = 250
+MOST_READS = 32  # for each, etcd walks all the keys that follow, whatever the limit
 
 
 def call_comparison(member: Member, key: bytes, occasion: str) -> None:
@@ -25,12 +26,12 @@ def last_comparison(member: Member, key: bytes) -> tuple[str, int]:
 
 def digest(member: Member, revision: int) -> str:
     """Of every key, value and count at that revision, read as a client would read them."""
-    start, summary = b"\0", hashlib.sha256()
+    start, limit, summary = b"\0", KEYS_PER_READ, hashlib.sha256()
     while True:
-        page = rpc.RangeRequest(key=start, range_end=b"\0", revision=revision, limit=KEYS_PER_READ)
+        page = rpc.RangeRequest(key=start, range_end=b"\0", revision=revision, limit=limit)
         reply = member.call("KV/Range", page, READ_S)
         for entry in reply.kvs:
             summary.update(entry.SerializeToString())
         if not reply.more:
             return f"{revision}:{summary.hexdigest()}"
-        start = reply.kvs[-1].key + b"\0"
+        start, limit = reply.kvs[-1].key + b"\0", max(limit, reply.count // MOST_READS)
