@@ -73,10 +73,8 @@ def last_archived_probe(config: Config) -> int | None:
 
 def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
     """Gives this machine's store a copy, from which its guard starts a ledger. Returns that ledger's first epoch."""
-    disks, context = disks_of(config, name), tls.calling(config.security.tls)
-    for other, store in config.stores.items():
-        if (report := ask(store.guard.reach, context)) and report.state != "waiting":
-            raise BadInput(f"{other} is running a ledger, and a restore would lose what came after the backup")
+    disks = disks_of(config, name)
+    _refuse_if_running(config)
     work, restores = disks.folder / "restoring", file.with_name(RESTORES_FILE)
     shutil.rmtree(work, ignore_errors=True)
     work.mkdir(parents=True)
@@ -96,11 +94,22 @@ def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
     except OSError as error:
         raise BadInput(f"{restores}: {error.strerror}; a restore is noted there, for the next one") from error
     Copy(unfinished).begin_generation(generation)
-    shutil.rmtree(disks.restored, ignore_errors=True)
-    unfinished.rename(disks.restored)
-    sync(disks.folder)
-    shutil.rmtree(work)
+    try:
+        _refuse_if_running(config)  # the store that the others waited for may have come back meanwhile
+        if disks.restored.exists():
+            disks.restored.rename(work / "replaced")
+        unfinished.rename(disks.restored)
+        sync(disks.folder)
+    finally:
+        shutil.rmtree(work)
     return last + 1
+
+
+def _refuse_if_running(config: Config) -> None:
+    context = tls.calling(config.security.tls)
+    for name, store in config.stores.items():
+        if (report := ask(store.guard.reach, context)) and report.state != "waiting":
+            raise BadInput(f"{name} is running a ledger, and a restore would lose what came after the backup")
 
 
 def _majority(config: Config, name: str) -> list[str]:

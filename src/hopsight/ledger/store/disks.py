@@ -141,6 +141,10 @@ class Disks:
         self._retire_unless(Copy(self.aside), Copy(self.in_use).generation)
         self._delete(self.aside)
 
+    def retire_restored(self) -> None:
+        """It came too late. Left there, it would replace the ledger at the next outage, however much later."""
+        self._retire_unless(Copy(self.restored), Copy(self.in_use).generation)
+
     def _retire_unless(self, copy: Copy, generation: int) -> None:
         if copy.generation == generation:
             return

@@ -241,6 +241,9 @@ class Guard:
                     upkept_at = began_at
                     if not self._upkeep(status):
                         return
+                if self._disks.restored.exists():
+                    log.error("a backup was restored here while the ledger was running, so it is not used")
+                    self._disks.retire_restored()
                 time.sleep(CALM_POLL_S)
             elif may_restart and self._in_use.has_snapshot:
                 # etcd answers once it sees its own announcement applied. If that came inside a snapshot, it
