@@ -110,9 +110,10 @@ class Guard:
         self._report = Report(state="starting")
         if self._may_join():  # which spares reading the log
             return self._join()
-        copy, had_backup = self._report_stopped(), self._disks.restored.exists()
+        backup = Copy(self._disks.restored)
+        backup_generation, copy = backup.generation, self._report_stopped()
         complain_at, complaint = time.monotonic() + COMPLAIN_AFTER_S, ""
-        while self._disks.restored.exists() == had_backup:
+        while backup.generation == backup_generation:
             reports = self._gather()
             if decided := rules.round_to_start(reports, self._name):
                 return self._still_stands(decided) and self._start_on(decided, copy)
