@@ -95,10 +95,15 @@ class Archiver:
             return  # the other api nodes may still be starting
         self._index.prove()  # also with nothing to write, or a node with the wrong folder would never say so
         is_due |= self._failure is not None
-        while is_due and self.archive_next():
-            self.expire(time.time())
+        while is_due and self._archive_and_expire():
             is_due, self._moved_at = self._is_due(), time.monotonic()
         self.check_next()
+
+    def _archive_and_expire(self) -> bool:
+        try:
+            return self.archive_next()
+        finally:  # in a full archive, nothing else makes room
+            self.expire(time.time())
 
     def archive_next(self) -> bool:
         """Finishes the file in hand, or makes the next one. False if there was nothing to do, or another did it."""
