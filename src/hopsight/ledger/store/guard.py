@@ -30,6 +30,7 @@ UPKEEP_S = 5.0
 COMPLAIN_AFTER_S = 3.0
 LONGEST_REST_S = 30.0  # between joins that fail, since each makes the others change their leader
 FAILED_STARTS = 3  # in a row, after which the disk is taken to be damaged
+TRY_AGAIN_S = 10.0  # since a full disk or a port that is taken fails them too, and may pass
 
 log = structlog.get_logger()
 
@@ -113,6 +114,7 @@ class Guard:
         backup = Copy(self._disks.restored)
         backup_generation, copy = backup.generation, self._report_stopped()
         complain_at, complaint = time.monotonic() + COMPLAIN_AFTER_S, ""
+        try_again_at = time.monotonic() + TRY_AGAIN_S
         while backup.generation == backup_generation:
             reports = self._gather()
             if decided := rules.round_to_start(reports, self._name):
@@ -121,6 +123,9 @@ class Guard:
                 return self._join()
             if time.monotonic() > complain_at and complaint != (complaint := advice.why_waiting(reports)):
                 log.warning(complaint)
+            if self._failed_starts >= FAILED_STARTS and time.monotonic() > try_again_at:
+                self._failed_starts = FAILED_STARTS - 1
+                break
             time.sleep(BUSY_POLL_S)
         return False
 
