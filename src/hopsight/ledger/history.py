@@ -90,10 +90,14 @@ class History:
         return times_written(counter), keys.value_held(recovered)
 
     def alert_state(self, known: AlertState = NO_ALERTS) -> AlertState:
-        """Has every event confirmed before the call. Only those after `known` are read."""
+        """Has every event confirmed before the call. Only those after `known` are read, unless the ledger lost some."""
         while True:
-            events = self._ledger.alerts_after(known.cursor)
-            known = known.followed_by(events)
+            overlap = min(known.cursor, 1)
+            events = self._ledger.alerts_after(known.cursor - overlap)
+            if overlap and not (events and known.ends_with(events[0])):
+                known = NO_ALERTS
+                continue
+            known = known.followed_by(events[overlap:])
             if len(events) < ALERTS_PER_READ:
                 return known
 
