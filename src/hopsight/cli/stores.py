@@ -73,7 +73,7 @@ def give_up_store(
     from hopsight.ledger.store.gone import give_up
 
     told = give_up(load_config(config_file), name)
-    typer.echo(f"{', '.join(told)} will not wait for {name} until it serves again")
+    typer.echo(f"{', '.join(told)} will not wait for {name} until it is back")
 
 
 @app.command(rich_help_panel="Roles")

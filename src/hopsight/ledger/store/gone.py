@@ -1,6 +1,7 @@
 """An operator's word that a store's disk is gone for good, kept on the disks of the stores that are left."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from hopsight.config import Config
@@ -27,8 +28,17 @@ def given_up_in(folder: Path) -> list[str]:
     return sorted(mark.name.removeprefix(_PREFIX) for mark in folder.glob(f"{_PREFIX}*"))
 
 
+def when_given_up(folder: Path) -> dict[str, int]:
+    """Only to tell whether the operator has said it again."""
+    times = {}
+    for name in given_up_in(folder):
+        with suppress(FileNotFoundError):
+            times[name] = (folder / f"{_PREFIX}{name}").stat().st_mtime_ns
+    return times
+
+
 def take_back(folder: Path, names: Iterable[str]) -> None:
-    """For stores that hold the ledger again: their new disks matter."""
+    """For stores that hold the ledger again, or are about to: their new disks matter."""
     for name in set(names).intersection(given_up_in(folder)):
         (folder / f"{_PREFIX}{name}").unlink(missing_ok=True)
         sync(folder)

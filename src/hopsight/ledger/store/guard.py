@@ -48,6 +48,7 @@ class Guard:
         self._tls, self._others = tls.calling(config.security.tls), Others(config, name)
         self._report, self._comparisons = Report(state="starting"), upkeep.Comparisons()
         self._committed, self._joins, self._join_at, self._patience_s = (0, 0), 0, 0.0, NO_ANSWER_S
+        self._found_gone = gone.when_given_up(self._disks.folder)
         self._forget_damage()
 
     def run(self) -> None:
@@ -69,7 +70,9 @@ class Guard:
 
     def _current_report(self) -> Report:
         folder = self._disks.folder
-        now = {"gone": gone.given_up_in(folder), "free_mb": shutil.disk_usage(folder).free >> 20}
+        marks = gone.when_given_up(folder)
+        found = [name for name, at in marks.items() if at == self._found_gone.get(name)]
+        now = {"gone": list(marks), "found_gone": found, "free_mb": shutil.disk_usage(folder).free >> 20}
         now |= {"first_start": self._disks.first_start, "committed": self._committed}
         return self._report.model_copy(update=now)
 
@@ -133,12 +136,11 @@ class Guard:
         """Whether the others have begun a new term without us."""
         if time.monotonic() < self._join_at or not (other := self._others.find_quorum()):
             return False
-        report = ask(self._config.stores[other].guard.reach, self._tls)
-        if not report or report.state != "serving":
+        reports = self._gather()
+        if not (report := reports[other]) or report.state != "serving" or rules.is_held_gone(reports, self._name):
             return False
         # Said first: a round that took us for stopped would not be a bare majority once we had started.
         before, self._report = self._report, Report(state="starting", generation=report.generation)
-        self._committed = max(self._committed, report.committed)
         try:
             self._others.begin_new_term(other)
         except CallFailed as error:
@@ -278,7 +280,7 @@ class Guard:
         """Its announcement follows all that it had missed, so an etcd that answers has caught up."""
         self._disks.note_serving()
         self._forget_damage()
-        self._joins, self._join_at, self._patience_s = 0, 0.0, NO_ANSWER_S
+        self._joins, self._join_at, self._patience_s, self._found_gone = 0, 0.0, NO_ANSWER_S, {}
         self._update_report(state="serving")
         log.info("serving")
 
@@ -289,7 +291,7 @@ class Guard:
             log.error("the other stores agree on contents that differ from ours, so this copy is replaced")
             self._differs_from = set(self._config.stores) - {self._name}
             return False
-        gone.take_back(self._disks.folder, (name for name, r in rules.heard(reports).items() if r.state == "serving"))
+        gone.take_back(self._disks.folder, rules.heard(reports))
         with contextlib.suppress(CallFailed):
             if status.leader == status.header.member_id:
                 upkeep.flag_full_disks(self._node.member, reports, self._config.archive.min_free_mb)

@@ -50,6 +50,7 @@ class Report(BaseModel):
     recent_digest: str | None = None  # at the last comparison while it served, whose occasion comes before a colon
     differs_from: list[str] = []  # stores whose contents were not the same as its own
     gone: list[str] = []  # stores whose disks an operator has given up
+    found_gone: list[str] = []  # those of them that it has only its disk's word for, which may be an old one
     free_mb: int = 0
 
 
@@ -61,7 +62,19 @@ def majority(reports: Reports) -> int:
 
 
 def given_up(reports: Reports) -> set[str]:
-    return {name for report in reports.values() if report for name in report.gone}
+    """A store's return begins a new term, so a disk that has missed a term may have missed that."""
+    stores = heard(reports).values()
+    newest = max((_term_of(report) for report in stores if not report.unserved), default=(0, 0))
+    return {name for r in stores for name in r.gone if name not in r.found_gone or _term_of(r) >= newest}
+
+
+def _term_of(report: Report) -> tuple[int, int]:
+    return report.generation, report.log_end[0] if report.log_end else 0
+
+
+def is_held_gone(reports: Reports, me: str) -> bool:
+    """Then `me` may not join yet: it would confirm writes, and not be waited for."""
+    return any(me in report.gone for report in heard(reports).values() if report.state != "waiting")
 
 
 def unheard(reports: Reports) -> list[str]:

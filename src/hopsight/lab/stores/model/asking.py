@@ -72,6 +72,11 @@ def is_void(heard: Heard, decision: Decision) -> bool:
 
 
 @functools.cache
+def is_held_gone(heard: Heard, me: int) -> bool:
+    return rules.is_held_gone(_reports(heard), str(me))
+
+
+@functools.cache
 def must_stop(heard: Heard) -> bool:
     return rules.must_stop(_reports(heard))
 

@@ -96,7 +96,7 @@ class Model:
     def wait(self, state: State, me: int, heard: Heard) -> Steps:
         if decision := asking.round_to_start(heard, me):
             yield "decides on a round", me, state.with_store(me, phase=Phase.decided, decision=decision)
-        if self.has_quorum_without(state, me):
+        if self.has_quorum_without(state, me) and not asking.is_held_gone(heard, me):
             generation = max(other.in_use.generation for other in state.stores if other.phase == Phase.serving)
             yield "finds a quorum", me, state.with_store(me, phase=Phase.asking, generation=generation)
 
@@ -143,8 +143,9 @@ class Model:
                 yield "stops, having no quorum", me, stopped(state, me)
         elif state.stores[me].phase == Phase.public and _can_answer(state, me):
             yield "serves", me, state.with_store(me, phase=Phase.serving, aside=Copy(), emptied=False)
-        elif (gone := state.stores[me].gone) and all(state.stores[number].phase == Phase.serving for number in gone):
-            yield "takes back the others", me, state.with_store(me, gone=())
+        elif state.stores[me].phase == Phase.serving and any(heard[number] for number in state.stores[me].gone):
+            silent = tuple(number for number in state.stores[me].gone if not heard[number])
+            yield "takes back the others", me, state.with_store(me, gone=silent)
 
     def operator(self, state: State, heard: Heard) -> Steps:
         if self.may_need_operator(state) and (named := asking.commands_advised(heard)[0]):
