@@ -40,6 +40,17 @@ def test_a_store_whose_damage_made_it_miss_a_write_is_replaced(stores):
     stores.eventually(lambda: len(damaged.alerts_after(0)) == 2)
 
 
+def test_a_store_that_returns_keeps_its_disk_if_nothing_shows_which_of_the_others_is_sound(stores):
+    stores.ledger.register("node", "10.0.0.1:7")
+    flip_last_byte_of(stores, "store-1", rb"10\.0\.0\.1:7")
+    stores.eventually(lambda: stores.connect("store-1").members() != {"node": "10.0.0.1:7"})
+    stores.supervisor.restart("store-2")
+    stores.await_complaint("store-0 and store-1 differ", "store-2")
+    stores.supervisor.restart("store-0", "store-1")
+    stores.await_serving()
+    assert all(stores.connect(name).members() == {"node": "10.0.0.1:7"} for name in stores.names)
+
+
 def test_a_store_that_returns_does_not_help_a_damaged_one_to_outvote_the_sound_one(stores):
     assert stores.ledger.append_alert(stores.alert("tor", 1))
     alerts = [*stores.ledger.alerts_after(0), stores.history().acknowledge("tor", "ada")]

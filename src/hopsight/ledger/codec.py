@@ -24,6 +24,14 @@ def _decompress(data: bytes) -> bytes:
         raise LedgerUnavailable(f"a store gave a damaged record: {error}") from error
 
 
+def is_intact(record: bytes) -> bool:
+    try:
+        _decompress(record)
+    except LedgerUnavailable:
+        return False
+    return True
+
+
 def _pack(*fields: object) -> bytes:
     # NumPy's scalars are the only values here that MessagePack does not know.
     return _compress(msgpack.packb(fields, default=lambda scalar: scalar.item()))

@@ -1,15 +1,18 @@
-"""What a guard reads and writes in its own store. Everything here raises CallFailed.
+"""What a guard reads and writes in a store. Everything here raises CallFailed.
 
 etcd's database has no checksums, so a flipped bit there shows only as a difference from another store.
 """
 
 import hashlib
+from collections.abc import Iterator
 
-from hopsight.ledger.etcd import Member, put, rpc
+from hopsight.ledger import codec, keys
+from hopsight.ledger.etcd import Member, Message, put, rpc
 
 CALL_S, READ_S = 1.0, 10.0
 KEYS_PER_READ = 250
 MOST_READS = 32  # for each, etcd walks all the keys that follow, whatever the limit
+WITH_CHECKSUM = (keys.ALERT, keys.LATEST_ALERT, keys.OPEN, keys.SEAL, keys.COVERAGE)
 
 
 def call_comparison(member: Member, key: bytes, occasion: str) -> None:
@@ -26,12 +29,24 @@ def last_comparison(member: Member, key: bytes) -> tuple[str, int]:
 
 def digest(member: Member, revision: int) -> str:
     """Of every key, value and count at that revision, read as a client would read them."""
-    start, limit, summary = b"\0", KEYS_PER_READ, hashlib.sha256()
+    summary = hashlib.sha256()
+    for entry in _entries(member, revision):
+        summary.update(entry.SerializeToString())
+    return f"{revision}:{summary.hexdigest()}"
+
+
+def has_damaged_record(member: Member, revision: int) -> bool:
+    """Of the kinds that have a checksum."""
+    records = (entry.value for entry in _entries(member, revision) if entry.key.startswith(WITH_CHECKSUM))
+    return not all(map(codec.is_intact, records))
+
+
+def _entries(member: Member, revision: int) -> Iterator[Message]:
+    start, limit = b"\0", KEYS_PER_READ
     while True:
         page = rpc.RangeRequest(key=start, range_end=b"\0", revision=revision, limit=limit)
         reply = member.call("KV/Range", page, READ_S)
-        for entry in reply.kvs:
-            summary.update(entry.SerializeToString())
+        yield from reply.kvs
         if not reply.more:
-            return f"{revision}:{summary.hexdigest()}"
+            return
         start, limit = reply.kvs[-1].key + b"\0", max(limit, reply.count // MOST_READS)

@@ -142,12 +142,22 @@ class Guard:
         # Said first: a round that took us for stopped would not be a bare majority once we had started.
         before, self._report = self._report, Report(state="starting", generation=report.generation)
         try:
-            self._others.begin_new_term(other)
+            self._others.begin_new_term(other, self._damaged_others(other))
         except CallFailed as error:
             log.info("could not join yet", reason=str(error))
             self._report = before
             return False
         return True
+
+    def _damaged_others(self, through: str) -> set[str]:
+        """Raises CallFailed if that may be most of them."""
+        damaged = set[str]()
+        with contextlib.suppress(CallFailed):  # on a slow network they may be too much to read, and we must still join
+            damaged = self._others.damaged(through)
+        if len(damaged) > len(self._config.stores) // 2:
+            self._join_at = time.monotonic() + LONGEST_REST_S
+            raise CallFailed(f"{' and '.join(sorted(damaged))} differ; restart them, to compare them with this disk")
+        return damaged
 
     def _join(self) -> bool:
         log.info("starting etcd", how="on a new copy from the others")
