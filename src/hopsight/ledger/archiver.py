@@ -108,10 +108,11 @@ class Archiver:
     def archive_next(self) -> bool:
         """Finishes the file in hand, or makes the next one. False if there was nothing to do, or another did it."""
         self._index.found(self._api)
-        (newest,) = self._etcd.read(get(keys.LAST_SEGMENT))
+        newest, recovered = self._etcd.read(get(keys.LAST_SEGMENT), get(keys.RECOVERED))
         order = self._backlog.order()
         adopted = self._index.prove()
         unchanged = [as_read(keys.LAST_SEGMENT, newest), as_read(keys.ARCHIVE, [adopted])]
+        unchanged.append(as_read(keys.RECOVERED, recovered))  # or the ledger may have gone back, and `order` be untrue
         segment = Segment.model_validate_json(newest[0].value) if newest else None
         if segment is None or segment.last <= order.trimmed:
             if not order.entries:
