@@ -3,12 +3,14 @@
 import threading
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import zip_longest
 
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd import Etcd, LedgerUnavailable, get, get_under, times_written
+from hopsight.ledger.etcd import Etcd, LedgerUnavailable, Message, end_of, found, get, times_written
 from hopsight.records import Seal
 
 SEALS_PER_READ = 64
+HINTS_PER_READ = 10_000  # a call may take under a second, so a long backlog is listed in parts
 
 
 class Trimmed(Exception):
@@ -47,17 +49,17 @@ class Backlog:
 
     def order(self) -> Order:
         known = self._order
-        lowest_hint = keys.numbered(keys.SEAL_ORDER, max(0, known.last - keys.HINT_SLACK))
-        new, counter, floor, recovered = self._etcd.read(
-            get_under(keys.SEAL_ORDER, lowest_hint, min_mod_revision=known.revision + 1),
-            get(keys.SEAL_COUNTER),
-            get(keys.TRIMMED),
-            get(keys.RECOVERED),
-        )
+        lowest = max(0, known.last - keys.HINT_SLACK)
+        first_part = _with_hints(lowest, lowest + HINTS_PER_READ, min_mod_revision=known.revision + 1)
+        reply = self._etcd.txn((), [first_part, get(keys.SEAL_COUNTER), get(keys.TRIMMED), get(keys.RECOVERED)])
+        new, counter, floor, recovered = found(reply)
         if (recovery := keys.value_held(recovered)) != known.recovery:
             self._order = Order(recovery=recovery)
             return self.order()
         trimmed = keys.number_held(floor)
+        if max(trimmed, known.last) + len(new) < times_written(counter):
+            start = max(lowest + HINTS_PER_READ, trimmed - keys.HINT_SLACK)
+            new = [*new, *self._rest(start, times_written(counter), known.revision, reply.header.revision)]
         entries = known.entries[trimmed - known.trimmed :] + tuple(
             entry.key for entry in sorted(new, key=lambda entry: entry.mod_revision)
         )
@@ -69,6 +71,12 @@ class Backlog:
             self._order = max(self._order, order, key=lambda candidate: (candidate.last, candidate.trimmed))
         return order
 
+    def _rest(self, start: int, count: int, after: int, revision: int) -> Iterator[Message]:
+        """The last part has no end: a writer's hint is too high once the ledger has gone back."""
+        lows = [start, *range(start + HINTS_PER_READ, count, HINTS_PER_READ)]
+        for low, high in zip_longest(lows, lows[1:]):
+            yield from self._etcd.read(_with_hints(low, high, min_mod_revision=after + 1, revision=revision))[0]
+
     def seals(self, batches: Sequence[int]) -> Iterator[Seal]:
         """Raises Trimmed at the first that is not in etcd."""
         for start in range(0, len(batches), SEALS_PER_READ):
@@ -77,3 +85,8 @@ class Backlog:
                 if not stored:
                     raise Trimmed
                 yield codec.decode_seal(stored[0].value)
+
+
+def _with_hints(low: int, high: int | None, **options: int) -> Message:
+    end = end_of(keys.SEAL_ORDER) if high is None else keys.numbered(keys.SEAL_ORDER, high)
+    return get(keys.numbered(keys.SEAL_ORDER, low), range_end=end, **options)
