@@ -118,6 +118,9 @@ def _is_unfinished(data: mmap.mmap, offset: int) -> bool:
     end = framed[1] if framed else offset + 4 * _FRAME.size  # the longest frame and head
     if not any(data[offset + _FRAME.size : offset + _SECTOR]):
         return True
+    rest_of_sector = data[offset : offset + -offset % _SECTOR]
+    if len(rest_of_sector) > _FRAME.size and not any(rest_of_sector):  # sectors reach a disk in any order
+        return True
     sectors = range(offset + -offset % _SECTOR, end, _SECTOR)  # one past the end of the file is empty too
     return any(not any(data[start : start + _SECTOR]) for start in sectors)
 
