@@ -140,7 +140,8 @@ class Archive(Strict):
     url: str | None = Field(None, description="an S3-compatible store instead: s3://BUCKET/FOLDER?endpoint_override=…")
     retention_days: float = Field(7, gt=0)
     file_seconds: float = Field(30, gt=0, description="outcomes move from the ledger to the archive this often")
-    backlog_mb: int = Field(1024, gt=0, description="probing stops while the ledger holds this much")
+    # At most half of the stores' quota, at which etcd refuses every write for good.
+    backlog_mb: int = Field(1024, gt=0, le=4096, description="probing stops while the ledger holds this much")
     backlog_seals: int = Field(100_000, gt=0, description="or while this many batches wait to be archived")
     min_free_mb: int = Field(256, ge=0, description="or while a store has less free disk than this")
 
