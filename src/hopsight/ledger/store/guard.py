@@ -30,6 +30,7 @@ UPKEEP_S = 5.0
 COMPLAIN_AFTER_S = 3.0
 LONGEST_REST_S = 30.0  # between joins that fail, since each makes the others change their leader
 FAILED_STARTS = 3  # in a row, after which the disk is taken to be damaged
+TRY_AGAIN_S = 10.0  # since a full disk or a port that is taken fails them too, and may pass
 
 log = structlog.get_logger()
 
@@ -47,6 +48,7 @@ class Guard:
         self._tls, self._others = tls.calling(config.security.tls), Others(config, name)
         self._report, self._comparisons = Report(state="starting"), upkeep.Comparisons()
         self._committed, self._joins, self._join_at, self._patience_s = (0, 0), 0, 0.0, NO_ANSWER_S
+        self._found_gone = gone.when_given_up(self._disks.folder)
         self._forget_damage()
 
     def run(self) -> None:
@@ -68,7 +70,9 @@ class Guard:
 
     def _current_report(self) -> Report:
         folder = self._disks.folder
-        now = {"gone": gone.given_up_in(folder), "free_mb": shutil.disk_usage(folder).free >> 20}
+        marks = gone.when_given_up(folder)
+        found = [name for name, at in marks.items() if at == self._found_gone.get(name)]
+        now = {"gone": list(marks), "found_gone": found, "free_mb": shutil.disk_usage(folder).free >> 20}
         now |= {"first_start": self._disks.first_start, "committed": self._committed}
         return self._report.model_copy(update=now)
 
@@ -110,9 +114,11 @@ class Guard:
         self._report = Report(state="starting")
         if self._may_join():  # which spares reading the log
             return self._join()
-        copy, had_backup = self._report_stopped(), self._disks.restored.exists()
+        backup = Copy(self._disks.restored)
+        backup_generation, copy = backup.generation, self._report_stopped()
         complain_at, complaint = time.monotonic() + COMPLAIN_AFTER_S, ""
-        while self._disks.restored.exists() == had_backup:
+        try_again_at = time.monotonic() + TRY_AGAIN_S
+        while backup.generation == backup_generation:
             reports = self._gather()
             if decided := rules.round_to_start(reports, self._name):
                 return self._still_stands(decided) and self._start_on(decided, copy)
@@ -120,6 +126,9 @@ class Guard:
                 return self._join()
             if time.monotonic() > complain_at and complaint != (complaint := advice.why_waiting(reports)):
                 log.warning(complaint)
+            if self._failed_starts >= FAILED_STARTS and time.monotonic() > try_again_at:
+                self._failed_starts = FAILED_STARTS - 1
+                break
             time.sleep(BUSY_POLL_S)
         return False
 
@@ -127,19 +136,28 @@ class Guard:
         """Whether the others have begun a new term without us."""
         if time.monotonic() < self._join_at or not (other := self._others.find_quorum()):
             return False
-        report = ask(self._config.stores[other].guard.reach, self._tls)
-        if not report or report.state != "serving":
+        reports = self._gather()
+        if not (report := reports[other]) or report.state != "serving" or rules.is_held_gone(reports, self._name):
             return False
         # Said first: a round that took us for stopped would not be a bare majority once we had started.
         before, self._report = self._report, Report(state="starting", generation=report.generation)
-        self._committed = max(self._committed, report.committed)
         try:
-            self._others.begin_new_term(other)
+            self._others.begin_new_term(other, self._damaged_others(other))
         except CallFailed as error:
             log.info("could not join yet", reason=str(error))
             self._report = before
             return False
         return True
+
+    def _damaged_others(self, through: str) -> set[str]:
+        """Raises CallFailed if that may be most of them."""
+        damaged = set[str]()
+        with contextlib.suppress(CallFailed):  # on a slow network they may be too much to read, and we must still join
+            damaged = self._others.damaged(through)
+        if len(damaged) > len(self._config.stores) // 2:
+            self._join_at = time.monotonic() + LONGEST_REST_S
+            raise CallFailed(f"{' and '.join(sorted(damaged))} differ; restart them, to compare them with this disk")
+        return damaged
 
     def _join(self) -> bool:
         log.info("starting etcd", how="on a new copy from the others")
@@ -212,7 +230,8 @@ class Guard:
             with self._node.client() as etcd:
                 note_loss(etcd, decided.loss)
         contents.call_comparison(member, keys.RECOVERED, "".join(decided.stops.values()))
-        digest = contents.digest(member, contents.revision_to_compare(member, keys.RECOVERED))
+        _, revision = contents.last_comparison(member, keys.RECOVERED)
+        digest = contents.digest(member, revision)
         if self._in_use.generation != decided.generation:
             self._in_use.begin_generation(decided.generation)
         # Agreeing with the store that it was just copied from would prove nothing.
@@ -240,6 +259,9 @@ class Guard:
                     upkept_at = began_at
                     if not self._upkeep(status):
                         return
+                if self._disks.restored.exists():
+                    log.error("a backup was restored here while the ledger was running, so it is not used")
+                    self._disks.retire_restored()
                 time.sleep(CALM_POLL_S)
             elif may_restart and self._in_use.has_snapshot:
                 # etcd answers once it sees its own announcement applied. If that came inside a snapshot, it
@@ -268,7 +290,7 @@ class Guard:
         """Its announcement follows all that it had missed, so an etcd that answers has caught up."""
         self._disks.note_serving()
         self._forget_damage()
-        self._joins, self._join_at, self._patience_s = 0, 0.0, NO_ANSWER_S
+        self._joins, self._join_at, self._patience_s, self._found_gone = 0, 0.0, NO_ANSWER_S, {}
         self._update_report(state="serving")
         log.info("serving")
 
@@ -279,7 +301,7 @@ class Guard:
             log.error("the other stores agree on contents that differ from ours, so this copy is replaced")
             self._differs_from = set(self._config.stores) - {self._name}
             return False
-        gone.take_back(self._disks.folder, (name for name, r in rules.heard(reports).items() if r.state == "serving"))
+        gone.take_back(self._disks.folder, rules.heard(reports))
         with contextlib.suppress(CallFailed):
             if status.leader == status.header.member_id:
                 upkeep.flag_full_disks(self._node.member, reports, self._config.archive.min_free_mb)
