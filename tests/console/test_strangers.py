@@ -1,0 +1,88 @@
+"""What somebody without a token, or a web page from elsewhere, can do to an api node."""
+
+import json
+import socket
+import time
+from contextlib import suppress
+
+import httpx
+import psutil
+import pytest
+
+from hopsight.config import split_address
+from hopsight.security import tokens
+
+pytestmark = pytest.mark.cluster
+
+FLOOD_MB = 40
+
+
+@pytest.fixture
+def guarded(desk):
+    """The address of an api node that asks for tokens."""
+    settings = desk.config_file.read_text()
+    tokens.grant(desk.config_file.with_name("tokens.yaml"), tokens.Holder("olga", tokens.Role.operator))
+    desk.config_file.write_text(json.dumps(json.loads(settings) | {"security": {"tokens_file": "tokens.yaml"}}))
+    desk.supervisor.restart("api-0")
+
+    def refuses() -> bool:
+        with suppress(httpx.TransportError):
+            return httpx.get(f"http://{desk.addresses[0]}/status", trust_env=False).status_code == 401
+
+    desk.until(refuses, 60)
+    yield desk.addresses[0]
+    desk.config_file.write_text(settings)
+    desk.supervisor.kill("api-0")
+
+
+def growth_mb(desk, head: bytes, megabyte: bytes) -> float:
+    """How much api-0 grows while one connection sends it the head, and then FLOOD_MB more."""
+    (node,) = (psutil.Process(pid) for pid, name in desk.supervisor.process_groups().items() if name == "api-0")
+    before = node.memory_info().rss
+    with socket.create_connection(split_address(desk.addresses[0]), timeout=30) as line:
+        with suppress(OSError):
+            line.sendall(head)
+            for _ in range(FLOOD_MB):
+                line.sendall(megabyte)
+        time.sleep(0.5)
+        return (node.memory_info().rss - before) / 1e6
+
+
+def test_trailers_without_end_take_no_memory(desk, guarded):
+    head = b"POST /alerts/x/ack HTTP/1.1\r\nhost: localhost\r\ntransfer-encoding: chunked\r\n\r\n0\r\n"
+    assert growth_mb(desk, head, b"ab: cd\r\n" * (1 << 17)) < FLOOD_MB / 2
+
+
+def test_a_body_without_end_takes_no_memory(desk):
+    head = b"POST /alerts/x/ack HTTP/1.1\r\nhost: localhost\r\ncontent-length: 9000000000\r\n\r\n"
+    assert growth_mb(desk, head, b" " * (1 << 20)) < FLOOD_MB / 2
+
+
+def test_the_longest_note_is_still_taken(desk, client):
+    desk.append("tor-0-0")
+    body = json.dumps({"by": "\N{GOAT}" * 100, "note": "\N{GOAT}" * 2000})  # 12 bytes for each
+    url, headers = f"http://{desk.addresses[0]}/alerts/tor-0-0/ack", {"content-type": "application/json"}
+    assert httpx.post(url, content=body, headers=headers, trust_env=False).is_success
+
+
+@pytest.mark.parametrize("body", [b'{"by": "\\ud800"}', b'{"by": "ada", "for_s": NaN}'])
+def test_a_value_that_json_cannot_give_back_is_refused_like_any_other(desk, body):
+    url, headers = f"http://{desk.addresses[0]}/maintenance/tor-0-0", {"content-type": "application/json"}
+    assert httpx.put(url, content=body, headers=headers, trust_env=False).status_code == 422
+
+
+@pytest.mark.parametrize("path", ["/alerts", "/console/layout"])
+def test_without_tokens_it_tells_nothing_to_a_page_whose_name_was_pointed_at_loopback(desk, path):
+    port = split_address(desk.addresses[0])[1]
+    for name, is_ours in {"rebound.example": False, "localhost": True, "127.0.0.1": True, "[::1]": True}.items():
+        reply = httpx.get(f"http://{desk.addresses[0]}{path}", headers={"host": f"{name}:{port}"}, trust_env=False)
+        assert reply.is_success == is_ours, name
+
+
+def test_without_tokens_such_a_page_cannot_silence_a_switch(desk, client):
+    name = f"rebound.example:{split_address(desk.addresses[0])[1]}"
+    url, headers = f"http://{desk.addresses[0]}/maintenance/tor-0-1", {"host": name, "origin": f"http://{name}"}
+    httpx.put(url, json={"by": "mallory"}, headers=headers, trust_env=False)
+    silenced = client.maintenance()
+    client.end_maintenance("tor-0-1")
+    assert silenced == []
