@@ -1,0 +1,50 @@
+"""A handshake that a stranger never ends, and changes to the tokens that are made at the same time."""
+
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+
+from hopsight.config import Config, split_address
+from hopsight.lab.ports import Ports
+from hopsight.mailbox import MAX_LETTER_BYTES, Mailbox
+from hopsight.security.tokens import Holder, Role, Roster, grant, revoke
+
+GREETING = b"\xff" + bytes(8) + b"\x7f\x03\x01" + b"CURVE".ljust(20, b"\0") + bytes(32)
+LONG_COMMAND = b"\x06"
+
+
+def test_a_mailbox_soon_lets_go_of_what_a_stranger_has_sent(tmp_path):
+    """ZeroMQ holds a frame as long as a letter for each caller, before it knows who that is."""
+    (tmp_path / "secret").write_text("sixteen bytes, or a few more")
+    with closing(Ports()) as ports:
+        settings = {
+            "topology": "unused",
+            "secret_file": tmp_path / "secret",
+            "probers": {"p": {"mailbox": ports.take(), "replies": 1, "gateway": 1}},
+            "analyzers": {"a": {"mailbox": ports.take(), "localizer": ports.take(), "capture": 1, "health": 1}},
+            "etcd": [1],
+            "apis": {"api": {"http": 1}},
+        }
+        with (
+            closing(Mailbox(Config.model_validate(settings), "prober", "p")) as mailbox,
+            socket.create_connection(split_address(mailbox.address), timeout=5) as stranger,
+            suppress(ConnectionError),
+        ):
+            stranger.sendall(GREETING + LONG_COMMAND + struct.pack("!Q", MAX_LETTER_BYTES) + bytes(1 << 20))
+            while stranger.recv(4096):
+                continue
+
+
+def test_a_revocation_is_not_undone_by_a_grant_that_is_made_beside_it(tmp_path):
+    path = tmp_path / "tokens.yaml"
+    leaving = {name: grant(path, Holder(name, Role.operator)) for name in "abcdefgh"}
+    with ThreadPoolExecutor(16) as pool:
+        changes = [
+            (pool.submit(grant, path, Holder(name * 2, Role.viewer)), pool.submit(revoke, path, name))
+            for name in leaving
+        ]
+    roster = Roster(path)
+    assert [revoked.result() for _, revoked in changes] == [None] * len(leaving)
+    assert [name for name, token in leaving.items() if roster.holder_of(token)] == []
+    assert all(roster.holder_of(granted.result()) for granted, _ in changes)
