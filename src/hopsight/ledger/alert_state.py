@@ -86,6 +86,10 @@ class AlertState:
         still_open = frozenset(switch for switch, alert in last.items() if alert.last.state != "resolved")
         return AlertState(self.cursor + len(events), last, still_open, earlier)
 
+    def has_last(self, event: AlertEvent) -> bool:
+        """Whether this is its switch's last event."""
+        return event.switch in self.last and self.last[event.switch].last == event
+
     def alerts_of(self, switch: str) -> list[Alert]:
         """The newest first."""
         return [self.last[switch], *reversed(self.earlier.get(switch, ()))] if switch in self.last else []

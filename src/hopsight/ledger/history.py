@@ -90,10 +90,17 @@ class History:
         return times_written(counter), keys.value_held(recovered)
 
     def alert_state(self, known: AlertState = NO_ALERTS) -> AlertState:
-        """Has every event confirmed before the call. Only those after `known` are read."""
+        """Has every event confirmed before the call, and no other.
+
+        It is read from the last event of `known`; or from the start, if the ledger has gone back and lost that one.
+        """
         while True:
-            events = self._ledger.alerts_after(known.cursor)
-            known = known.followed_by(events)
+            overlap = min(known.cursor, 1)
+            events = self._ledger.alerts_after(known.cursor - overlap)
+            if overlap and not (events and known.has_last(events[0])):
+                known = NO_ALERTS
+                continue
+            known = known.followed_by(events[overlap:])
             if len(events) < ALERTS_PER_READ:
                 return known
 
