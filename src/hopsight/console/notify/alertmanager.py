@@ -77,8 +77,7 @@ class AlertmanagerCourier(Courier):
         over = [
             alert
             for alert in _named(FAULT, held)
-            if (switch := alert["labels"].get("switch")) in alerts.last
-            and alert["labels"] != firing.get(switch, {}).get("labels")
+            if alert["labels"] != firing.get(alert["labels"].get("switch"), {}).get("labels")
         ]
         return [*firing.values(), *(_resolved(alert, peer_now) for alert in over)]
 
