@@ -51,7 +51,7 @@ class WebhookCourier(Courier):
         self._seen: Progress | None = None
         self._seen_at = 0.0
         self._tried_after: int | None = None  # the position after which this node last tried
-        self._failing_since = 0.0  # when it first tried there
+        self._crashing_since = math.inf  # from when every answer to that has been CRASH
         self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
 
     def _step(self) -> None:
@@ -83,16 +83,16 @@ class WebhookCourier(Courier):
     def _deliver(self, position: int, event: AlertEvent, claim: Progress) -> None:
         body, reached, rejected = _payload(event), claim.position, claim.rejected
         if self._tried_after != reached:
-            self._tried_after, self._failing_since = reached, time.monotonic()
+            self._tried_after, self._crashing_since = reached, math.inf
         try:
             self._post(self._url, _signed_headers(self._key, body, int(time.time())), body)
             reached = max(reached, position)
             rejected = tuple(old for old in rejected if old.switch != event.switch or old.position > position)
         except Undelivered as error:
-            is_retry = position <= reached
-            keeps_crashing = error.status == CRASH and (
-                is_retry or time.monotonic() - self._failing_since > CRASHING_FOR_S
-            )
+            is_retry, now = position <= reached, time.monotonic()
+            if not is_retry:
+                self._crashing_since = min(self._crashing_since, now) if error.status == CRASH else math.inf
+            keeps_crashing = error.status == CRASH and (is_retry or now - self._crashing_since > CRASHING_FOR_S)
             if not (error.status in REJECTIONS or keeps_crashing):
                 raise
             self.counters["failed"] += 1
