@@ -13,7 +13,7 @@ from urllib.parse import quote
 import httpx
 import pyarrow as pa
 
-from hopsight.config import Config
+from hopsight.config import Config, is_loopback_host
 from hopsight.console import arrow
 from hopsight.console.schema import (
     AS_OF_HEADER,
@@ -71,9 +71,8 @@ class Client:
     """Thread-safe. A call tries each node once, starting with the last that answered, then raises ApiUnavailable."""
 
     def __init__(self, addresses: Iterable[str], token: str | None = None, authority: Path | None = None) -> None:
-        """With an `authority`, that alone is trusted, and an address without a scheme means HTTPS."""
-        scheme = "https" if authority else "http"
-        self._urls = [address.rstrip("/") if "://" in address else f"{scheme}://{address}" for address in addresses]
+        """With an `authority`, that alone is trusted."""
+        self._urls = [_url_of(address, token, authority) for address in addresses]
         self._client_of = partial(Client, token=token, authority=authority)
         self._preferred = 0
         self._stretched_s: dict[str, float] = {}  # by path: the patience for the next try
@@ -249,6 +248,14 @@ class Client:
         if timeouts:  # the nodes may only be slow, and asking as briefly again would never succeed
             self._stretched_s[path] = min(2 * patience_s, MAX_PATIENCE_S)
         raise ApiUnavailable("; ".join(problems))
+
+
+def _url_of(address: str, token: str | None, authority: Path | None) -> str:
+    """Without a scheme it means HTTPS if there is an authority, or if a token would leave this machine."""
+    if "://" in address:
+        return address.rstrip("/")
+    is_secure = authority or (token and not is_loopback_host(address.partition(":")[0]))
+    return f"{'https' if is_secure else 'http'}://{address}"
 
 
 def _refusal(reply: httpx.Response) -> Refused:
