@@ -18,7 +18,7 @@ from starlette.types import ASGIApp
 
 from hopsight.config import Config
 from hopsight.console import arrow, metrics
-from hopsight.console.gate import DOCUMENTED, Caller, Gate
+from hopsight.console.gate import DOCUMENTED, Caller, Gate, LocalGate
 from hopsight.console.late_requests import LateRequests
 from hopsight.console.notify.courier import Courier
 from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
@@ -118,8 +118,10 @@ def create_app(node: ApiNode) -> FastAPI:
 def served(app: FastAPI, node: ApiNode) -> ASGIApp:
     """What stands in front of the routes. It is outside the framework, whose own layers a follower need not pay for."""
     front = Followers(UnsentLimit(app), node.alert_feed)
-    tokens_file = node.config.security.tokens_file
-    return Gate(front, Roster(tokens_file)) if tokens_file else front
+    if tokens_file := node.config.security.tokens_file:
+        return Gate(front, Roster(tokens_file))
+    console = node.config.notify.console_url
+    return LocalGate(front, [console.host] if console and console.host else [])
 
 
 @asynccontextmanager
