@@ -13,6 +13,7 @@ from typing import Annotated, Any
 
 from anyio.to_thread import run_sync
 from fastapi import APIRouter, Depends, FastAPI, HTTPException, Path, Query, Request, Response
+from fastapi.exceptions import RequestValidationError
 from fastapi.responses import JSONResponse, PlainTextResponse
 from starlette.types import ASGIApp
 
@@ -108,7 +109,7 @@ def create_app(node: ApiNode) -> FastAPI:
         lifespan=_lifespan,
         dependencies=[DOCUMENTED],
         responses=problems(401, 403),
-        exception_handlers=dict.fromkeys(_STATUS_CODES, _explain),
+        exception_handlers={**dict.fromkeys(_STATUS_CODES, _explain), RequestValidationError: _explain_invalid},
     )
     app.state.node = node
     app.include_router(router)
@@ -139,6 +140,12 @@ async def _explain(_: Request, error: Exception) -> Response:
     if isinstance(error, Hole):
         problem.hole = HoleReport(batches=error.last + 1 - error.first, cursor=str(error.last))
     return JSONResponse(problem.model_dump(exclude_none=True), code)
+
+
+async def _explain_invalid(_: Request, error: RequestValidationError) -> Response:
+    """As the framework does, but for the value, which may be one that JSON cannot hold."""
+    mistakes = [{part: mistake[part] for part in ("type", "loc", "msg")} for mistake in error.errors()]
+    return JSONResponse({"detail": mistakes}, 422)
 
 
 def problems(*codes: int) -> dict[int | str, dict[str, Any]]:
