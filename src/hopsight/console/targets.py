@@ -22,13 +22,15 @@ class Targets:
         self._plan = functools.lru_cache(maxsize=64)(self._decode)
 
     def of(self, plans: pa.ChunkedArray, indexes: pa.ChunkedArray) -> pa.Array:
-        """A loopback probe has no host. Nothing is known of a probe whose plan does not fit the topology."""
+        """A loopback probe has no host. Nothing is known of a probe whose plan does not fit the topology, or
+        that is beyond its plan, as when its prober died before reporting."""
         runs, wanted = pc.run_end_encode(plans.combine_chunks()), indexes.to_numpy()
         probes, probers = np.zeros(len(wanted), PROBE), np.full(len(wanted), -1)
         ends = runs.run_ends.to_pylist()
         for encoded, rows in zip(runs.values.to_pylist(), map(slice, [0, *ends], ends), strict=True):
             if plan := self._plan(encoded):
-                probers[rows], probes[rows] = plan.prober, plan.probes(self._routing, wanted[rows])
+                probers[rows] = np.where(wanted[rows] < plan.count, plan.prober, -1)
+                probes[rows] = plan.probes(self._routing, wanted[rows])
         unknown = probers < 0
         nics = pa.array(probes["nic"], mask=unknown | (probes["nic"] < 0))
         columns = {
