@@ -4,6 +4,7 @@ pyarrow reads the files, so DuckDB needs no extension, and an archive in S3 is r
 """
 
 import functools
+import itertools
 import re
 from collections.abc import Generator, Iterable
 from contextlib import ExitStack
@@ -43,7 +44,7 @@ class Query:
                 database = stack.enter_context(_open(self._config, self._events, self._scan))
                 result = database.sql(self._sql)  # None for a statement that has no rows to give
                 for batch in () if result is None else result.to_arrow_reader(ROWS_PER_BATCH):
-                    yield from batch.to_pylist()
+                    yield from batch.rename_columns(_told_apart(batch.schema.names)).to_pylist()
         except (duckdb.Error, pa.ArrowException, OSError, LedgerUnavailable) as error:
             raise BadInput(f"query: {' '.join(str(error).partition('LINE ')[0].split())}") from error
 
@@ -54,6 +55,15 @@ class Query:
     @property
     def caveat(self) -> str | None:
         return self._scan.caveat if self._scan else None
+
+
+def _told_apart(names: list[str]) -> list[str]:
+    """A row is a dictionary, which would keep only the last of two columns with one name."""
+    distinct: list[str] = []
+    for name in names:
+        numbered = (f"{name}_{number}" for number in itertools.count(1))
+        distinct.append(next(new for new in numbered if new not in names + distinct) if name in distinct else name)
+    return distinct
 
 
 def _open(config: Config, events: list[str], scan: Scan | None) -> duckdb.DuckDBPyConnection:
