@@ -11,6 +11,7 @@ from rich.table import Column, Table
 from rich.text import Text
 
 ROWS_SHOWN = 200
+LARGEST_EXACT = 2**53  # to a reader that takes every number for a double
 Row = dict[str, object]
 
 
@@ -30,8 +31,14 @@ def show_table(rows: Iterable[Row]) -> None:
 def show_json_rows(rows: Iterable[Row]) -> None:
     """Probe IDs are strings, as in the API, since many JSON readers would round them."""
     for row in rows:
-        exact = {name: str(value) if name.endswith("probe_id") else value for name, value in row.items()}
+        exact = {name: _exact(value, name.endswith("probe_id")) for name, value in row.items()}
         print(json.dumps(exact, default=_plain))
+
+
+def _exact(value: object, is_probe_id: bool) -> object:
+    if isinstance(value, list):
+        return [_exact(item, is_probe_id) for item in value]
+    return str(value) if isinstance(value, int) and (is_probe_id or value > LARGEST_EXACT) else value
 
 
 def _cell(value: object) -> str:
