@@ -9,6 +9,7 @@ from rich.console import Console
 from rich.status import Status as Spinner
 from rich.text import Text
 
+from hopsight.cli.tables import printable
 from hopsight.console.schema import CoverageReport, Hop, ProbeReport, Status, SwitchReport
 from hopsight.console.wording import STALE, describe_congestion, describe_event, describe_servers
 from hopsight.ledger.alert_state import CLAIMS, Alert, AlertState
@@ -42,7 +43,7 @@ _terminal = Console(highlight=False, soft_wrap=True)
 
 def say(*parts: str | Text) -> None:
     """Names and notes come from outside, so nothing is read as markup."""
-    _terminal.print(Text.assemble(*parts))
+    _terminal.print(Text.assemble(*(printable(part) if isinstance(part, str) else part for part in parts)))
 
 
 def waiting(what: str) -> Spinner:

@@ -15,6 +15,11 @@ LARGEST_EXACT = 2**53  # to a reader that takes every number for a double
 Row = dict[str, object]
 
 
+def printable(text: str) -> str:
+    """Control characters are spelt out, so that a note cannot steer the terminal, or begin a line of its own."""
+    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
+
+
 def show_table(rows: Iterable[Row]) -> None:
     shown = list(islice(rows, ROWS_SHOWN + 1))
     if not shown:
@@ -22,7 +27,7 @@ def show_table(rows: Iterable[Row]) -> None:
         return
     table = Table(*(Column(Text(name)) for name in shown[0]), box=None, pad_edge=False)
     for row in shown[:ROWS_SHOWN]:
-        table.add_row(*(Text(_cell(value)) for value in row.values()))
+        table.add_row(*(Text(printable(_cell(value))) for value in row.values()))
     Console(width=10_000).print(table)  # a probe ID that is folded or cut short cannot be pasted
     if len(shown) > ROWS_SHOWN:
         print(f"These are the first {ROWS_SHOWN} rows; --json prints them all.")
