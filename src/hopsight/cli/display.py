@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from hopsight.analyzer.decode import Copy, HopPath
 
 EVIDENCE_SHOWN = 5
+BLIND = "hopsight is blind: no switch is being watched. See `hopsight status`."
 _STYLES = {
     "firing": "bold red",
     "updated": "red",
@@ -88,6 +89,8 @@ class NoticeChanges:
         """None if no api node answers."""
         if coverage and not coverage.stale:
             now = {(notice.kind, notice.switch): notice for notice in coverage.notices}
+            if coverage.blind:  # with every prober gone, no localizer says so
+                now.setdefault(("blind", ""), Notice(kind="blind", switch="", text=BLIND))
         else:
             text = STALE if coverage else "No api node answers."
             now = self._shown | {("blind", ""): Notice(kind="blind", switch="", text=text)}
@@ -122,7 +125,7 @@ def show_blind_spots(open_events: int, coverage: CoverageReport) -> None:
     if not open_events:
         say("No open alerts.")
     if coverage.blind:
-        say(Text("hopsight is blind: no switch is being watched. See `hopsight status`.", "bold red"))
+        say(Text(BLIND, "bold red"))
     elif coverage.unobserved or coverage.partial:
         counts = f"{len(coverage.unobserved)} are unobserved and {len(coverage.partial)} only partly watched"
         say(f"Of {coverage.switches} switches, {counts}.")
