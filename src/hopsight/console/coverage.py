@@ -14,6 +14,8 @@ from hopsight.topology.fabric import Fabric
 STALE_AFTER_S = 3.0
 READS_KEPT = 16
 NO_FRESH_VIEW = "hopsight cannot reach its ledger or has no fresh analysis"
+# A view's floor is what the probes could have shown. Under any other reason, they may have shown more loss than that.
+WITHOUT_LOSS = Reason.watched, Reason.hosts_not_probed, Reason.too_few_probes
 STATES: tuple[State, ...] = get_args(State)
 _STATE_OF_REASON = np.array([STATES.index(cast(State, reason.coverage)) for reason in Reason])
 
@@ -100,7 +102,7 @@ class Picture:
             coverage=STATES[self._states[number]],
             reason=reason.name,
             why=reason.sentence,
-            floor=1 if self.blind or reason is Reason.alert_open else float(f"{self._view.floors[number]:.3g}"),
+            floor=float(f"{self._view.floors[number]:.3g}") if reason in WITHOUT_LOSS and not self.blind else 1,
             stale=self.stale,
         )
 
