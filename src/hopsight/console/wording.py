@@ -34,7 +34,7 @@ def describe_fault(event: AlertEvent) -> str:
 
 def describe_event(event: AlertEvent) -> str:
     if event.state == "resolved":
-        return f"{event.switch} is clean again"
+        return f"{event.switch}'s alert is closed: {event.note}" if event.note else f"{event.switch} is clean again"
     if event.state == "acknowledged":
         return f"{event.switch} is in the hands of {event.by}" + (f": {event.note}" if event.note else "")
     return describe_fault(event)
