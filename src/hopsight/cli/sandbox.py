@@ -15,7 +15,7 @@ from tempfile import TemporaryDirectory
 from hopsight.cli import display
 from hopsight.cli.kernels import compile_all
 from hopsight.cli.queries import LOCAL_CONFIG
-from hopsight.console.client import ApiUnavailable, Client
+from hopsight.console.client import ApiUnavailable, Client, Refused
 from hopsight.lab.cluster import Cluster, NotReady
 from hopsight.lab.fabric_file import FabricFile
 from hopsight.lab.scenario import HostTrouble, Noise, Scenario, Shape, SwitchFault
@@ -103,10 +103,15 @@ def narrate(nodes: Supervisor, client: Client) -> None:
         except ApiUnavailable:
             time.sleep(ROUND_S)
             continue
+        except Refused as refusal:  # as after a restore, or once its token is revoked. The nodes must go on
+            display.say(f"The alerts cannot be followed: {refusal}")
+            cursor = ""
+            time.sleep(ROUND_S)
+            continue
         cursor = page.cursor
         for event in page.events:
             display.show_event(event)
-        with suppress(ApiUnavailable):
+        with suppress(ApiUnavailable, Refused):
             notices.show(client.coverage())
 
 
