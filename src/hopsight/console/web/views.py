@@ -69,7 +69,7 @@ class Views:
                     start=point.start,
                     end=point.end,
                     own=Loss.measured(*point.own),
-                    peers=Loss.measured(*point.peers) if point.peers.of >= 1 else None,
+                    peers=Loss.measured(round(point.peers.lost, 2), point.peers.of) if point.peers.of >= 1 else None,
                 )
                 for point in curves.points(fired.switch, fired.seq)
             ],
