@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from hopsight.records import INDEX_BITS, Outcome, Seal, epoch_of
 
+PROBES_PER_RANGE = 8  # the most that a row counts for in filling a page, since the reader may spell it out
 _OUTCOME_NAMES = pa.array([outcome.name for outcome in Outcome])
 
 
@@ -32,7 +33,9 @@ class Selection:
         return ((batch >> INDEX_BITS) + epoch_of(batch)) % self.partitions == self.partition
 
     def most_rows(self, seal: Seal) -> int:
-        return 2 * len(seal.exceptions) + 1 if self.ranges else seal.intent.count // self.sample + 1
+        if self.ranges:
+            return max(2 * len(seal.exceptions) + 1, seal.intent.count // PROBES_PER_RANGE)
+        return seal.intent.count // self.sample + 1
 
     def table(self, seals: Sequence[Seal]) -> pa.Table:
         """Columns `probe_id` and `outcome`; with `ranges`, `probe_id` is the first of `count` in a row."""
