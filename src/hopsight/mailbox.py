@@ -17,6 +17,7 @@ from hopsight.messages import ANALYZER, LOCALIZER, PROBER, aged
 from hopsight.security.curve import Curve
 
 QUEUE_LETTERS, MAX_LETTER_BYTES = 1000, 64 << 20
+HANDSHAKE_MS = 2000
 
 
 def configured_mailboxes(config: Config) -> dict[str, Service]:
@@ -47,6 +48,7 @@ class Mailbox:
         self.address = services[self.label].reach
         self.inbox = self._context.socket(zmq.PULL)
         self.inbox.setsockopt(zmq.MAXMSGSIZE, MAX_LETTER_BYTES)
+        self.inbox.setsockopt(zmq.HANDSHAKE_IVL, HANDSHAKE_MS)  # until then a stranger can hold a letter's memory
         self._curve = Curve(self._context, config.secret())
         self._curve.protect_inbox(self.inbox, self.label)
         self.inbox.bind(f"tcp://{services[self.label].listen}")
@@ -69,7 +71,7 @@ class Mailbox:
             socket.setsockopt(zmq.HEARTBEAT_IVL, 2000)
             socket.setsockopt(zmq.HEARTBEAT_TIMEOUT, 3000)
             socket.setsockopt(zmq.CONNECT_TIMEOUT, 1000)
-            socket.setsockopt(zmq.HANDSHAKE_IVL, 2000)
+            socket.setsockopt(zmq.HANDSHAKE_IVL, HANDSHAKE_MS)
             self._curve.protect_sender(socket, label)
             socket.connect(f"tcp://{address}")
             self._peers[label] = Peer(address, socket)
