@@ -11,7 +11,7 @@ import yaml
 from pydantic import Field
 
 from hopsight.inputs import BadInput, Strict, read_model, validate
-from hopsight.security.files import PUBLIC, write_whole
+from hopsight.security.files import PUBLIC, changing, write_whole
 
 log = structlog.get_logger()
 
@@ -47,16 +47,18 @@ def new_token() -> str:
 def grant(path: Path, holder: Holder, token: str | None = None) -> str:
     """A new token, or the one given, in place of any that the holder had."""
     token = token or new_token()
-    known = read_model(path, TokensFile).tokens if path.exists() else {}
-    _write(path, known | {holder.name: Grant(role=holder.role, sha256=_hash(token))})
+    with changing(path):
+        known = read_model(path, TokensFile).tokens if path.exists() else {}
+        _write(path, known | {holder.name: Grant(role=holder.role, sha256=_hash(token))})
     return token
 
 
 def revoke(path: Path, name: str) -> None:
-    known = read_model(path, TokensFile).tokens
-    if known.pop(name, None) is None:
-        raise BadInput(f"{path}: tokens: has no {name}")
-    _write(path, known)
+    with changing(path):
+        known = read_model(path, TokensFile).tokens
+        if known.pop(name, None) is None:
+            raise BadInput(f"{path}: tokens: has no {name}")
+        _write(path, known)
 
 
 def _write(path: Path, grants: dict[str, Grant]) -> None:
