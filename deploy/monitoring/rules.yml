@@ -68,15 +68,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} files of the archive are missing or damaged."
+      # These three take the highest count, since to a stale api node every switch is `blind`, and none is anything else.
       - alert: HopsightSwitchesUnobserved
-        expr: min(sum by (instance) (hopsight_switches{reason=~"mirror_silent|not_probed"})) > 0
+        expr: max(sum by (instance) (hopsight_switches{reason=~"mirror_silent|not_probed"})) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} switches that should be watched are not."
       - alert: HopsightCoverageThin
         expr: |
-          min(
+          max(
             sum by (instance) (hopsight_switches{coverage="partial"}) / sum by (instance) (hopsight_switches)
           ) > 0.05
         for: 15m
@@ -84,7 +85,7 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of switches are only partly watched."
       - alert: HopsightLossNotLocated
-        expr: min(hopsight_switches{reason="loss_not_located"}) > 0
+        expr: max(hopsight_switches{reason="loss_not_located"}) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
