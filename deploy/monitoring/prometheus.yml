@@ -5,6 +5,12 @@ global:
 
 rule_files: [rules.yml]
 
+alerting:
+  alertmanagers: # every peer, as in hopsight's `notify`; without this the rules tell nobody
+    - scheme: https
+      static_configs:
+        - targets: [am-0.example:9093, am-1.example:9093]
+
 scrape_configs:
   - job_name: hopsight
     scheme: https

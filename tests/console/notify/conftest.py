@@ -118,6 +118,7 @@ class Tools:
     def prometheus(self, targets: list[str], authority: Path, token: str) -> Server:
         settings = yaml.safe_load((SHIPPED / "prometheus.yml").read_text())
         settings["global"] = {"scrape_interval": "1s", "evaluation_interval": "1s"}
+        del settings["alerting"]  # its names are only examples
         settings["rule_files"] = [str(SHIPPED / name) for name in settings["rule_files"]]
         settings["scrape_configs"][0] |= {
             "static_configs": [{"targets": targets}],
