@@ -227,7 +227,8 @@ async def _as_of(
         Query(ge=0, lt=2**62, description="from `GET /maintenance`; by default, when the request reached this node"),
     ] = None,
 ) -> int:
-    return (await node.late_requests.known_before(request)).revision if as_of is None else as_of
+    known = await node.late_requests.known_before(request)  # which also drops a request whose client has hung up
+    return known.revision if as_of is None else as_of
 
 
 AsOf = Annotated[int, Depends(_as_of)]
