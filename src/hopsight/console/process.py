@@ -25,6 +25,7 @@ from hopsight.topology.reload import TopologyWatch, start_over
 
 THREAD_SWITCH_S = 0.001  # a notification takes the interpreter back from busy readers some dozens of times
 UNREAD_MS = 30_000  # the kernel drops a connection whose reader takes nothing for this long
+UNSENT_IN_KERNEL_BYTES = 128 << 10  # with megabytes there, a slow reader would seem to stall for seconds
 LISTEN_BACKLOG = 4096
 
 
@@ -42,6 +43,7 @@ class _Server(uvicorn.Server):
         for server in self.servers:
             for listener in server.sockets:
                 listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNREAD_MS)
+                listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES)
 
     async def on_tick(self, counter: int) -> bool:
         return await super().on_tick(counter) or self._outdated()
