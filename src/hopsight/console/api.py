@@ -213,7 +213,8 @@ def open_alerts(node: Node) -> AlertPage:
 @router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 503))
 async def acknowledge(node: Node, request: Request, switch: str, ack: Acknowledgement, caller: Caller) -> AlertEvent:
     """Answers once the acknowledgement is durable. A repeat returns the first, unless the severity has risen."""
-    number_of(switch, node.fabric)
+    if switch not in node.fabric.number and switch not in (await run_sync(node.tracker.confirmed_alerts)).open:
+        number_of(switch, node.fabric)  # but an alert may outlast its switch's place in the topology
     by = caller.name if caller else ack.by
     seq = (await node.late_requests.known_before(request)).last_seq(switch) if ack.seq is None else ack.seq
     return await run_sync(node.history.acknowledge, switch, by, ack.note or None, seq, node.tracker.alerts)
