@@ -61,9 +61,9 @@ class AlertmanagerCourier(Courier):
 
     def _read_peer(self) -> tuple[list[Posted], float]:
         """Our open alerts there, and its clock, rounded down: it ignores a resolution that is dated in its future."""
-        reply = self._call("GET", f"{self._url}?filter={quote('source=hopsight')}", self._headers)
-        held = [alert for alert in reply.json() if self._is_ours(alert["labels"])]
-        date = reply.headers.get("date")
+        headers, body = self._get(f"{self._url}?filter={quote('source=hopsight')}", self._headers)
+        held = [alert for alert in json.loads(body) if self._is_ours(alert["labels"])]
+        date = headers.get("date")
         return held, parsedate_to_datetime(date).timestamp() if date else time.time()
 
     def _is_ours(self, labels: dict[str, str]) -> bool:

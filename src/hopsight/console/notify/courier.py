@@ -2,8 +2,11 @@
 
 import ssl
 import threading
+import time
 from abc import ABC, abstractmethod
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import httpx
 import structlog
@@ -51,18 +54,29 @@ class Courier(ABC):
     def _step(self) -> None:
         """Waits for something to deliver, though not for ever, and tries once."""
 
-    def _call(self, method: str, url: str, headers: dict[str, str], body: bytes | None = None) -> httpx.Response:
+    @contextmanager
+    def _call(self, method: str, url: str, headers: dict[str, str], body: bytes | None) -> Iterator[httpx.Response]:
+        """The answer's body is left unread: the client's timeout is for each piece, so it never ends a trickle."""
         try:
-            response = self._http.request(method, url, headers=headers, content=body)
+            with self._http.stream(method, url, headers=headers, content=body) as reply:
+                if not reply.is_success:
+                    raise Undelivered(f"it answers {reply.status_code} {reply.reason_phrase}", reply.status_code)
+                yield reply
         except httpx.HTTPError as error:
             raise Undelivered(str(error) or type(error).__name__) from error
-        if not response.is_success:
-            raise Undelivered(f"it answers {response.status_code} {response.reason_phrase}", response.status_code)
-        return response
+
+    def _get(self, url: str, headers: dict[str, str]) -> tuple[httpx.Headers, bytes]:
+        with self._call("GET", url, headers, None) as reply:
+            give_up_at, pieces = time.monotonic() + REQUEST_S, []
+            for piece in reply.iter_bytes():
+                if time.monotonic() > give_up_at:
+                    raise Undelivered(f"its answer takes over {REQUEST_S:g} s")
+                pieces.append(piece)
+        return reply.headers, b"".join(pieces)
 
     def _post(self, url: str, headers: dict[str, str], body: bytes) -> None:
-        self._call("POST", url, headers | {"content-type": "application/json"}, body)
-        self.counters["delivered"] += 1
+        with self._call("POST", url, headers | {"content-type": "application/json"}, body):
+            self.counters["delivered"] += 1
         self._clear_trouble()
 
     def _clear_trouble(self) -> None:
