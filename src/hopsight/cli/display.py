@@ -9,6 +9,7 @@ from rich.console import Console
 from rich.status import Status as Spinner
 from rich.text import Text
 
+from hopsight.cli.tables import printable
 from hopsight.console.schema import CoverageReport, Hop, ProbeReport, Status, SwitchReport
 from hopsight.console.wording import STALE, describe_congestion, describe_event, describe_servers
 from hopsight.ledger.alert_state import CLAIMS, Alert, AlertState
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
     from hopsight.analyzer.decode import Copy, HopPath
 
 EVIDENCE_SHOWN = 5
+BLIND = "hopsight is blind: no switch is being watched. See `hopsight status`."
 _STYLES = {
     "firing": "bold red",
     "updated": "red",
@@ -42,7 +44,7 @@ _terminal = Console(highlight=False, soft_wrap=True)
 
 def say(*parts: str | Text) -> None:
     """Names and notes come from outside, so nothing is read as markup."""
-    _terminal.print(Text.assemble(*parts))
+    _terminal.print(Text.assemble(*(printable(part) if isinstance(part, str) else part for part in parts)))
 
 
 def waiting(what: str) -> Spinner:
@@ -74,7 +76,7 @@ def show_open_alerts(events: list[AlertEvent]) -> None:
 
 
 def show_notice(notice: Notice, word: str = "notice") -> None:
-    say(_clock(time.time()), _state(word, 14), notice.text)
+    say(_clock(time.time()), _state(word, 14), notice.text, notice.switch and f" (at {notice.switch})")
 
 
 class NoticeChanges:
@@ -87,6 +89,8 @@ class NoticeChanges:
         """None if no api node answers."""
         if coverage and not coverage.stale:
             now = {(notice.kind, notice.switch): notice for notice in coverage.notices}
+            if coverage.blind:  # with every prober gone, no localizer says so
+                now.setdefault(("blind", ""), Notice(kind="blind", switch="", text=BLIND))
         else:
             text = STALE if coverage else "No api node answers."
             now = self._shown | {("blind", ""): Notice(kind="blind", switch="", text=text)}
@@ -121,7 +125,7 @@ def show_blind_spots(open_events: int, coverage: CoverageReport) -> None:
     if not open_events:
         say("No open alerts.")
     if coverage.blind:
-        say(Text("hopsight is blind: no switch is being watched. See `hopsight status`.", "bold red"))
+        say(Text(BLIND, "bold red"))
     elif coverage.unobserved or coverage.partial:
         counts = f"{len(coverage.unobserved)} are unobserved and {len(coverage.partial)} only partly watched"
         say(f"Of {coverage.switches} switches, {counts}.")

@@ -11,7 +11,13 @@ from rich.table import Column, Table
 from rich.text import Text
 
 ROWS_SHOWN = 200
+LARGEST_EXACT = 2**53  # to a reader that takes every number for a double
 Row = dict[str, object]
+
+
+def printable(text: str) -> str:
+    """Control characters are spelt out, so that a note cannot steer the terminal, or begin a line of its own."""
+    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
 
 
 def show_table(rows: Iterable[Row]) -> None:
@@ -21,7 +27,7 @@ def show_table(rows: Iterable[Row]) -> None:
         return
     table = Table(*(Column(Text(name)) for name in shown[0]), box=None, pad_edge=False)
     for row in shown[:ROWS_SHOWN]:
-        table.add_row(*(Text(_cell(value)) for value in row.values()))
+        table.add_row(*(Text(printable(_cell(value))) for value in row.values()))
     Console(width=10_000).print(table)  # a probe ID that is folded or cut short cannot be pasted
     if len(shown) > ROWS_SHOWN:
         print(f"These are the first {ROWS_SHOWN} rows; --json prints them all.")
@@ -30,8 +36,14 @@ def show_table(rows: Iterable[Row]) -> None:
 def show_json_rows(rows: Iterable[Row]) -> None:
     """Probe IDs are strings, as in the API, since many JSON readers would round them."""
     for row in rows:
-        exact = {name: str(value) if name.endswith("probe_id") else value for name, value in row.items()}
+        exact = {name: _exact(value, name.endswith("probe_id")) for name, value in row.items()}
         print(json.dumps(exact, default=_plain))
+
+
+def _exact(value: object, is_probe_id: bool) -> object:
+    if isinstance(value, list):
+        return [_exact(item, is_probe_id) for item in value]
+    return str(value) if isinstance(value, int) and (is_probe_id or value > LARGEST_EXACT) else value
 
 
 def _cell(value: object) -> str:

@@ -13,12 +13,13 @@ from typing import Annotated, Any
 
 from anyio.to_thread import run_sync
 from fastapi import APIRouter, Depends, FastAPI, HTTPException, Path, Query, Request, Response
+from fastapi.exceptions import RequestValidationError
 from fastapi.responses import JSONResponse, PlainTextResponse
 from starlette.types import ASGIApp
 
 from hopsight.config import Config
 from hopsight.console import arrow, metrics
-from hopsight.console.gate import DOCUMENTED, Caller, Gate
+from hopsight.console.gate import DOCUMENTED, Caller, Gate, LocalGate
 from hopsight.console.late_requests import LateRequests
 from hopsight.console.notify.courier import Courier
 from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
@@ -108,7 +109,7 @@ def create_app(node: ApiNode) -> FastAPI:
         lifespan=_lifespan,
         dependencies=[DOCUMENTED],
         responses=problems(401, 403),
-        exception_handlers=dict.fromkeys(_STATUS_CODES, _explain),
+        exception_handlers={**dict.fromkeys(_STATUS_CODES, _explain), RequestValidationError: _explain_invalid},
     )
     app.state.node = node
     app.include_router(router)
@@ -118,8 +119,10 @@ def create_app(node: ApiNode) -> FastAPI:
 def served(app: FastAPI, node: ApiNode) -> ASGIApp:
     """What stands in front of the routes. It is outside the framework, whose own layers a follower need not pay for."""
     front = Followers(UnsentLimit(app), node.alert_feed)
-    tokens_file = node.config.security.tokens_file
-    return Gate(front, Roster(tokens_file)) if tokens_file else front
+    if tokens_file := node.config.security.tokens_file:
+        return Gate(front, Roster(tokens_file))
+    console = node.config.notify.console_url
+    return LocalGate(front, [console.host] if console and console.host else [])
 
 
 @asynccontextmanager
@@ -137,6 +140,12 @@ async def _explain(_: Request, error: Exception) -> Response:
     if isinstance(error, Hole):
         problem.hole = HoleReport(batches=error.last + 1 - error.first, cursor=str(error.last))
     return JSONResponse(problem.model_dump(exclude_none=True), code)
+
+
+async def _explain_invalid(_: Request, error: RequestValidationError) -> Response:
+    """As the framework does, but for the value, which may be one that JSON cannot hold."""
+    mistakes = [{part: mistake[part] for part in ("type", "loc", "msg")} for mistake in error.errors()]
+    return JSONResponse({"detail": mistakes}, 422)
 
 
 def problems(*codes: int) -> dict[int | str, dict[str, Any]]:
@@ -204,7 +213,8 @@ def open_alerts(node: Node) -> AlertPage:
 @router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 503))
 async def acknowledge(node: Node, request: Request, switch: str, ack: Acknowledgement, caller: Caller) -> AlertEvent:
     """Answers once the acknowledgement is durable. A repeat returns the first, unless the severity has risen."""
-    number_of(switch, node.fabric)
+    if switch not in node.fabric.number and switch not in (await run_sync(node.tracker.confirmed_alerts)).open:
+        number_of(switch, node.fabric)  # but an alert may outlast its switch's place in the topology
     by = caller.name if caller else ack.by
     seq = (await node.late_requests.known_before(request)).last_seq(switch) if ack.seq is None else ack.seq
     return await run_sync(node.history.acknowledge, switch, by, ack.note or None, seq, node.tracker.alerts)
@@ -218,7 +228,8 @@ async def _as_of(
         Query(ge=0, lt=2**62, description="from `GET /maintenance`; by default, when the request reached this node"),
     ] = None,
 ) -> int:
-    return (await node.late_requests.known_before(request)).revision if as_of is None else as_of
+    known = await node.late_requests.known_before(request)  # which also drops a request whose client has hung up
+    return known.revision if as_of is None else as_of
 
 
 AsOf = Annotated[int, Depends(_as_of)]
