@@ -1,0 +1,128 @@
+"""Whole probers in virtual time, on a wire that brings loopbacks home, and answers 99% of the other probes at once."""
+
+from collections import deque
+from random import Random
+
+import numpy as np
+import pytest
+
+from hopsight.config import Probing, Promise
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.scenario import Scenario, Shape
+from hopsight.lab.sim.agenda import Agenda
+from hopsight.lab.sim.ledger import MemoryLedger
+from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
+from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Baseline, Orders
+from hopsight.plan import RACKS, Plan, segment
+from hopsight.prober.boosts import Boosts
+from hopsight.prober.pacer import Pacer
+from hopsight.prober.prober import Prober
+from hopsight.rates import lean_pace
+from hopsight.site import Site
+from hopsight.topology.load import build_fabric
+from hopsight.wire.trains import TRAIN, Packets
+
+LOSS = 0.01
+
+
+class Wire:
+    overflows = staticmethod(int)
+
+    def __init__(self, agenda: Agenda, to_hosts: list[tuple[np.ndarray, np.ndarray]]) -> None:
+        self._agenda, self._to_hosts, self._back, self._random = agenda, to_hosts, deque(), np.random.default_rng(0)
+
+    def now(self) -> float:
+        return self._agenda.now
+
+    def send(self, packets: Packets) -> bool:
+        resets = []
+        for offset, size, count, due_at in packets.trains.tolist():
+            probes = packets.data[offset : offset + size * count].reshape(count, size)
+            if (is_loopback := probes[:, 9] == 4).any():
+                loopbacks = probes[is_loopback]
+                self._back.append(loopbacks[:, 20 * int(np.argmax(loopbacks[0, 9::20] == 6)) :].copy())
+            syns = probes[~is_loopback, :40]
+            self._to_hosts.append((np.full(len(syns), max(due_at, self.now())), syns[:, 16:20].copy().view(">u4")))
+            syns = syns[self._random.random(len(syns)) > LOSS]
+            resets.append(syns[:, np.r_[0:12, 16:20, 12:16, 22:24, 20:22, 24:28, 24:28, 32:40]].copy())
+            resets[-1].view(">u4")[:, 7] += np.uint32(size - 39)
+            resets[-1][:, 33] = 0x14
+        self._back.append(np.concatenate(resets))
+        return True
+
+    def receive(self) -> Packets | None:
+        if not self._back:
+            return None
+        rows = self._back.popleft()
+        return Packets(rows.ravel(), np.array([(0, rows.shape[1], len(rows), self.now())], TRAIN))
+
+
+class Fleet:
+    """Two racks."""
+
+    def __init__(self, hosts: int, probing: Probing, probers: int = 1, streams: tuple = ()) -> None:
+        shape = Shape(pods=1, tors_per_pod=2, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=hosts)
+        fabric = build_fabric(topology_of(Scenario(duration=1, fabric=shape, cluster={"probers": probers})))
+        self.site, self.agenda, roster = Site.of(fabric, Promise(), probing, b""), Agenda(100), {}
+        self.ledger, self.to_hosts, self.reports = MemoryLedger(self.agenda, lambda at, seal: None), [], []
+        SimulatedNode(self.agenda, roster, ANALYZER, "analyzer-0")
+        localizer = SimulatedNode(self.agenda, roster, LOCALIZER, "analyzer-0")
+        self.nodes = [SimulatedNode(self.agenda, roster, PROBER, f"prober-{number}") for number in range(probers)]
+        for number, node in enumerate(self.nodes):
+            clerk = SimulatedClerk(self.agenda, self.ledger, node, Random(0))
+            node.serve(Prober(self.site, number, Wire(self.agenda, self.to_hosts), node, clerk).tick)
+
+        def give_orders(letters: list) -> float:
+            self.reports += [message for _, message in letters if isinstance(message, Baseline)]
+            for name in localizer.live(PROBER) if streams else ():
+                localizer.send(PROBER, name, Orders(Plan.of(0, list(streams)).segments))
+            return self.agenda.now + 0.1
+
+        localizer.serve(give_orders)
+
+    def run_for(self, seconds: float) -> None:
+        self.agenda.run_until(self.agenda.now + seconds)
+
+    def most_to_a_nic_in_a_second(self) -> int:
+        times, targets = (np.concatenate(part).ravel() for part in zip(*self.to_hosts, strict=True))
+        each = (np.sort(times[targets == address]) for address in self.site.fabric.nic_address)
+        return max(int((np.searchsorted(own, own + 1) - np.arange(len(own))).max()) for own in each)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "is_shedding", "nic_cap"),
+    [(200, False, 2000), (20, True, 2000), (100, True, 2000), (200, True, 2000), (100, False, 40)],
+)
+def test_nearly_every_dropped_probe_is_called_lost_however_few_a_nic_gets(monkeypatch, hosts, is_shedding, nic_cap):
+    """A switch reads healthy at these rates, on the prober's word that it would have found a loss among them."""
+    fleet = Fleet(hosts, Probing(nic_cap=nic_cap, max_rate=200_000))
+    pace = lean_pace(fleet.site.rates) if is_shedding else 1.0
+    monkeypatch.setattr(Pacer, "review", lambda pacer, *_: setattr(pacer, "pace", pace))
+    monkeypatch.setattr(Boosts, "add_racks", lambda *_: None)
+    fleet.run_for(4)
+    lost_before, fleet.reports = fleet.reports[-1].counters.get("probes_lost", 0), []
+    fleet.run_for(12)
+    lost, watched = fleet.reports[-1].counters["probes_lost"] - lost_before, sum(r.racks.sum() for r in fleet.reports)
+    assert watched / 2 / 12 > 0.9 * fleet.site.rates.needed
+    assert lost > 0.8 * LOSS * watched
+
+
+@pytest.mark.parametrize("pause_s", [0.8, 0.9, 1.0, 1.1])
+@pytest.mark.parametrize("phase_s", [0, 0.1, 0.2])
+def test_nic_cap_holds_when_a_prober_is_paused_just_long_enough_for_another_to_take_over(pause_s, phase_s):
+    streams = tuple(segment(RACKS, rack, 25_000 // 24, run=24) for rack in range(2))
+    fleet = Fleet(3, Probing(nic_cap=600, max_rate=200_000), 2, streams)
+    fleet.run_for(4 + phase_s)
+    fleet.nodes[0].pause()
+    fleet.run_for(pause_s)
+    fleet.nodes[0].resume()
+    fleet.run_for(3)
+    assert fleet.most_to_a_nic_in_a_second() <= 600
+
+
+def test_a_prober_still_starts_after_six_have_taken_up_a_new_topology_every_five_minutes_for_a_year():
+    fleet = Fleet(3, Probing(max_rate=200_000))
+    for _ in range(6 * 12 * 24 * 365):
+        fleet.ledger.new_epoch("another")
+    fleet.run_for(2)
+    assert fleet.to_hosts
