@@ -13,14 +13,15 @@ from hopsight.deadlines import ABANDONED_S, ORPHAN_S, STAGGER_S, STANDBY_S, SURV
 from hopsight.messages import ANALYZER, Clerk, Post
 from hopsight.records import Intent, OpenBatch, Outcome, Seal
 
-MOST_WAITING = 20_000
+MOST_WAITING = 20_000  # and as many in reserve; a batch whose seal is dropped is given up like any other
+LONG_QUEUE = 256  # chosen: a second's writes. Beyond it the newest go first, since they can still be in time
 _NONE = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
 
 
 class Sealer:
     def __init__(self, post: Post, clerk: Clerk, counters: Counter[str]) -> None:
         self._post, self._clerk, self._counters = post, clerk, counters
-        self._waiting: deque[Seal] = deque(maxlen=MOST_WAITING)
+        self._waiting: deque[Seal] = deque()
         self._in_reserve: dict[int, tuple[float, Seal]] = {}
         self._open_since: dict[int, float] = {}
         self._overdue: deque[tuple[float, int]] = deque()  # when each open batch is to be given up, soonest first
@@ -31,9 +32,13 @@ class Sealer:
     def seal(self, seal: Seal) -> None:
         self._adopted.add(seal.intent.batch)
         self._waiting.append(seal)
+        if len(self._waiting) > MOST_WAITING:
+            self._adopted.discard(self._waiting.popleft().intent.batch)
 
     def stand_by(self, seal: Seal, now: float) -> None:
         self._in_reserve[seal.intent.batch] = now + STANDBY_S, seal
+        if len(self._in_reserve) > MOST_WAITING:
+            del self._in_reserve[next(iter(self._in_reserve))]
 
     def tick(self, now: float) -> None:
         if self._survey:
@@ -42,7 +47,8 @@ class Sealer:
         while self._overdue and self._overdue[0][0] <= now:
             self._give_up(self._overdue.popleft()[1])
         while self._waiting and self._writing < 4:
-            self._writing, seal = self._writing + 1, self._waiting.popleft()
+            seal = self._waiting.pop() if len(self._waiting) > LONG_QUEUE else self._waiting.popleft()
+            self._writing += 1
             self._clerk.ask("seal", seal, then=partial(self._written, seal))
         if now >= self._survey_at:
             self._survey_at = np.inf
