@@ -34,7 +34,7 @@ class Peer:
 
 class Mailbox:
     def __init__(self, config: Config, role: str, name: str, topology: int = 0) -> None:
-        """Letters name switches by number, so they pass only between nodes with the same `topology` fingerprint."""
+        """Letters name switches and classes by number, so they pass only between nodes with the same `topology`."""
         self.name, self.label, self._topology = name, f"{role}/{name}", topology
         self.counters: Counter[str] = Counter()
         self._liveness = Liveness(self.label)
