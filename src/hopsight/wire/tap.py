@@ -15,7 +15,7 @@ from hopsight.jit import hot
 from hopsight.wire.erspan import IPV4
 from hopsight.wire.octets import raw32
 from hopsight.wire.probe import GRE, TCP
-from hopsight.wire.trains import TRAIN, Packets
+from hopsight.wire.trains import TRAIN, Packets, Stamps, on_monotonic_clock
 
 SOL_PACKET, SO_ATTACH_FILTER, TPACKET_V3 = 263, 26, 2
 PACKET_RX_RING, PACKET_STATISTICS, PACKET_VERSION, PACKET_FANOUT = 5, 6, 10, 18
@@ -39,10 +39,10 @@ def only_tcp_port(port: int) -> Filter:
 
 
 @hot
-def _list_block(ring, at, clock_offset, trains):
+def _list_block(ring, at, clock, trains):
     for train in trains:
         train["offset"], train["size"] = at + (raw32(ring, at + STARTS) >> 16), raw32(ring, at + CAPTURED)
-        train["arrived_at"] = raw32(ring, at + SECONDS) - clock_offset + 1e-9 * raw32(ring, at + NANOSECONDS)
+        train["arrived_at"] = on_monotonic_clock(raw32(ring, at + SECONDS), raw32(ring, at + NANOSECONDS), clock)
         at += raw32(ring, at + NEXT)
 
 
@@ -68,7 +68,7 @@ class Tap:
             self.socket.setsockopt(SOL_PACKET, PACKET_FANOUT, struct.pack("I", mode << 16 | fanout_group & 0xFFFF))
         self._headers = [block.data for block in self._ring.view(np.uint32).reshape(blocks, -1)]
         self._trains = np.ones(BLOCK_BYTES // LEAST_SLOT_BYTES, TRAIN)
-        self._block, self._lent, self._overflows = 0, False, 0
+        self._block, self._lent, self._overflows, self._stamps = 0, False, 0, Stamps()
 
     def fileno(self) -> int:
         return self.socket.fileno()
@@ -77,13 +77,14 @@ class Tap:
         """The next block, without blocking, as trains of one. It is valid until the next call."""
         while True:
             self._give_back()
-            header = self._headers[self._block]
+            header, asked_at = self._headers[self._block], time.monotonic()
             if not header[STATUS] & OURS:
+                self._stamps.emptied_at = asked_at
                 return None
             self._lent, trains = True, self._trains[: header[PACKET_COUNT]]
             if len(trains):
                 first = self._block * BLOCK_BYTES + header[FIRST_PACKET]
-                _list_block(self._ring, first, time.time() - time.monotonic(), trains)
+                _list_block(self._ring, first, self._stamps.clock(), trains)
                 return Packets(self._ring, trains)
 
     def _give_back(self) -> None:
@@ -112,4 +113,4 @@ class Tap:
 
 def rehearse() -> None:
     """Compiles this file's loop."""
-    _list_block(np.zeros(0, np.uint8), 0, 0.0, np.zeros(0, TRAIN))
+    _list_block(np.zeros(0, np.uint8), 0, Stamps().clock(), np.zeros(0, TRAIN))

@@ -7,6 +7,7 @@ Over UDP each packet is a datagram of its own, but the kernel moves a whole trai
 import contextlib
 import ctypes
 import errno
+import math
 import socket
 import time
 from typing import NamedTuple
@@ -14,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.config import split_address
-from hopsight.jit import hot
+from hopsight.jit import hot, step
 from hopsight.wire.pacing import send_on_time
 
 TRAIN = np.dtype([("offset", "i8"), ("size", "i4"), ("count", "i4"), ("arrived_at", "f8")])
@@ -22,6 +23,7 @@ TRAIN = np.dtype([("offset", "i8"), ("size", "i4"), ("count", "i4"), ("arrived_a
 UDP_SEGMENT, UDP_GRO, SO_RCVBUFFORCE, SO_TIMESTAMPNS, SO_MEMINFO = 103, 104, 33, 35, 55
 MAX_TRAIN_BYTES, SLOT_BYTES, SEND_BATCH = 65_000, 65_536 + 64, 1024
 MESSAGE_WORDS, CONTROL_WORDS = 8, 8  # an mmsghdr, and the room for its control messages, in 64-bit words
+UNSEEN_S = 0.02  # chosen: a packet may have its stamp for this long before it can be read
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.sendmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.c_int]
@@ -47,6 +49,23 @@ def unpack(packets: Packets) -> list[bytes]:
         for offset, size, count, _ in packets.trains.tolist()
         for start in range(offset, offset + size * count, size or 1)
     ]
+
+
+class Stamps:
+    """Moves the kernel's stamps from the wall clock to the monotonic one. The wall clock may have been stepped since,
+    so each is kept between the last time that nothing was waiting and now."""
+
+    emptied_at = -math.inf  # read before looking, in case of a pause in between
+
+    def clock(self) -> tuple[float, float, float]:
+        """For `on_monotonic_clock`."""
+        return time.time() - (now := time.monotonic()), self.emptied_at - UNSEEN_S, now
+
+
+@step
+def on_monotonic_clock(seconds, nanoseconds, clock):
+    offset, earliest, latest = clock
+    return min(max(seconds - offset + 1e-9 * nanoseconds, earliest), latest)
 
 
 def message_table(count: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
@@ -121,7 +140,7 @@ class TrainSender:
 
 
 @hot
-def _read_back(received, messages, control, clock_offset, trains):
+def _read_back(received, messages, control, clock, trains):
     """Turns received messages into trains. A short last datagram is a train of its own."""
     filled = 0
     for message in range(received):
@@ -131,7 +150,7 @@ def _read_back(received, messages, control, clock_offset, trains):
             if control[message, word + 1] == UDP_GRO << 32 | 17:
                 size = control[message, word + 2] & 0xFFFFFFFF
             elif control[message, word + 1] == SO_TIMESTAMPNS << 32 | 1:
-                arrived_at = control[message, word + 2] + 1e-9 * control[message, word + 3] - clock_offset
+                arrived_at = on_monotonic_clock(control[message, word + 2], control[message, word + 3], clock)
             word += max(2, (control[message, word] + 7) >> 3)
         messages[message, 5] = 8 * CONTROL_WORDS
         offset = message * SLOT_BYTES
@@ -157,17 +176,19 @@ class TrainReceiver:
         self._messages, self._vectors, self._control = message_table(slots)
         self._vectors[:, 0], self._vectors[:, 1] = self._data.ctypes.data + SLOT_BYTES * np.arange(slots), SLOT_BYTES
         self._messages[:, 5] = 8 * CONTROL_WORDS
-        self._messages_at = self._messages.ctypes.data
+        self._messages_at, self._stamps = self._messages.ctypes.data, Stamps()
 
     def fileno(self) -> int:
         return self.socket.fileno()
 
     def receive(self) -> Packets | None:
         """Some of what is waiting, without blocking. It is valid until the next call."""
+        asked_at = time.monotonic()
         received = libc.recvmmsg(self.fileno(), self._messages_at, len(self._messages), socket.MSG_DONTWAIT, None)
         if received <= 0:
+            self._stamps.emptied_at = asked_at
             return None
-        filled = _read_back(received, self._messages, self._control, time.time() - time.monotonic(), self._trains)
+        filled = _read_back(received, self._messages, self._control, self._stamps.clock(), self._trains)
         return Packets(self._data, self._trains[:filled])
 
     def overflows(self) -> int:
@@ -183,4 +204,4 @@ def rehearse() -> None:
     messages, vectors, control = message_table(1)
     _describe(np.zeros(0, TRAIN), 0, 0, 0, 1, 1, messages, vectors, control, np.zeros(1))
     send_on_time(0, messages, np.zeros(1), 0, 0, np.zeros(2, np.int64))
-    _read_back(0, messages, control, 0.0, np.zeros(0, TRAIN))
+    _read_back(0, messages, control, Stamps().clock(), np.zeros(0, TRAIN))
