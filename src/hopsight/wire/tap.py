@@ -4,6 +4,7 @@ The kernel fills a block of the ring at a time, and hands it over when it is ful
 """
 
 import ctypes
+import errno
 import mmap
 import socket
 import struct
@@ -56,6 +57,7 @@ class Tap:
         program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in wanted))
         described = struct.pack("HP", len(wanted), ctypes.addressof(program))
         self.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, described)
+        self._interface = interface
         if interface:
             self.socket.bind((interface, IPV4))
         blocks = ring_bytes // BLOCK_BYTES
@@ -103,7 +105,10 @@ class Tap:
             time.sleep(BLOCK_WAIT_MS / 8000)
 
     def overflows(self) -> int:
-        """How many packets the kernel has dropped because the ring was full."""
+        """How many packets the kernel has dropped because the ring was full. Raises OSError once its interface is gone:
+        it would never hear another of that name."""
+        if self._interface and not self.socket.getsockname()[0]:
+            raise OSError(errno.ENODEV, f"the interface {self._interface} was removed")
         self._overflows += struct.unpack("3I", self.socket.getsockopt(SOL_PACKET, PACKET_STATISTICS, 12))[1]
         return self._overflows
 

@@ -3,6 +3,7 @@
 The machine's routing table is not asked: a route's first layer has to reach the very switch that it names.
 """
 
+import contextlib
 import fcntl
 import math
 import socket
@@ -57,8 +58,10 @@ class UplinkSender:
         self.socket = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, 0)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
         self._uplinks, self._checked_at = uplinks, -math.inf
-        self._links = np.frombuffer(b"".join(map(_link_address, uplinks)), np.uint8)
-        self._link_addresses = self._links.ctypes.data + SOCKADDR_LL.size * np.arange(len(uplinks))
+        self._links = bytearray(b"".join(map(_link_address, uplinks)))
+        self._link_addresses = np.frombuffer(self._links, np.uint8).ctypes.data + SOCKADDR_LL.size * np.arange(
+            len(uplinks)
+        )
         self._messages, self._vectors, _ = message_table(SEND_BATCH)
         self._times, self._timespec = np.zeros(SEND_BATCH), np.zeros(2, np.int64)
         self._messages[:, 1], self._messages[:, 4] = SOCKADDR_LL.size, 0
@@ -82,6 +85,9 @@ class UplinkSender:
     def _check_links(self) -> None:
         """Only the flows of a link that went down move."""
         running = np.array([self._is_running(uplink.interface) for uplink in self._uplinks])
+        for at in np.flatnonzero(running).tolist():  # one that was made again has a new index
+            with contextlib.suppress(OSError):
+                self._links[SOCKADDR_LL.size * at : SOCKADDR_LL.size * (at + 1)] = _link_address(self._uplinks[at])
         usable = np.flatnonzero(running | ~running.any())
         lap, usual = np.divmod(np.arange(BUCKETS), len(running))
         self._by_bucket = np.where(running[usual], usual, usable[lap % len(usable)])
