@@ -1,0 +1,58 @@
+"""Something else goes wrong while the topology changes."""
+
+import errno
+import subprocess
+import time
+from contextlib import closing
+
+import pytest
+
+from hopsight.config import Config
+from hopsight.lab.cluster import Cluster
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.scenario import Scenario, Shape
+from hopsight.ledger.client import Ledger
+from hopsight.topology import reload
+from hopsight.topology.load import build_fabric
+from hopsight.topology.outline import Outline
+
+SHAPE = Shape(pods=2, tors_per_pod=3, leaves_per_pod=2, spines_per_plane=2, borders=2, hosts_per_tor=(4, 4))
+SCENARIO = Scenario(duration=1, fabric=SHAPE, cluster={"probers": 1, "analyzers": 1, "stores": 1, "apis": 1})
+CHANGED = topology_of(SCENARIO)
+CHANGED.switches[0].tier = "renamed"
+SEALED_WITHIN_S = 9  # its last probes left up to 0.8 s before, and a client needs a moment
+
+
+@pytest.mark.cluster
+def test_a_dead_probers_batches_are_sealed_in_time(tmp_path):
+    with Cluster(SCENARIO, tmp_path) as cluster, closing(Ledger(cluster.config)) as ledger:
+        cluster.wait_until_ready()
+        cluster.nodes.kill("prober-0")
+        killed_at = time.monotonic()
+        time.sleep(1.5)
+        cluster.config.topology.write_text(CHANGED.model_dump_json())
+        while ledger.open_batches():
+            assert time.monotonic() < killed_at + SEALED_WITHIN_S
+            time.sleep(0.1)
+        while "changing to the new topology" not in (tmp_path / "logs" / "analyzer-0.log").read_text():
+            assert time.monotonic() < killed_at + 30
+            time.sleep(0.1)
+
+
+def test_a_check_that_could_not_be_started_is_tried_again(tmp_path, monkeypatch):
+    answers = [OSError(errno.EAGAIN, "too many processes"), Outline.of(build_fabric(CHANGED)).model_dump_json()]
+
+    def run(command: list[str], **_: object) -> subprocess.CompletedProcess:
+        if isinstance(answer := answers.pop(0), OSError):
+            raise answer
+        return subprocess.CompletedProcess(command, 0, answer)
+
+    monkeypatch.setattr(subprocess, "run", run)
+    monkeypatch.setattr(reload, "POLL_S", 0.05)
+    monkeypatch.setattr(reload, "RETRY_S", 0.05)
+    (file := tmp_path / "topology.json").write_text(topology_of(SCENARIO).model_dump_json())
+    watch, deadline = reload.TopologyWatch(Config.model_construct(topology=file, path=file)), time.monotonic() + 3
+    file.write_text(CHANGED.model_dump_json())
+    while not watch.outdated:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
