@@ -88,13 +88,14 @@ class Liveness:
         """Takes in a header, and says whether to act on the message that came with it."""
         if not (peer := self._peers.get(header.label)):
             return False
-        # An earlier connection may still deliver old heartbeats. A clock truly goes back only if its machine restarts.
-        if header.stamp > peer.stamp or now - peer.echo > LIVE_S:
+        # While a peer is live, only what is believed shows its clock. An earlier connection may still deliver old
+        # heartbeats, and a second process under its name has another clock, whose echo would leave the first deaf.
+        if not 0 <= now - peer.echo <= LIVE_S:
             peer.stamp = header.stamp
         # A peer that restarts numbers its messages from 1 again, but soon echoes a later reading than ever before.
         if not 0 <= now - header.echo <= STALE_S or (header.echo, header.number) <= (peer.echo, peer.number):
             return False
-        peer.echo, peer.number, peer.stranded = header.echo, header.number, header.stranded
+        peer.stamp, peer.echo, peer.number, peer.stranded = header.stamp, header.echo, header.number, header.stranded
         peer.lead_s, peer.heard_at = min(peer.lead_s + DRIFT * (now - peer.heard_at), now - header.stamp), now
         # It was not sent before the reading that it echoes. So a restarted machine's new clock is soon allowed for.
         peer.lead_s = max(peer.lead_s, header.echo - header.stamp)
