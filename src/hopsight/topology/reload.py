@@ -50,15 +50,19 @@ class TopologyWatch:
             time.sleep(POLL_S)
             if (stamp := self._stamp()) != self._checked:
                 self._differs = False
-                self._check(stamp)
+                try:
+                    self._check(stamp)
+                except (OSError, ValueError) as error:  # or this node would keep the old topology for good
+                    log.error("keeping the old topology", reason=f"the check failed: {error}")
+                    time.sleep(RETRY_S)
 
     def _check(self, stamp: list[tuple[int, int, int]]) -> None:
         """In a process of its own: parsing a large file would hold up this one's packets for seconds."""
         command = [sys.executable, "-m", "hopsight", "check", "--json", "--config", str(self._config.path)]
         check = subprocess.run(["nice", *command], capture_output=True, text=True)
         if check.returncode == 0:
-            self._checked = stamp
-            self._differs = Outline.model_validate_json(check.stdout).fingerprint != self.fabric.fingerprint
+            outline, self._checked = Outline.model_validate_json(check.stdout), stamp
+            self._differs = outline.fingerprint != self.fabric.fingerprint
         else:
             log.error("keeping the old topology", reason=check.stderr.strip().rpartition("\n")[2])
             if check.returncode == 2:
