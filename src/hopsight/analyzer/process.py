@@ -55,4 +55,4 @@ def run(config: Config, name: str) -> None:
             echo_health_checks(health)
         return analyzer.tick(letters, now)
 
-    node.serve(tick, analyzer.counters, analyzer.expecting)
+    node.serve(tick, analyzer.counters, analyzer.expecting, lambda: analyzer.has_finished(time.monotonic()))

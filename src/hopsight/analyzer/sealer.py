@@ -40,6 +40,10 @@ class Sealer:
         if len(self._in_reserve) > MOST_WAITING:
             del self._in_reserve[next(iter(self._in_reserve))]
 
+    def has_open_from(self, moment: float) -> bool:
+        """Whether a batch that was listed by then is still open. After a restart its wait would begin afresh."""
+        return any(listed_at <= moment for listed_at in self._open_since.values())
+
     def tick(self, now: float) -> None:
         if self._survey:
             self._take_stock(*self._survey, now)
