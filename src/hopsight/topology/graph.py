@@ -29,7 +29,8 @@ class Graph(NamedTuple):
 
 
 def build_graph(fabric: Fabric) -> tuple[Graph, np.ndarray]:
-    """Also gives each port's row in the fabric's own tables, or NONE for a prober's port."""
+    """Also gives each port's row in the fabric's own tables, or NONE for a prober's port.
+    Parallel links are one port, since no copy shows which of them a probe took."""
     switches, nodes = len(fabric), len(fabric) + len(fabric.prober_names)
     level = np.concatenate([fabric.level, np.full(nodes - switches, -1)]).astype(np.int32)
     owner = np.repeat(np.arange(switches), np.diff(fabric.port_start))
@@ -39,6 +40,7 @@ def build_graph(fabric: Fabric) -> tuple[Graph, np.ndarray]:
     owner, peer = np.concatenate([owner, peer[to_prober]]), np.concatenate([peer, owner[to_prober]])
     side = (peer >= nodes) | (level[np.minimum(peer, nodes - 1)] > level[owner])
     order = np.lexsort((peer, side, owner))
+    order = order[np.append(True, (np.diff(owner[order]) != 0) | (np.diff(peer[order]) != 0))]
     owner, peer, side = owner[order], peer[order], side[order]
     listed = np.where(order < len(fabric.port_peer), order, NONE)
 

@@ -46,6 +46,7 @@ class Links:
         self._lost = np.zeros(2 * site.nodes)  # loopbacks lost on leaving each side of each node, as in LINK
         self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
         self._fresh: set[int] = set()
+        self._ways = site.ways
 
     def add(self, looped: np.ndarray, rows: np.ndarray, sent_at: float) -> None:
         _note_passed(self.table, looped, sent_at)
@@ -86,18 +87,18 @@ class Links:
         if not len(ports):
             return np.zeros(0)
         graph, fabric, places = self._site.graph, self._site.fabric, self._places
-        owner, widths = graph.owner[ports], np.diff(graph.sides)
+        owner, ways = graph.owner[ports], self._ways[ports]
         side = (ports >= graph.sides[2 * owner + 1]).astype(int)
         lower, racks = np.where(side == LOWER, graph.peer[ports], owner), tallies[fabric.first_tor : len(fabric)]
         down, up = (self._multipath.spread(racks[:, what])[lower] for what in (ROUTED, REPLIED))
-        expected = np.where(side == LOWER, down, up) / widths[2 * lower + UPPER]
+        expected = np.where(side == LOWER, down, up) / ways
         is_pinned = np.arange(SORTS * self._site.classes) & PINNED > 0
         looped = RECENT_S * places.rates(places.first[owner] + SIDE + 2 * LEAVING + side, now)[:, is_pinned, RUNS].sum(
             1
         )
         on_these = np.bincount(2 * owner + side, links["lost"], len(self._lost))[2 * owner + side]
         elsewhere = (self._lost[2 * owner + side] - on_these) / np.maximum(looped - on_these, FEW)
-        share = np.minimum(DEAD_SHARE + elsewhere.clip(0) * widths[2 * lower + UPPER], 1)
+        share = np.minimum(DEAD_SHARE + elsewhere.clip(0) * ways, 1)
         return -links["dying"] * np.log(share) - (1 - share) * expected
 
     def has_newly_blocked(self, node: int, now: float) -> bool:
