@@ -177,8 +177,12 @@ def _note_dying(graph, links, ancestors, row):
     is no other."""
     hop, tor = row["path"][row["seen_at"]], signed(row["path"][row["loss"]["outward_hops"]]["node"])
     node, side, choices, shut = signed(hop["node"]), hop["way"] & 1, 0, 0
-    if node == NONE or (graph.level[node] == 0 and side == LOWER and row["loss"]["flags"] & SILENT_HOST):
-        return  # where a rack has no way left, its probes are dropped at the first switch
+    if node == NONE:
+        return
+    # Where a rack has no way left, its probes are dropped at the first switch. If that is next to the ToR, a dead ToR
+    # looks just the same, and must not pass for one that is out of service.
+    if graph.level[node] == 0 and side == LOWER and row["loss"]["flags"] & SILENT_HOST and graph.level[tor] > 1:
+        return
     for turn in range(2):
         for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side] + width(graph, node, side)):
             link = links[port]
