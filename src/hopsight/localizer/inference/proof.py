@@ -168,6 +168,12 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
     is_located &= ~is_shared | unnamed | (fault["port"] != NONE or is_spread)
+    # Some of a prober's own losses lack their last copy by chance, and then seem to be the top switch's alone.
+    at_prober, by_chance = beside["node"] >= len(evidence.site.fabric), beside["weights"][:, :HOST].max(axis=1)
+    if not is_spread and (alone := at_prober & ~is_shared & (events > 0)).any():
+        lost, missing = events[alone].sum(), by_chance[alone].mean()
+        echoes = rows["loss"]["events"][at_prober & is_shared].sum() * missing / (1 - missing)
+        is_located[alone] &= not echoes or odds_against(lost, FEW * echoes, lost) > RIVAL_ODDS
     for side in {*(own["way"][unnamed] & 1).tolist()}:
         those = np.flatnonzero(unnamed & (own["way"] & 1 == side))
         hop, since = own[those[-1]], rows["at"][those[0]]
