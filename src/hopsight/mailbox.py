@@ -3,6 +3,7 @@
 Every connection is under CURVE, so only a holder of the cluster's secret can send, read, change or replay a message.
 """
 
+import math
 import time
 from collections import Counter, deque
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ import zmq
 
 from hopsight.config import Config, Service
 from hopsight.letters import MALFORMED, decode, encode
-from hopsight.liveness import Header, Liveness
+from hopsight.liveness import LIVE_S, Header, Liveness
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, aged
 from hopsight.security.curve import Curve
 
@@ -52,6 +53,7 @@ class Mailbox:
         self.inbox.bind(f"tcp://{services[self.label].listen}")
         self._configured = {label: service.reach for label, service in services.items()}
         self._collected_at = time.monotonic()
+        self._foreign_at: dict[str, float] = {}  # by role: when one with another topology was last heard
         self.meet({})
 
     def meet(self, registered: dict[str, str]) -> None:
@@ -77,6 +79,12 @@ class Mailbox:
 
     def live(self, role: str) -> list[str]:
         return self._liveness.live(role)
+
+    @property
+    def is_astray(self) -> bool:
+        """Whether the cluster is at work on another topology than this node's, and no prober on this one."""
+        heard_at = min(self._foreign_at.get(role, -math.inf) for role in (PROBER, LOCALIZER))
+        return self._collected_at - heard_at < LIVE_S and not self.live(PROBER)
 
     def send(self, role: str, name: str, message: tuple) -> None:
         """A role reads the clock once, after `collect`, and the process may have been paused since."""
@@ -115,6 +123,8 @@ class Mailbox:
         header, body, now = Header(*fields), memoryview(letter)[end:], time.monotonic()
         if topology != self._topology:
             self.counters["letters_from_another_topology"] += 1
+            if header.label in self._peers:
+                self._foreign_at[header.label.partition("/")[0]] = now
         elif not self._liveness.believes(header, now):
             self.counters["letters_stale"] += bool(body)
         elif body:

@@ -50,7 +50,7 @@ def run(config: Config, name: str) -> None:
     def tick(letters: list[tuple[str, tuple]]) -> float:
         nonlocal echo_at
         now = time.monotonic()
-        if now >= echo_at:
+        if now >= echo_at and not node.mailbox.is_astray:  # or it would be sent copies that it cannot use
             echo_at = now + ECHO_S
             echo_health_checks(health)
         return analyzer.tick(letters, now)

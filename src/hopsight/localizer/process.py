@@ -1,5 +1,6 @@
 """A localizer as a process. One runs beside each analyzer."""
 
+import math
 import sys
 import time
 
@@ -41,4 +42,9 @@ def run(config: Config, name: str) -> None:
 def _serve(node: Node, clerks: tuple[ThreadClerk, ThreadClerk], errors: int) -> None:
     localizer = Localizer(node.site, node.mailbox, clerks[0], clerks[1], time.monotonic)
     localizer.counters["inference_errors"] = errors
-    node.serve(lambda letters: localizer.tick(letters, time.monotonic()), localizer.counters, localizer.is_active)
+
+    def tick(letters: list[tuple[str, tuple]]) -> float:
+        """One that is astray would take itself to be in charge, and replace the others' views with its blind ones."""
+        return math.inf if node.mailbox.is_astray else localizer.tick(letters, time.monotonic())
+
+    node.serve(tick, localizer.counters, localizer.is_active)
