@@ -1,10 +1,11 @@
 """Reading files that people write, and saying in one line what is wrong with them."""
 
 import json
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import yaml
 from pydantic import BaseModel, ConfigDict, ValidationError
@@ -12,6 +13,7 @@ from pydantic import BaseModel, ConfigDict, ValidationError
 Model = TypeVar("Model", bound=BaseModel)
 
 SYNTAX_CURE = "Look at the brackets, commas and indentation, here and just above"
+TWICE = "is given twice, and only one could count. Join the two, or rename one"
 
 
 class BadInput(Exception):
@@ -24,13 +26,41 @@ class Strict(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
 
+class _KeyTwice(Exception):
+    """The message begins with what follows the file's name."""
+
+
+class _Loader(yaml.SafeLoader):
+    """Of two equal keys YAML and JSON keep the last, so a second `probing:` would silently undo the first."""
+
+    def compose_mapping_node(self, anchor: Any) -> yaml.MappingNode:
+        node, seen = super().compose_mapping_node(anchor), set()
+        for key in (key for key, _ in node.value if isinstance(key, yaml.ScalarNode)):
+            if key.value in seen:
+                raise _KeyTwice(f"{key.start_mark.line + 1}: {key.value}")
+            seen.add(key.value)
+        return node
+
+
+def _json_object(pairs: list[tuple[str, object]]) -> dict[str, object]:
+    if len(found := dict(pairs)) < len(pairs):
+        raise _KeyTwice(f" {Counter(key for key, _ in pairs).most_common(1)[0][0]}")
+    return found
+
+
 def read_data(path: Path) -> object:
     """Reads YAML, or JSON if the name says so."""
     try:
         text = path.read_text()
-        return json.loads(text) if path.suffix == ".json" else yaml.safe_load(text)
+        return json.loads(text, object_pairs_hook=_json_object) if path.suffix == ".json" else yaml.load(text, _Loader)
     except OSError as error:
         raise BadInput(f"{path}: {error.strerror}") from error
+    except _KeyTwice as error:
+        raise BadInput(f"{path}:{error} {TWICE}") from error
+    except RecursionError as error:
+        raise BadInput(f"{path}: it is nested too deeply") from error
+    except (AttributeError, LookupError) as error:  # as PyYAML refuses `!!bool x`
+        raise BadInput(f"{path}: a value is not of the kind that its `!!` tag says") from error
     except json.JSONDecodeError as error:
         raise BadInput(f"{path}:{error.lineno}: {error.msg}. {SYNTAX_CURE}") from error
     except (ValueError, yaml.YAMLError) as error:

@@ -94,9 +94,9 @@ class Source:
 
 
 def _entry(node: yaml.Node | None, step: str | int) -> tuple[Any, yaml.Node | None]:
-    """Where an entry of a mapping or a list starts, and its value. Of two equal keys, the last counts."""
+    """Where an entry of a mapping or a list starts, and its value."""
     if isinstance(node, yaml.MappingNode):
-        return next((pair for pair in reversed(node.value) if pair[0].value == str(step)), (None, None))
+        return next((pair for pair in node.value if pair[0].value == str(step)), (None, None))
     if isinstance(node, yaml.SequenceNode) and isinstance(step, int) and step < len(node.value):
         return node.value[step], node.value[step]
     return None, None
