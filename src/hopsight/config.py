@@ -10,6 +10,7 @@ from pydantic import AfterValidator, Field, HttpUrl, field_validator, model_vali
 from hopsight.inputs import BadInput, Strict, read_model
 
 LOOPBACK = "127.0.0.1"
+NODES = "probers", "analyzers", "stores", "apis"
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -61,7 +62,7 @@ class Promise(Strict):
     """One-way `loss` is alerted within `seconds`, but for `miss_chance`. Probe rates follow from it."""
 
     loss: float = Field(0.001, gt=0, lt=1)
-    seconds: float = Field(10, ge=4)
+    seconds: float = Field(10, ge=4, allow_inf_nan=False)
     miss_chance: float = Field(1e-4, gt=0, lt=1)
 
 
@@ -86,7 +87,7 @@ class Probing(Strict):
     )
     nic_cap: int = Field(2000, gt=0, description="cap on the probes that any one NIC gets in any second")
     port: int = Field(47011, gt=0, lt=65536, description="a TCP port that is closed on every host")
-    headroom: float = Field(2.5, ge=1, description="probe this many times faster than the promise needs")
+    headroom: float = Field(2.5, ge=1, allow_inf_nan=False, description="probe so many times faster than is needed")
     census: float = Field(3, gt=0, description="marked probes a second for each NIC")
     budget: float | None = Field(None, gt=0, description="cap on probes a second for each NIC, fleet average")
     max_gbit: float = Field(50, gt=0, description="one prober's large probes; with less, they are fewer than needed")
@@ -228,6 +229,22 @@ class Config(Strict):
         return self
 
     @model_validator(mode="after")
+    def _promised_loss_is_alerted(self) -> Self:
+        if self.alerting.warning > self.promise.loss:
+            raise ValueError("alerting.warning: is above promise.loss, which could then go without an alert")
+        return self
+
+    @model_validator(mode="after")
+    def _a_name_for_each_node(self) -> Self:
+        """Status, the counters, the disks and the logs all go by name alone."""
+        section_of: dict[str, str] = {}
+        for section in NODES:
+            for name in getattr(self, section):
+                if section_of.setdefault(name, section) != section:
+                    raise ValueError(f"{section}.{name}: one of the {section_of[name]} has that name too")
+        return self
+
+    @model_validator(mode="after")
     def _nothing_open_off_loopback(self) -> Self:
         exposed = [field for field, service in self.services().items() if service.is_exposed]
         exposed += [f"etcd.{at}" for at, address in enumerate(self.etcd) if not is_loopback(str(address))]
@@ -244,7 +261,7 @@ class Config(Strict):
         """Every TCP port, by its place in the file."""
         return {
             f"{section}.{name}.{field}": service
-            for section in ("probers", "analyzers", "stores", "apis")
+            for section in NODES
             for name, node in getattr(self, section).items()
             for field, service in node
             if isinstance(service, Service)
