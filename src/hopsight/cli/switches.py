@@ -1,6 +1,7 @@
 """The command that prints what a switch has to be told."""
 
 import json
+import re
 import sys
 from enum import StrEnum
 from functools import partial
@@ -12,11 +13,12 @@ import typer
 from hopsight.cli.gear import PANEL, ConfigFile, TopologyPath, probing_and_topology
 from hopsight.cli.queries import SwitchName
 from hopsight.config import Probing
-from hopsight.inputs import BadInput, read_model
+from hopsight.inputs import BadInput
 
 app = typer.Typer()
 
 TRAFFIC_CLASSES = [str(number) for number in range(8)]
+INTERFACE = re.compile(r"[A-Za-z0-9_./:-]+")  # a space or a new line would begin another word, or command
 warn = partial(print, file=sys.stderr)
 
 
@@ -42,7 +44,7 @@ def mirror_config(
 ) -> None:
     """Print a switch's mirror session, ACL, decapsulation and queues, for SONiC or Arista EOS. Untested on hardware."""
     from hopsight.topology import eos, sonic
-    from hopsight.topology.schema import TopologyFile
+    from hopsight.topology.check import check_files
     from hopsight.topology.switch_setup import setup_of
 
     probing, path = probing_and_topology(config_file, topology)
@@ -50,14 +52,15 @@ def mirror_config(
         raise BadInput("give a topology file, or --config")
     if decap and system == System.eos:
         raise BadInput("--decap: is for SONiC; the commands for EOS include decapsulation")
-    described, classes = read_model(path, TopologyFile), _traffic_classes(probing, traffic_class or [])
+    described, classes = check_files(path, None)[1], _traffic_classes(probing, traffic_class or [])
     switch = next((switch for switch in described.switches if switch.name == name), None)
     if switch is None:
         raise BadInput(f"{path}: switches: has no {name}")
     if switch.mirror is None:
         raise BadInput(f"{path}: switches.{name}.mirror: is null, so it has no session")
-    if switch.interfaces and len(switch.interfaces) != len(switch.ports):
-        raise BadInput(f"{path}: switches.{name}.interfaces: needs a name for each port")
+    for peer, interface in zip(switch.ports, switch.interfaces, strict=False):
+        if not INTERFACE.fullmatch(interface):
+            raise BadInput(f"{path}: switches.{name}.interfaces: {interface!r} is no name for the port to {peer}")
     warn("Untested on hardware: review this before you load it.")
     if not switch.interfaces:
         switch.interfaces = [f"Ethernet{n + 1 if system == System.eos else 4 * n}" for n in range(len(switch.ports))]

@@ -33,7 +33,7 @@ def setup_of(
     """The switch must have a `mirror` and its `interfaces`."""
     assert switch.mirror
     edge_peers = {*topology.hosts, *topology.probers}
-    named = {interface: peer for peer, interface in zip(switch.ports, switch.interfaces, strict=True) if interface}
+    named = {interface: peer for peer, interface in zip(switch.ports, switch.interfaces, strict=True)}
     leaving = {"none": [], "edge": [port for port, peer in named.items() if peer in edge_peers], "all": list(named)}
     return SwitchSetup(
         address=switch.address,
