@@ -39,7 +39,16 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
         api.http_session.mount(scheme, _Impatient())
 
     def rows(endpoint: Any, fields: str, **filters: object) -> list[Row]:
-        return [dict(record) for record in endpoint.filter(fields=fields, ordering="id", limit=PAGE, **filters)]
+        """Each page begins after the last ID. By offsets, a row that went meanwhile would take another with it."""
+        found: list[Row] = []
+        while True:
+            last = found[-1]["id"] if found else 0
+            page = endpoint.filter(fields=fields, ordering="id", id__gt=last, limit=PAGE, offset=0, **filters)
+            if not (more := [dict(record) for record in page]):
+                return found
+            if more[0]["id"] <= last:
+                raise BadInput(f"{url}: it does not list its rows in order of ID")
+            found += more
 
     try:
         devices = rows(
@@ -60,10 +69,12 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
             status=["active", "dhcp"],
             assigned_object_type="dcim.interface",
         )
+        inventory = _Inventory(selection, devices, interfaces, addresses)
+        described = inventory.topology()
     except (pynetbox.RequestError, pynetbox.ContentError, requests.RequestException) as error:
         raise BadInput(f"{url}: {error}") from error
-    inventory = _Inventory(selection, devices, interfaces, addresses)
-    described = inventory.topology()
+    except (AttributeError, LookupError, TypeError) as error:
+        raise BadInput(f"{url}: its answer is not as NetBox's should be: {error!r}") from error
     if problems := inventory.problems + _mistakes(described):
         raise BadInput("\n".join(f"{url}: {problem}" for problem in problems))
     return described, inventory.notes

@@ -1,6 +1,8 @@
 """Putting an imported topology in the place of the one that a cluster is running on."""
 
 import os
+import stat
+from contextlib import suppress
 from pathlib import Path
 
 import yaml
@@ -28,13 +30,19 @@ def replace_topology(path: Path, new: TopologyFile, allow_removals: bool) -> boo
     else:
         text = yaml.safe_dump(new.model_dump(exclude_unset=True), sort_keys=False, default_flow_style=None)
     # A node that starts meanwhile, or after a power cut, must find one whole file or the other.
-    draft = path.with_name(f".{path.name}.{os.getpid()}")
+    target = path.resolve()
+    draft = target.with_name(f".{target.name}.{os.getpid()}")
     with blaming(str(path)):
         with draft.open("w") as file:
             file.write(text)
             file.flush()
+            if target.exists():  # the nodes may run as another user
+                old_file = target.stat()
+                with suppress(PermissionError):
+                    os.fchown(file.fileno(), old_file.st_uid, old_file.st_gid)
+                os.fchmod(file.fileno(), stat.S_IMODE(old_file.st_mode))
             os.fsync(file.fileno())
-        draft.replace(path)
+        draft.replace(target)
     return True
 
 
