@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from hopsight.config import LOOPBACK, Config, split_address
+from hopsight.inputs import BadInput
 from hopsight.security.files import PRIVATE, PUBLIC, write_whole
 
 SECRET, AUTHORITY, AUTHORITY_KEY = "secret", "authority.pem", "authority.key"
@@ -24,6 +25,10 @@ PEM = serialization.Encoding.PEM
 def make_keys(config: Config, folder: Path) -> list[Path]:
     """Returns each machine's folder. A secret and an authority that are already there stay, so this also renews."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    missing = [name for name in (SECRET, AUTHORITY, AUTHORITY_KEY) if not (folder / name).exists()]
+    if missing and any(folder.glob(f"*/{KEY}")):
+        cure = "Put it back, since the machines' keys here rest on it; or give a new folder"
+        raise BadInput(f"{folder / missing[0]}: is missing. {cure}")
     if not (folder / SECRET).exists():
         write_whole(folder / SECRET, secrets.token_hex(32).encode(), PRIVATE)
     if not (folder / AUTHORITY).exists():
