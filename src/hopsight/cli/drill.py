@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
 
+from hopsight.inputs import BadInput
+
 if TYPE_CHECKING:
     from hopsight.lab.drill.suite import Result
 
@@ -61,6 +63,8 @@ def drill(
                 lambda doing, at: bar.update(task, description=doing, completed=at),
                 secure,
             )
+    except BadInput:
+        raise
     except (NotReady, LabError, OSError) as error:
         give_up(f"the drill could not run: {error}")
     except Exception:  # left alone it would exit 1, which says that a promise was broken

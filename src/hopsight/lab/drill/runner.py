@@ -48,6 +48,9 @@ def run_drill(scenario_file: Path, scenario: Scenario, out: Path, progress: Prog
             raise BadInput(f"events.{index}: only `hopsight simulate` has flaky, one-way and partial cuts")
     given = scenario_file.read_text()
     out.mkdir(parents=True, exist_ok=True)
+    is_record = (out / files.SCENARIO).exists() and (out / files.LOGS).is_dir()
+    if not is_record:
+        _spare_others_files(out, given, isinstance(scenario.fabric, FabricFile))
     fields = yaml.safe_load(given)
     changes: dict[str, Any] = {"seed": scenario.seed} if fields.get("seed", 0) != scenario.seed else {}
     if isinstance(scenario.fabric, FabricFile):  # the record must stay readable when that file changes
@@ -55,11 +58,20 @@ def run_drill(scenario_file: Path, scenario: Scenario, out: Path, progress: Prog
         changes["fabric"] = {"file": files.TOPOLOGY}
     if changes:
         given = yaml.safe_dump(fields | changes, sort_keys=False, default_flow_style=None, width=200)
-    for stale in (*(out / name for name in files.ALL + files.OPINIONS), *(out / files.LOGS).glob("*.log")):
+    old_logs = (out / files.LOGS).glob("*.log") if is_record else ()
+    for stale in (*(out / name for name in files.ALL + files.OPINIONS), *old_logs):
         stale.unlink(missing_ok=True)
     (out / files.SCENARIO).write_text(given)
     with TemporaryDirectory(prefix="cluster-", dir=out) as folder:
         _Drill(Cluster(scenario, Path(folder), out / files.LOGS, secure), out, progress).run()
+
+
+def _spare_others_files(out: Path, given: str, writes_topology: bool) -> None:
+    """Two of a record's files have the names that people give their own."""
+    scenario, topology = out / files.SCENARIO, out / files.TOPOLOGY
+    for file, is_replaced in ((topology, writes_topology), (scenario, True)):
+        if is_replaced and file.exists() and file.read_text() != given:
+            raise BadInput(f"{file}: would be replaced, and is of no earlier record. Give --out a folder of its own")
 
 
 class _Drill:
