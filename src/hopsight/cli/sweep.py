@@ -12,7 +12,7 @@ if TYPE_CHECKING:
 
 app = typer.Typer(help="Run campaigns in the simulator, whole or in parts, and compare commits.", no_args_is_help=True)
 
-JOB = "CAMPAIGN[/VARIANT...]:FIRST-LAST or FILE.yaml:FIRST-LAST. Variants: alone, calm, sound, no-KIND, only-KIND."
+JOB = "CAMPAIGN:FIRST-LAST or FILE.yaml:FIRST-LAST. CAMPAIGN may go on: /alone, /calm, /sound, /no-KIND, /only-KIND."
 Shapes = Annotated[bool, typer.Option("--shapes", help="Also give the times for each shape of fault.")]
 
 
