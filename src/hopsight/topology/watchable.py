@@ -63,10 +63,11 @@ def watchable(described: TopologyFile) -> Watchable:
 
 
 def _with_ports(switch: Switch, ports: list[int]) -> Switch:
+    """A port without a name is known by its place in the file, which it must keep."""
     columns: dict[str, Sequence[object]] = {
         "ports": switch.ports,
         "chips": switch.chips,
-        "interfaces": switch.interfaces,
+        "interfaces": [name or f"port {n}" for n, name in enumerate(switch.interfaces or [""] * len(switch.ports))],
     }
     return switch.model_copy(update={name: [column[n] for n in ports] for name, column in columns.items() if column})
 
