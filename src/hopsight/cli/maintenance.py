@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from hopsight.cli.queries import LOCAL_CONFIG, Apis, AsJson, ConfigFile, SwitchName, connect
+from hopsight.inputs import validate
 
 app = typer.Typer(help="Keep a switch from raising alerts while it is worked on.", no_args_is_help=True)
 
@@ -21,9 +22,13 @@ def start(
 ) -> None:
     """Put a switch in maintenance. Its loss is still located, so that no neighbour is blamed for it."""
     from hopsight.cli import display
+    from hopsight.console.schema import MaintenanceRequest
 
+    asked = validate(
+        {"by": by or getpass.getuser(), "note": note, "for_s": hours * 3600}, MaintenanceRequest, "options"
+    )
     with connect(apis, config_file) as client:
-        work = client.start_maintenance(name, by or getpass.getuser(), note, hours * 3600)
+        work = client.start_maintenance(name, asked.by, note, asked.for_s)
     print(f"{name} is in maintenance, and raises no alert until {display.day_and_time(work.until)}")
 
 

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from hopsight.config import load_config
-from hopsight.inputs import BadInput
+from hopsight.inputs import BadInput, validate
 
 if TYPE_CHECKING:
     from hopsight.console.client import Client
@@ -118,9 +118,11 @@ def ack(
 ) -> None:
     """Acknowledge a switch's open alert."""
     from hopsight.cli import display
+    from hopsight.console.schema import Acknowledgement
 
+    asked = validate({"by": by or getpass.getuser(), "note": note}, Acknowledgement, "options")
     with connect(apis, config_file) as client:
-        event = client.ack(name, by or getpass.getuser(), note)
+        event = client.ack(name, asked.by, note)
     (display.show_json if as_json else display.show_event)(event)
 
 

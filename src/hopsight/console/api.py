@@ -204,7 +204,8 @@ def open_alerts(node: Node) -> AlertPage:
 @router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 503))
 async def acknowledge(node: Node, request: Request, switch: str, ack: Acknowledgement, caller: Caller) -> AlertEvent:
     """Answers once the acknowledgement is durable. A repeat returns the first, unless the severity has risen."""
-    number_of(switch, node.fabric)
+    if switch not in node.tracker.alerts.open:  # it may have left the topology
+        number_of(switch, node.fabric)
     by = caller.name if caller else ack.by
     seq = (await node.late_requests.known_before(request)).last_seq(switch) if ack.seq is None else ack.seq
     return await run_sync(node.history.acknowledge, switch, by, ack.note or None, seq, node.tracker.alerts)
