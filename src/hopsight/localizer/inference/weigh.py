@@ -62,10 +62,24 @@ def best_weighing(
         if found.fault["events"] > 0.75 * supposed["events"]:
             break
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
-    if weighing and weighing.margin < RIVAL_ODDS and not is_congestion and (link := _worst_link(known, weighing)):
-        found = weigh(known, link[0], rows)
-        return found if found and found.margin > RIVAL_ODDS else weighing
+    if not weighing or weighing.margin >= RIVAL_ODDS or is_congestion:
+        return weighing
+    for link in _worst_link(known, weighing) or _link_to_only_prober(known, weighing):
+        if (found := weigh(known, link, rows)) and found.margin > RIVAL_ODDS:
+            return found
     return weighing
+
+
+def _link_to_only_prober(known: Known, weighing: Weighing) -> list[np.void]:
+    """That is all of a top switch's upper side, so no second prober can show that the loss is the switch's. The
+    prober's other links can show that it is the link's."""
+    fault, graph = np.array([weighing.fault])[0], known.places.graph
+    ports, stage = ports_of(graph, int(fault["node"]), UPPER), LEAVING if fault["mode"] == SHOWN else ENTERING
+    if graph.level[fault["node"]] != 0 or len(ports) > 1 or fault["slot"] >= BY_CHIP:
+        return []
+    fault["slot"], fault["port"], fault["place"] = BY_PORT + stage, ports[0], known.places.of_port[ports[0], 0] + stage
+    prober = int(graph.peer[ports[0]])
+    return [fault] * (weighing.rival == prober and len(ports_of(graph, prober)) > 1)
 
 
 def _worst_link(known: Known, weighing: Weighing) -> list[np.void]:
