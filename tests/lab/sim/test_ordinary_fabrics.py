@@ -59,3 +59,10 @@ def test_a_top_switch_that_loses_on_its_way_to_the_only_prober_is_named(tmp_path
     (file := tmp_path / "plain.yaml").write_text(PLAIN.read_text().replace("egress: edge", "egress: none"))
     record = run(file, {"kind": "loss", "switch": "spine1", "direction": "up", "stage": "egress", "rate": rate}, 14)
     assert last_reading(record).faulty == {alert.switch for alert in record.firing} == {"spine1"}
+
+
+def test_a_dead_link_is_one_alert_for_as_long_as_it_is_dead() -> None:
+    """Probes go round it, so its fault soon seems to have paused, and its other end is then proved too."""
+    record = run(PLAIN, {"kind": "loss", "switch": "spine2", "peer": "leaf1", "stage": "egress", "rate": 1}, 50, seed=3)
+    assert [alert.switch for alert in record.firing] in (["leaf1"], ["spine2"])
+    assert last_reading(record).faulty == {record.firing[0].switch}
