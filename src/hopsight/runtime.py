@@ -8,6 +8,7 @@ import queue
 import signal
 import threading
 import time
+import zlib
 from collections import Counter, deque
 from collections.abc import Callable
 from typing import Any
@@ -38,6 +39,12 @@ def keep_freed_memory() -> None:
     libc = ctypes.CDLL(None)
     libc.mallopt(M_MMAP_THRESHOLD, 32 << 20)
     libc.mallopt(M_TRIM_THRESHOLD, 256 << 20)
+
+
+def _numbering(site: Site) -> int:
+    """Letters count by switch and by class, so they mean the same only where both are the same."""
+    classes = bytes(value for each in site.probing.classes.values() for value in (each.dscp, each.mark))
+    return site.fabric.fingerprint ^ zlib.crc32(classes)
 
 
 class ThreadClerk:
@@ -86,7 +93,7 @@ class Node:
     def __init__(self, config: Config, role: str, name: str) -> None:
         self.topology = TopologyWatch(config)
         self.site = Site.of(self.topology.fabric, config.promise, config.probing, config.secret(), config.alerting)
-        self.mailbox, self.running = Mailbox(config, role, name, self.site.fabric.fingerprint), True
+        self.mailbox, self.running = Mailbox(config, role, name, _numbering(self.site)), True
         self._ledger, self._wake = Ledger(config), os.eventfd(0, os.EFD_NONBLOCK)
         self._clerks: list[ThreadClerk] = []
         self._registrar, self._members_at = self.clerk(), 0.0
