@@ -66,3 +66,11 @@ def test_a_dead_link_is_one_alert_for_as_long_as_it_is_dead() -> None:
     record = run(PLAIN, {"kind": "loss", "switch": "spine2", "peer": "leaf1", "stage": "egress", "rate": 1}, 50, seed=3)
     assert [alert.switch for alert in record.firing] in (["leaf1"], ["spine2"])
     assert last_reading(record).faulty == {record.firing[0].switch}
+
+
+@pytest.mark.parametrize("rate", [0.001, 0.05])
+def test_loss_on_a_tors_only_uplink_is_named(rate: float) -> None:
+    event = {"kind": "loss", "switch": "leaf1", "direction": "up", "stage": "egress", "peer": "spine2", "rate": rate}
+    (alert,) = run(TOPOLOGIES / "one-uplink-missing.yaml", event, 14, seed=105).firing
+    assert {alert.switch, alert.peer} in ({"leaf1", None}, {"leaf1", "spine2"})
+    assert alert.seen_at < 14
