@@ -26,7 +26,7 @@ from hopsight.localizer.tuning import (
     RIVAL_ODDS,
 )
 from hopsight.messages import PINNED, SCATTERED
-from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, port_towards, ports_of, side_of, width
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, port_towards, ports_of, side_of, width
 
 MOST_TRIES = 3
 
@@ -64,22 +64,24 @@ def best_weighing(
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
     if not weighing or weighing.margin >= RIVAL_ODDS or is_congestion:
         return weighing
-    for link in _worst_link(known, weighing) or _link_to_only_prober(known, weighing):
+    for link in _worst_link(known, weighing) or _only_link(known, weighing):
         if (found := weigh(known, link, rows)) and found.margin > RIVAL_ODDS:
             return found
     return weighing
 
 
-def _link_to_only_prober(known: Known, weighing: Weighing) -> list[np.void]:
-    """That is all of a top switch's upper side, so no second prober can show that the loss is the switch's. The
-    prober's other links can show that it is the link's."""
+def _only_link(known: Known, weighing: Weighing) -> list[np.void]:
+    """The link to its rival, if that is all of one side: a ToR's one uplink, or a top switch's to the only prober. No
+    second link can then show that the loss is the switch's, but the rival's other links can show that it is the
+    link's. A prober with one link is not told from that link."""
     fault, graph = np.array([weighing.fault])[0], known.places.graph
-    ports, stage = ports_of(graph, int(fault["node"]), UPPER), LEAVING if fault["mode"] == SHOWN else ENTERING
-    if graph.level[fault["node"]] != 0 or len(ports) > 1 or fault["slot"] >= BY_CHIP:
+    sides = (ports_of(graph, int(fault["node"]), side) for side in (UPPER, LOWER))
+    port = next((ports[0] for ports in sides if len(ports) == 1 and graph.peer[ports[0]] == weighing.rival), NONE)
+    if port == NONE or fault["slot"] >= BY_CHIP or graph.level[fault["node"]] < 0:
         return []
-    fault["slot"], fault["port"], fault["place"] = BY_PORT + stage, ports[0], known.places.of_port[ports[0], 0] + stage
-    prober = int(graph.peer[ports[0]])
-    return [fault] * (weighing.rival == prober and len(ports_of(graph, prober)) > 1)
+    stage = LEAVING if fault["mode"] == SHOWN else ENTERING
+    fault["slot"], fault["port"], fault["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage
+    return [fault] * (len(ports_of(graph, weighing.rival)) > 1)
 
 
 def _worst_link(known: Known, weighing: Weighing) -> list[np.void]:
