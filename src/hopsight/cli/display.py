@@ -74,7 +74,7 @@ def show_open_alerts(events: list[AlertEvent]) -> None:
 
 
 def show_notice(notice: Notice, word: str = "notice") -> None:
-    say(_clock(time.time()), _state(word, 14), notice.text)
+    say(_clock(time.time()), _state(word, 14), notice.text + f" ({notice.switch})" * bool(notice.switch))
 
 
 class NoticeChanges:
