@@ -1,11 +1,12 @@
 """Explains some losses by the few causes that fit them best: a Poisson mixture, with a cost for each cause used."""
 
+import heapq
 import math
 from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import hot, kernel
+from hopsight.jit import hot, inner, kernel
 
 MOST_CAUSES, MOST_STEPS, FIRST_TRIES = 24, 80, 3
 SETTLED = 0.005  # about what one more step would add to the log likelihood
@@ -23,25 +24,60 @@ class Mixture(NamedTuple):
     floors: np.ndarray  # each row's rate with none of these causes
 
 
-@hot
-def settle(mixture, counts, used, rates):
+@inner
+def _entries(mixture, cause):
+    """Unsigned, since Numba would check each signed index for being negative."""
+    return range(np.uint64(mixture.starts[cause]), np.uint64(mixture.starts[cause + 1]))
+
+
+@inner
+def _row(mixture, at):
+    return np.uint64(mixture.rows[at])
+
+
+@inner
+def _ceiling(mixture, used, rates, growth, most):
+    """No counts can score more. Were each row's rate raised by the most that any of its causes is about to grow, no
+    cause would gain by growing: that is a solution of the dual problem."""
+    ceiling = 0.0
+    for row in range(len(rates)):
+        most[row] = 1.0
+    for cause in used:
+        ceiling -= mixture.costs[cause]
+        for at in _entries(mixture, cause):
+            most[_row(mixture, at)] = max(most[_row(mixture, at)], growth[cause])
+    for row in range(len(rates)):
+        rate = rates[row] * most[row]
+        ceiling += mixture.weights[row] * (math.log(rate) - 1 + mixture.floors[row] / rate)
+    return ceiling
+
+
+@kernel
+def settle(mixture, counts, used, rates, to_beat):
     """Fits the counts of the causes in use by expectation-maximization. Returns the log likelihood less their costs,
-    and leaves each row's rate in `rates`."""
-    score, moved = 0.0, np.inf
+    and leaves each row's rate in `rates`. It gives up, with no score, once it is certain not to beat that one."""
+    score, moved, shares, growth = 0.0, np.inf, np.empty(len(rates)), np.empty(len(counts))
     for step in range(MOST_STEPS + 1):
         for row in range(len(rates)):
             rates[row] = mixture.floors[row]
         for cause in used:
-            for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
-                rates[mixture.rows[at]] += counts[cause] * mixture.chances[at]
+            count = counts[cause]
+            for at in _entries(mixture, cause):
+                rates[_row(mixture, at)] += count * mixture.chances[at]
         if step == MOST_STEPS or moved < SETTLED:
             break
         moved = 0.0
+        for row in range(len(rates)):
+            shares[row] = mixture.weights[row] / rates[row]
         for cause in used:
             owned = 0.0
-            for at in range(mixture.starts[cause], mixture.starts[cause + 1]):
-                owned += mixture.weights[mixture.rows[at]] * mixture.chances[at] / rates[mixture.rows[at]]
+            for at in _entries(mixture, cause):
+                owned += shares[_row(mixture, at)] * mixture.chances[at]
             moved, counts[cause] = moved + counts[cause] * (owned - 1) ** 2, max(counts[cause] * owned, 1e-9)
+            growth[cause] = owned
+        is_checked = to_beat > -np.inf and step > 0 and step & step - 1 == 0
+        if is_checked and _ceiling(mixture, used, rates, growth, shares) < to_beat:
+            return -np.inf
     for row in range(len(rates)):
         score += mixture.weights[row] * math.log(rates[row])
     for cause in used:
@@ -52,16 +88,16 @@ def settle(mixture, counts, used, rates):
 @hot
 def gain_of(mixture, cause, rates):
     """What adding it would gain if no other cause gave way, and its count then."""
-    entries, count = range(mixture.starts[cause], mixture.starts[cause + 1]), 1e6
+    count = 1e6
     for _ in range(4):
         owned = 0.0
-        for at in entries:
+        for at in _entries(mixture, cause):
             rate = count * mixture.chances[at]
-            owned += mixture.weights[mixture.rows[at]] * rate / (rate + rates[mixture.rows[at]])
+            owned += mixture.weights[_row(mixture, at)] * rate / (rate + rates[_row(mixture, at)])
         count = owned
     gain = -count
-    for at in entries:
-        gain += mixture.weights[mixture.rows[at]] * math.log1p(count * mixture.chances[at] / rates[mixture.rows[at]])
+    for at in _entries(mixture, cause):
+        gain += mixture.weights[_row(mixture, at)] * math.log1p(count * mixture.chances[at] / rates[_row(mixture, at)])
     return gain, count
 
 
@@ -70,13 +106,13 @@ def prune(mixture, counts):
     """Drops each cause, but 0, that is not worth its cost. Returns the score and the rates."""
     rates, spare = np.zeros(len(mixture.floors)), np.zeros(len(mixture.floors))
     used = np.flatnonzero(counts)
-    score = settle(mixture, counts, used, rates)
+    score = settle(mixture, counts, used, rates, -np.inf)
     for cause in used[np.argsort(counts[used])]:
-        fewer = counts.copy()
+        fewer, without_it = counts.copy(), used[used != cause]
         fewer[cause] = 0
-        other = -np.inf if cause == 0 else settle(mixture, fewer, np.flatnonzero(fewer), spare)
+        other = -np.inf if cause == 0 else settle(mixture, fewer, without_it, spare, score)
         if other > score:
-            score, counts[:], rates[:] = other, fewer, spare
+            score, counts[:], rates[:], used = other, fewer, spare, without_it
     return score, rates
 
 
@@ -84,26 +120,29 @@ def prune(mixture, counts):
 def grow(mixture, counts, most):
     """Adds causes other than 0, the most promising first, for as long as that explains more. Returns the score."""
     rates, spare, failures = np.zeros(len(mixture.floors)), np.zeros(len(mixture.floors)), 0
-    score = settle(mixture, counts, np.flatnonzero(counts), rates)
-    # A gain only falls as others are added, so the last one worked out is a bound.
-    bounds, is_fresh = np.where(counts > 0, -np.inf, np.inf), np.zeros(len(counts), np.bool_)
-    bounds[0], guesses = -np.inf, np.zeros(len(counts))
-    for cause in np.flatnonzero(bounds > 0):
-        gain, guesses[cause] = gain_of(mixture, cause, rates)
-        bounds[cause], is_fresh[cause] = gain - mixture.costs[cause], True
-    while failures < 3 and np.count_nonzero(counts) < most:
-        cause = bounds.argmax()
-        if bounds[cause] < -min(mixture.costs[cause], 100.0) / 2:
-            break
-        if not is_fresh[cause]:
+    used = np.flatnonzero(counts)
+    score = settle(mixture, counts, used, rates, -np.inf)
+    # A gain only falls as others are added, so the last one worked out is a bound. It is fresh until the next is added.
+    bounds, guesses, added = [(0.0, 0, 0)][:0], np.zeros(len(counts)), 0
+    for cause in range(1, len(counts)):
+        if not counts[cause]:
             gain, guesses[cause] = gain_of(mixture, cause, rates)
-            bounds[cause], is_fresh[cause] = gain - mixture.costs[cause], True
+            bounds.append((mixture.costs[cause] - gain, cause, added))
+    heapq.heapify(bounds)
+    while bounds and failures < 3 and len(used) < most:
+        shortfall, cause, worked_out_at = heapq.heappop(bounds)
+        if shortfall > min(mixture.costs[cause], 100.0) / 2:
+            break
+        if worked_out_at < added:
+            gain, guesses[cause] = gain_of(mixture, cause, rates)
+            heapq.heappush(bounds, (mixture.costs[cause] - gain, cause, added))
             continue
-        more, bounds[cause] = counts.copy(), -np.inf
+        more = counts.copy()
         more[cause] = guesses[cause] + 1e-9
-        other = settle(mixture, more, np.flatnonzero(more), spare)
+        with_it = np.sort(np.append(used, cause))
+        other = settle(mixture, more, with_it, spare, score)
         if other > score:
-            score, counts[:], rates[:], is_fresh[:] = other, more, spare, False
+            score, counts[:], rates[:], used, added = other, more, spare, with_it, added + 1
         else:
             failures += 1
     return prune(mixture, counts)[0]
