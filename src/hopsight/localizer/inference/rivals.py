@@ -41,6 +41,7 @@ FULL_QUEUE, DECAP_POLICER, SOME_LINK = range(3, KINDS := 6)  # the last is one o
 # showed a hop, that stands for all the switches or links that it could have been.
 ENTRY = np.dtype([("key", "i8"), ("parent", "i8"), ("row", "i8"), ("node", "i8"), ("chance", "f8"), ("cost", "f8")])
 MOST_ENTRIES = 2 * SLOTS + 8  # for one hop
+DIGIT_BITS = 10
 
 
 @inner
@@ -139,7 +140,7 @@ def _put_unnamed(places, fault, row, number, at, chances, entries, filled):
 
 @kernel
 def list_rivals(places, fault, rows, chances):
-    """Their entries, in order of key and row. `chances` has each row's for each pattern."""
+    """Their entries, in order of key. `chances` has each row's for each pattern."""
     entries, filled = np.empty(1024, ENTRY), 0
     for number, row in enumerate(rows):
         for at in near_hops(row):
@@ -150,8 +151,23 @@ def list_rivals(places, fault, rows, chances):
             elif heaviest(row["path"][at]) > NEGLIGIBLE:
                 filled = _put_faults(places, fault, row, number, at, chances[number], entries, filled)
                 filled = _put_sound_gear(places, fault, row, number, at, chances[number], entries, filled)
-    entries = _with_inherited(entries[:filled], rows)
-    return entries[np.argsort(entries["key"] * len(rows) + entries["row"])]
+    return _by_key(_with_inherited(entries[:filled], rows))
+
+
+@kernel
+def _by_key(entries):
+    """A radix sort, since NumPy's would take longer than making the entries."""
+    spare, shift, most = np.empty_like(entries), 0, entries["key"].max() if len(entries) else 0
+    while most >> shift:
+        starts = np.zeros(1 + (1 << DIGIT_BITS), np.int64)
+        for entry in entries:
+            starts[1 + (entry["key"] >> shift & (1 << DIGIT_BITS) - 1)] += 1
+        starts = np.cumsum(starts)
+        for entry in entries:
+            digit = entry["key"] >> shift & (1 << DIGIT_BITS) - 1
+            spare[starts[digit]], starts[digit] = entry, starts[digit] + 1
+        entries, spare, shift = spare, entries, shift + DIGIT_BITS
+    return entries
 
 
 @kernel
