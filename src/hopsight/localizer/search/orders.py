@@ -4,6 +4,7 @@ In order of need: troubled links, proved faults, suspects, switches to watch, an
 """
 
 import math
+from collections import Counter
 from itertools import islice
 from random import Random
 from typing import Any
@@ -66,7 +67,10 @@ class Dispatcher:
         """Most trials end soon, and one that has not is unlikely to. So those that have had the fewest probes lately
         are served first, a few at a time, and each few may take most of what is left."""
         trials, least_left = self._trials, self._left * (1 - FOCUS) / 2
-        order = sorted(wanted, key=lambda node: trials[node].spent / (1 + trials[node].is_promising))
+        # In a large fleet, the many suspects that one cause makes of its area share one suspect's claim.
+        beside = Counter(trials.area_of[node] for node in wanted if trials.is_crowded)
+        claims = {node: (1 + trials[node].is_promising) / max(beside[trials.area_of[node]], 1) for node in wanted}
+        order = sorted(wanted, key=lambda node: (trials[node].spent + trials.is_crowded * WATCH_RATE) / claims[node])
         for turn in np.array_split(order, max(1, min(FEW, len(order)))):
             streams = [stream for node in turn for stream in wanted[node]]
             given = iter(

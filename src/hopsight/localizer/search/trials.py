@@ -1,6 +1,7 @@
 """Opens a trial for each suspect, puts its best lead to `proof.check`, and follows each proved fault to its end."""
 
 import math
+from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
@@ -38,7 +39,7 @@ from hopsight.localizer.tuning import (
 from hopsight.messages import LARGE, PINNED
 from hopsight.plan import RUN
 from hopsight.site import Site
-from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, ports_of, side_of, width
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 
@@ -53,6 +54,12 @@ def leisure_rate(site: Site) -> float:
     return QUIET_RATE / (FEW if len(site.fabric) > LARGE_FLEET else 1)
 
 
+def _areas(evidence: Evidence) -> list[int]:
+    """For each node, the layer below it, or at a ToR that above. So a pod is one area."""
+    below, above = (evidence.places.of_layer[:, side, 0] for side in (LOWER, UPPER))
+    return ((np.where(below == NONE, above, below) - evidence.places.first[-1]) // 4).tolist()
+
+
 class Trials(dict[int, Trial]):
     def __init__(self, evidence: Evidence, screen: Screen) -> None:
         self._evidence, self._screen, self._site = evidence, screen, evidence.site
@@ -60,11 +67,12 @@ class Trials(dict[int, Trial]):
         self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
         self._blocked = 0  # links
         self._was_late = False
+        self.area_of, self.is_crowded = _areas(evidence), len(self._site.fabric) > LARGE_FLEET
         self.changes = 0  # of what is known
 
     def advance(self, now: float, is_review: bool, clock: Clock) -> None:
         """Once a pass has run out of time, the next begins with those that have waited longest for what they cost."""
-        is_crowded, until, by_news = len(self._site.fabric) > LARGE_FLEET, clock() + MOST_PASS_S, self._evidence.news
+        is_crowded, until, by_news = self.is_crowded, clock() + MOST_PASS_S, self._evidence.news
         order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
         if self._was_late:
             order.sort(key=lambda trial: (trial.weighed_at - now) / (trial.cost_s + MOST_PASS_S / ENOUGH))
@@ -131,12 +139,16 @@ class Trials(dict[int, Trial]):
             if (far_port := int(graph.far_port[trial.aim.port])) != NONE and not explained[graph.owner[far_port]]:
                 way = BOUNCE if side_of(graph, far_port) == UPPER else DOWN
                 self._suspect(int(graph.owner[far_port]), Aim(way, trial.aim.cell | PINNED, far_port), now)
-        fresh = sum(trial.stage is Stage.suspect and not trial.is_promising for trial in self.values())
+        unsure = (trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising)
+        fresh, most = Counter(self.area_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
         for node, way, cell in self._screen.suspects(LOUDER, now - 1):
             is_quiet = node in self and self[node].stage is Stage.quiet
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
-            fresh += fresh < 1 + rates.marked / FULL_RATE and self._suspect(node, Aim(way, cell), now)
+            # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
+            is_apart = self.is_crowded and fresh[self.area_of[node]] < FEW / 2
+            if fresh.total() < most * (FEW if is_apart else 1):
+                fresh[self.area_of[node]] += self._suspect(node, Aim(way, cell), now)
         room = int(min(leisure_rate(self._site), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
         )
