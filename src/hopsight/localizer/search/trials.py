@@ -84,14 +84,12 @@ class Trials(dict[int, Trial]):
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
             is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_congested)
-            if (
-                is_crowded
-                and not is_urgent
-                and news > trial.weighed
-                and now - trial.weighed_at < 1 + trial.is_congested / 2
-            ):
+            is_bystander = trial.weighed > FEW and not trial.is_promising  # its losses were all given to others
+            rest_s = RECENT_S * is_bystander if is_urgent else 1 + trial.is_congested / 2
+            if is_crowded and news > trial.weighed and now - trial.weighed_at < rest_s:
                 continue  # nor is it cleared, by probes whose losses have not been weighed
-            is_waiting = news and is_urgent and now - trial.weighed_at > RECENT_S / 2
+            again_s = 1 if is_crowded and not trial.is_promising else RECENT_S / 2
+            is_waiting = news and is_urgent and now - trial.weighed_at > again_s
             if is_due and (
                 news > MORE_NEWS * trial.weighed or is_waiting or (news > trial.weighed and now - trial.weighed_at > 1)
             ):
