@@ -58,6 +58,7 @@ class Trial:
     rival: int = NONE
     is_explained: bool = False  # its lead, by other switches' known faults
     promising_since: float = math.inf
+    crossed_by_then: float = 0.0  # marked probes, when its last loss was weighed
     # Once a fault has been proved
     fault: np.void | None = None
     fault_aim: Aim | None = None

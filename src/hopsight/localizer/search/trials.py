@@ -10,7 +10,7 @@ import structlog
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
+from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import rows_near
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
@@ -33,6 +33,7 @@ from hopsight.localizer.tuning import (
     QUIET_S,
     QUIET_SHARE,
     RECENT_S,
+    SILENT_S,
     SOUGHT,
     WATCH_RATE,
 )
@@ -190,7 +191,8 @@ class Trials(dict[int, Trial]):
         if not weighing or not trial.is_promising:
             trial.promising_since = math.inf
             return
-        trial.lost_at = max(trial.lost_at, weighing.rows["at"][weighing.shares > 0.5].max(initial=-math.inf))
+        if (lost_at := weighing.rows["at"][weighing.shares > 0.5].max(initial=-math.inf)) > trial.lost_at:
+            trial.lost_at, trial.crossed_by_then = lost_at, self._crossed(node)
         trial.promising_since, trial.rival = min(trial.promising_since, now), weighing.rival
         lead, harmless = weighing.fault, QUIET_SHARE * self._site.promise.loss
         is_harmless = lead["pattern"] == RANDOM and odds_against(lead["rate"], harmless, lead["events"]) < CLEAR_ODDS
@@ -264,6 +266,9 @@ class Trials(dict[int, Trial]):
         by_runs = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] != RANDOM
         is_clear = _odds(trial, cells[:, RUNS if by_runs else PROBES].sum(), SOUGHT[tier]) < -CLEAR_ODDS
         is_stale = seconds > (2 * QUIET_S if tier else ACTIVE_S * (1 + 2 * trial.is_promising))
+        if self.is_crowded and self._has_stopped(trial):
+            self.count_afresh(trial, now)
+            return
         is_again = now - self._cleared_at[node, tier] < 2 * ACTIVE_S and tier == LOUDER
         if trial.stage is Stage.lingering and now - trial.staged_at > ACTIVE_S:
             self._cleared_at[node, tier] = -math.inf
@@ -282,6 +287,17 @@ class Trials(dict[int, Trial]):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead if not is_stale else None
+
+    def _crossed(self, node: int) -> float:
+        return float(self._evidence.places.own(node)[ALL, :, PROBES].sum())
+
+    def _has_stopped(self, trial: Trial) -> bool:
+        """Its losses were a burst, as when a policer is first met. Those can prove nothing now, and they would keep it
+        from being cleared, or hide a quiet fault."""
+        if trial.lead is None or not trial.is_promising or trial.lost_at < trial.began_at:
+            return False
+        missing = trial.lead["events"] * (self._crossed(trial.node) / (trial.crossed_by_then + 1) - 1)
+        return bool(trial.weighed_at - trial.lost_at > SILENT_S / 2 and missing > 2 * FEW)
 
     def _has_enough(self, trial: Trial, now: float) -> bool:
         """More losses would add nothing, and the first may date from before a neighbour's fault was known."""
