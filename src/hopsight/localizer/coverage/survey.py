@@ -55,12 +55,15 @@ class Surveyor:
     def take_over(self, view: Coverage, now: float) -> None:
         """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
         that had not been located keeps its notice until there has been time to see it again."""
-        if now - self._started_at < SILENT_S and view.topology == self._site.fabric.fingerprint:
-            number = self._site.fabric.number
+        if view.topology != self._site.fabric.fingerprint:
+            return
+        number, is_new = self._site.fabric.number, now - self._started_at < SILENT_S
+        if is_new:
             self._inherited = [(n.kind, number[n.switch], n.text) for n in view.notices if n.kind in DOUBTS]
-            for name, seconds in view.clean_s.items():
-                if (trial := self._trials.get(number[name])) and not trial.is_promising:
-                    trial.clean_s = max(trial.clean_s, seconds)
+        for name, seconds in view.clean_s.items():
+            if (trial := self._trials.get(number[name])) and not trial.is_promising:
+                # A standby knows only of the time since it began, and in that it must not have seen the fault.
+                trial.clean_s = max(trial.clean_s, seconds * (is_new or not trial.was_seen))
 
     def blindness(self, now: float) -> str | None:
         baselines = self._evidence.baselines.fresh(now).values()

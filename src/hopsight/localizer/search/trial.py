@@ -65,6 +65,7 @@ class Trial:
     proof: Proof | None = None  # the latest, until the alert has been compared with it
     lost_at: float = -math.inf  # when it last lost a probe
     clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
+    was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
     probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew
     clean: float = 0.0  # the odds that it has ended
     tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed, in the counts that are over

@@ -226,7 +226,7 @@ class Trials(dict[int, Trial]):
                 "proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds
             )
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
-        trial.fault, trial.fault_aim, trial.clean_s, trial.clean = fault, aim, 0, 0
+        trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
             self._drop_bystanders(trial.node)
@@ -331,6 +331,7 @@ class Trials(dict[int, Trial]):
                 trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
             )  # beyond background
             trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
+            trial.was_seen |= is_going_on and not trial.is_explained
         if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
             known.set(trial.node, trial.fault if trial.is_active(now) else None)
             self.changes += trial.is_active(now)
