@@ -71,18 +71,20 @@ class Dispatcher:
         beside = Counter(trials.area_of[node] for node in wanted if trials.is_crowded)
         claims = {node: (1 + trials[node].is_promising) / max(beside[trials.area_of[node]], 1) for node in wanted}
         order = sorted(wanted, key=lambda node: (trials[node].spent + trials.is_crowded * WATCH_RATE) / claims[node])
+        later = [stream for node in order for stream in wanted[node]]
         for turn in np.array_split(order, max(1, min(FEW, len(order)))):
             streams = [stream for node in turn for stream in wanted[node]]
-            given = iter(
-                self._give(streams, 1 - STEADY_SHARE * (len(order) > 1), (self._left - least_left) * (1 - STEADY_SHARE))
-            )
+            later = later[len(streams) :]
+            given = iter(self._give(streams, 1 - STEADY_SHARE, (self._left - least_left) * (1 - STEADY_SHARE), later))
             for node in turn:
                 trials[node].spent = fade * trials[node].spent + (1 - fade) * sum(islice(given, len(wanted[node])))
 
-    def _give(self, streams: list[Stream], share_of_room: float, most: float) -> list[float]:
+    def _give(
+        self, streams: list[Stream], share_of_room: float, most: float, later: list[Stream] | None = None
+    ) -> list[float]:
         scale = min(1.0, most / (sum(stream.rate for stream in streams) + 1e-9))
         streams = [stream._replace(rate=scale * stream.rate) for stream in streams]
-        given = self._room.share(streams, share_of_room).tolist()
+        given = self._room.share(streams, share_of_room, later).tolist()
         for stream, rate in zip(streams, given, strict=True):
             self._rows.append(self._segment(stream._replace(rate=rate)))
             self._left -= rate

@@ -35,17 +35,20 @@ class Room:
         self._is_limited = np.isfinite(self._left.min(axis=0))
         self._left, self._known_loads = self._left.clip(0), {}
 
-    def share(self, streams: list[Stream], most: float) -> np.ndarray:
-        """The rate that each may have, taking at most that share of what is left at any switch."""
+    def share(self, streams: list[Stream], most: float, later: list[Stream] | None = None) -> np.ndarray:
+        """The rate that each may have, taking at most that share of what is left at any switch. If it is known for
+        which `later` streams the rest is kept, it is kept only where those need it."""
         wanted = np.array([stream.rate for stream in streams])
         if not streams or not self._is_limited.any():
             return wanted
         keys, known = [(stream.kind, stream.node) for stream in streams], self._known_loads
-        known |= {key: self._loads(*key) for key in {*keys} - known.keys()}
+        later_keys = {(stream.kind, stream.node) for stream in later or ()}
+        known |= {key: self._loads(*key) for key in {*keys, *later_keys} - known.keys()}
         slots, loads = map(np.concatenate, zip(*map(known.__getitem__, keys), strict=True))
         owners = np.repeat(np.arange(len(keys)), [len(known[key][0]) for key in keys])
         slots, where = np.unique(slots, return_inverse=True)
-        room, given = most * self._left.ravel()[slots], np.zeros(len(streams))
+        is_kept = later is None or np.isin(slots, np.concatenate([slots[:0], *(known[key][0] for key in later_keys)]))
+        room, given = np.where(is_kept, most, 1) * self._left.ravel()[slots], np.zeros(len(streams))
         for _ in range(ROUNDS):
             scales, demand = np.ones(len(streams)), np.bincount(where, wanted[owners] * loads, len(slots))
             np.minimum.at(scales, owners, (room / (demand + 1e-9))[where])
