@@ -7,6 +7,7 @@ import numpy as np
 from hopsight.localizer.tuning import SILENT_S
 from hopsight.messages import SORTS, Baseline
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
+from hopsight.rates import lean_pace
 from hopsight.site import Site
 from hopsight.topology.graph import BOUNCE, DOWN, UP, WAYS
 from hopsight.topology.multipath import Multipath
@@ -68,6 +69,11 @@ class Baselines:
             rates[: len(fabric), DOWN, traffic, large] += spread
             rates[: len(fabric), UP, traffic, 0] += spread
         self.is_probed[: len(fabric)] = self.multipath.spread(is_probed) > 0
+
+    def is_shed(self, now: float) -> bool:
+        """Whether a prober or its wire is so far behind that too few probes are sent for switches to read healthy."""
+        paces = [baseline.counters.get("pace_percent", 100) for baseline in self.fresh(now).values()]
+        return min(paces, default=100) < 100 * lean_pace(self._site.rates) - 1
 
     def replies(self) -> np.ndarray:
         """A second, from each rack."""

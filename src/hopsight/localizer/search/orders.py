@@ -19,7 +19,7 @@ from hopsight.localizer.search.room import ZIGZAG_VISITS, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
 from hopsight.localizer.search.trial import Stage
-from hopsight.localizer.search.trials import Trials, leisure_rate
+from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
 from hopsight.messages import LARGE, SORTS
 from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
@@ -48,7 +48,8 @@ class Dispatcher:
         self._rows, self._left = list[tuple](), site.rates.marked
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
-        leisure = leisure_rate(site)
+        leisure = self._trials.leisure_rate(now)
+        self._left /= 1 + self._trials.is_starved(now)
         watches = [stream for each in watched[: int(leisure / WATCH_RATE)] for stream in streams.of_watch(*each)]
         given = self._give(watches, STEADY_SHARE / 2, self._left / FEW)
         self._give_by_need(urgent, fade)

@@ -39,7 +39,6 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.messages import LARGE, PINNED
 from hopsight.plan import RUN
-from hopsight.site import Site
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
@@ -48,11 +47,6 @@ MOST_PASS_S = 0.06  # chosen: of weighing, before the evidence that has come mea
 Clock = Callable[[], float]  # the machine's; one that stands still sets no limit
 
 log = structlog.get_logger()
-
-
-def leisure_rate(site: Site) -> float:
-    """The marked probes for each need that is in no hurry. In a large fleet background would take them all, always."""
-    return QUIET_RATE / (FEW if len(site.fabric) > LARGE_FLEET else 1)
 
 
 def _areas(evidence: Evidence) -> list[int]:
@@ -106,6 +100,14 @@ class Trials(dict[int, Trial]):
         self._blocked = blocked
         self._open_new(now)
 
+    def is_starved(self, now: float) -> bool:
+        """Then each marked probe takes the place of many of the baseline's, by which new faults are noticed."""
+        return self.is_crowded and self._evidence.baselines.is_shed(now)
+
+    def leisure_rate(self, now: float) -> float:
+        """The marked probes for each need that is in no hurry. In a large fleet background would take them all."""
+        return QUIET_RATE / FEW ** (self.is_crowded + self.is_starved(now))
+
     def count_afresh(self, trial: Trial, now: float) -> None:
         evidence, node = self._evidence, trial.node
         if trial.fault is not None and trial.lead is not None:
@@ -140,15 +142,16 @@ class Trials(dict[int, Trial]):
                 self._suspect(int(graph.owner[far_port]), Aim(way, trial.aim.cell | PINNED, far_port), now)
         unsure = (trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising)
         fresh, most = Counter(self.area_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
+        is_starved = self.is_starved(now)
         for node, way, cell in self._screen.suspects(LOUDER, now - 1):
-            is_quiet = node in self and self[node].stage is Stage.quiet
+            is_quiet = node in self and self[node].stage is Stage.quiet and not is_starved
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
             # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
             is_apart = self.is_crowded and fresh[self.area_of[node]] < FEW / 2
             if fresh.total() < most * (FEW if is_apart else 1):
                 fresh[self.area_of[node]] += self._suspect(node, Aim(way, cell), now)
-        room = int(min(leisure_rate(self._site), rates.marked / 2) / WATCH_RATE) - sum(
+        room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
         )
         for node, way, cell in self._screen.suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
