@@ -63,8 +63,10 @@ def _count(known, fault, rows, since, until):
         row = rows[number]
         if row["at"] <= since:
             break
+        if row["at"] > until:
+            continue
         is_dead, others = row["loss"]["flags"] & DEAD_FLOW != 0, known_rate(known, row, fault["node"])
-        for at in range(row["hops"] * (row["at"] <= until)):
+        for at in range(row["hops"]):
             hop, last = row["path"][at], row["path"][row["seen_at"]]
             if not acts_at(known.places, fault, hop) or (is_dead and at != row["seen_at"] + 1 - stage):
                 continue
