@@ -93,6 +93,8 @@ class Streams:
         assert trial.fault is not None
         rate = 3 * CLEAR_ODDS / (self._trials.sought_of(trial.fault) - 2 * BACKGROUND) / QUIET_S
         rate *= 1 / 2 if trial.clean > 3 * CLEAR_ODDS else 1 if trial.is_active(now) else 2
+        # A localizer that takes over must gather its own odds, and may itself be gone in a few seconds.
+        rate *= FEW if trial.clean < 3 * CLEAR_ODDS and trial.clean_s > QUIET_S - ACTIVE_S else 1
         run = SHORT_RUN if trial.fault["pattern"] in (OUTAGE, FLOWS) else RUN
         rate = max(rate, ENOUGH * run / FEW) * (run if run == SHORT_RUN else 1)
         aim = trial.fault_aim or trial.aim
