@@ -35,6 +35,7 @@ class Notices:
         # Fading: the loopbacks that each prober lost to each border and back, from amid their runs as no policer would.
         self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
         self._lossy_at = np.full(self._site.nodes, -np.inf)  # when its mirror last lost most of its copies
+        self._off_at = np.full(len(self._site.graph.nic_port), -np.inf)  # when each NIC was last called off
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
 
     def add(self, rows: np.ndarray) -> None:
@@ -175,8 +176,10 @@ class Notices:
             is_off = evidence.links.table["passed_at"][self._site.graph.nic_port[own]] < now - ACTIVE_S
             if is_off.any() and now - self._lossy_at[tor] < ACTIVE_S:
                 continue  # nor does a mirror that is losing most of its copies
-            is_reached = ~is_off
+            # One that has just come on is called silent no sooner than any other, since it may only be stalled.
+            is_reached = ~is_off & (self._off_at[own] < now - 2 * SILENT_S)
             is_off &= undelivered > 2 * np.count_nonzero(is_off) or fabric.egress[tor] == EGRESS_NONE
+            self._off_at[np.array(own)[is_off]] = now
             for kind, which, text in (("hosts_off", is_off, OFF), ("hosts_silent", is_reached, NOT_ANSWERING)):
                 if hosts := list(dict.fromkeys(fabric.nic_host[nic] for nic in np.array(own)[which].tolist())):
                     yield kind, tor, ", ".join(hosts[:FEW]) + " and more" * (len(hosts) > FEW) + f": {text}"
