@@ -9,13 +9,22 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import hot, inner
+from hopsight.jit import hot, inner, signed
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.links import worst_link
 from hopsight.localizer.evidence.losses import is_placed, weight_of
 from hopsight.localizer.evidence.places import PROBES
-from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, KNOWN_MARGIN, NOISE_PROBES, SOUGHT, SUSPECT_ODDS
+from hopsight.localizer.tuning import (
+    BACKGROUND,
+    ENOUGH,
+    FEW,
+    KNOWN_MARGIN,
+    LARGE_FLEET,
+    NOISE_PROBES,
+    SOUGHT,
+    SUSPECT_ODDS,
+)
 from hopsight.messages import HELD, LARGE, PINNED, SLOW_HOST, SORTS, TAIL, UNMARKED
 from hopsight.topology.graph import NONE
 
@@ -23,8 +32,11 @@ LOUDER, QUIETER = range(2)
 MOST_LEADS = 16
 BATCH_S = 0.04  # derived: the losses of one follow-up round are told together, ahead of the probes between them
 # A test of small probes is for either size. `at_probes` is how many there had been at its last loss; its `lost` and
-# `probed` are of the latest that may be noise: unmarked ones, and those that a full queue dropped.
-TEST = np.dtype([("odds", "f4", 2), ("at_probes", "f8"), ("lost", "f4"), ("probed", "f4"), ("noise", "f4")])
+# `probed` are of the latest that may be noise: unmarked ones, and those that a full queue dropped. `gap` is the probes
+# between its last two losses.
+TEST = np.dtype(
+    [("odds", "f4", 2), ("at_probes", "f8"), *((name, "f4") for name in ("lost", "probed", "noise", "gap"))]
+)
 SUSPICION = np.dtype([("excess", "f4"), ("way", "i2"), ("cell", "i2"), ("at", "f8")])  # its odds, less those needed
 
 
@@ -111,6 +123,7 @@ def _advance(known, tables, hop, size, seconds):
             probes += known.places.by_way[node, way, cell, PROBES]
     test = tables.tests[node, way, traffic, size]
     more, test["at_probes"] = max(probes - test["at_probes"], 0.0), max(probes, test["at_probes"])
+    test["gap"] = more
     fade = math.exp(-more * max(1 / NOISE_PROBES, test["lost"] / (test["probed"] + 1) * FEW / ENOUGH))
     test["lost"], test["probed"] = test["lost"] * fade, (test["probed"] + more / 2) * fade + more / 2
     for tier in range(len(SOUGHT)):
@@ -124,6 +137,25 @@ def _advance(known, tables, hop, size, seconds):
 def _weight(row, hop):
     weight = 0.0 if hop["node"] == NONE else weight_of(hop) if is_placed(row) else 1.0
     return weight * (weight > 0.5)
+
+
+@inner
+def _gap_at_lowest(graph, tables, row):
+    """For a large fleet's loss that may lie anywhere on its path: the lowest level there, and the fewest probes that a
+    switch of that level had since its last loss."""
+    lowest, gap = signed(NONE), np.inf
+    for hop in row["path"][: row["hops"] * (len(tables.suspected) > LARGE_FLEET and not is_placed(row))]:
+        if hop["node"] != NONE and graph.level[hop["node"]] >= lowest:
+            own = tables.tests[hop["node"], hop["way"], hop["cell"] // SORTS, 0]["gap"]
+            lowest, gap = signed(graph.level[hop["node"]]), own if graph.level[hop["node"]] > lowest else min(gap, own)
+    return lowest, gap
+
+
+@inner
+def _share(test, gap):
+    """Of a loss, for a switch above its rack. A large fleet always has racks that lose many probes in a row. Were those
+    also noise at the borders and probers, they would hide every other rack's losses."""
+    return min(FEW * gap * max(test["noise"], SOUGHT[LOUDER]), 1.0)
 
 
 @hot
@@ -141,6 +173,7 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
                 least, most = min(least, noise), max(most, noise)
             suspected += _weight(row, hop) * tables.suspected[hop["node"]]
         is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < SOUGHT[LOUDER]
+        lowest, gap = _gap_at_lowest(known.places.graph, tables, row)
         for tier in range(len(SOUGHT)):
             noise, best = (
                 most
@@ -155,9 +188,11 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
                         test, others = tables.tests[node, way, traffic, size], noise + causes
                         if not turn:
                             others += max(suspected - weight * tables.suspected[node], 0)
-                            test["odds"][tier] += loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
+                            share = _share(test, gap) if known.places.graph.level[node] < lowest else 1.0
+                            test["odds"][tier] += share * loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
                             test["odds"][tier] = min(test["odds"][tier], FEW * tables.needed)
-                            test["lost"] += (tier == LOUDER and is_noise) * most / (most + causes + suspected / ENOUGH)
+                            share *= tier == LOUDER and is_noise
+                            test["lost"] += share * most / (most + causes + suspected / ENOUGH)
                         # A busy test has more chances to pass any threshold.
                         rates = tables.rates[node, way, traffic]
                         chances = max(SOUGHT[tier] * (rates[LARGE] + rates[0] * (not size)), 1)
