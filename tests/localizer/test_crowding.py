@@ -1,0 +1,175 @@
+"""A localizer keeps up amid dozens of faults, policers and failing nodes."""
+
+import numpy as np
+import pytest
+
+from hopsight import messages
+from hopsight.localizer.evidence.policers import COPIES
+from hopsight.localizer.inference.explain import Mixture, settle
+from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.localizer.tuning import FULL_RATE, LIMIT_GROWTH, LIMIT_SHARE, QUIET_S
+from hopsight.messages import CROSSING, CUT_SHORT, DELIVERED, DUE, LOSS, MISSED, TALLIES, UNDELIVERED
+from hopsight.plan import RACKS, Avoided
+from hopsight.topology.graph import DOWN
+
+LARGE = {"pods": 26, "tors_per_pod": 40}
+STORMY, NEW = [f"tor-0-{number}" for number in range(40)], "tor-3-3"
+
+
+def suspect(bench, name: str) -> Trial:
+    trial = Trial(bench.number[name], Stage.suspect, Aim(DOWN, 0), bench.now)
+    bench.watch.trials.count_afresh(trial, bench.now)
+    return trial
+
+
+def ordered_for(bench, tor: str) -> float:
+    streams = bench.watch.dispatcher.orders([], bench.now).streams
+    own = streams[(streams["kind"] == RACKS) & (streams["first"] == bench.number[tor] - bench.site.fabric.first_tor)]
+    return float(own["runs"] @ own["run"])
+
+
+def report(bench, pace_percent: int = 100, silent_nics: tuple[int, ...] = ()) -> None:
+    racks, silent = len(bench.site.fabric) - bench.site.fabric.first_tor, np.array(silent_nics, np.int32)
+    counts, hosts = np.ones((racks, bench.site.classes, 2), np.float32), np.full((racks, 3), (100, 100, 0), np.int32)
+    counters = {"pace_percent": float(pace_percent)}
+    baseline = messages.Baseline(0.5, 0, counts, np.zeros(0, messages.COUNT), hosts, silent, False, counters)
+    bench.watch.read("prober-0", baseline, bench.now)
+
+
+def tally(bench, switch: str, counts: dict[int, float], passed: tuple[int, ...] = ()) -> None:
+    tallies = np.array([(bench.number[switch] * TALLIES + what, count, 0) for what, count in counts.items()], CROSSING)
+    look = messages.Evidence(np.zeros(0, LOSS), tallies[:0], np.array(passed, np.int32), tallies, 0.0, 0.04)
+    bench.watch.read("analyzer-0", look, bench.now)
+
+
+def test_one_pods_suspects_do_not_keep_another_from_its_trial(new_bench):
+    bench = new_bench(searching=True, **LARGE)
+    stormy, calm = bench.to_hosts("tor-0-*"), bench.to_hosts(NEW)
+    for _ in bench.rounds(0.5):
+        bench.lose_unmarked(stormy, 200)
+    assert len(bench.watch.trials) > bench.site.rates.marked / FULL_RATE, "they have taken every place"
+    for _ in bench.rounds(0.25):
+        bench.lose_unmarked(stormy, 200)
+        bench.lose_unmarked(calm, 3)
+    assert bench.watch.trials[bench.number[NEW]].stage is Stage.suspect
+
+
+def test_one_pods_suspects_do_not_take_anothers_probes(new_bench):
+    bench = new_bench(searching=True, **LARGE)
+    for name in (*STORMY, NEW):
+        suspect(bench, name)
+    given = [ordered_for(bench, NEW) for _ in bench.rounds(3)]
+    assert np.mean(given) > FULL_RATE / 3
+
+
+def test_a_burst_of_losses_does_not_keep_a_sound_switch_on_trial(new_bench):
+    bench = new_bench(searching=True, **LARGE)
+    trial, routes = suspect(bench, NEW), bench.to_hosts(NEW)
+    bench.drop(NEW, 0.02)
+    bench.probe(routes, seconds=0.125)
+    assert trial.is_promising and trial.fault is None
+    bench.drops.clear()
+    bench.probe(routes, seconds=4)
+    assert trial.node not in bench.watch.trials
+
+
+def test_fewer_marked_probes_are_ordered_while_the_baseline_is_shed(new_bench):
+    bench, totals = new_bench(searching=True, **LARGE), []
+    for name in STORMY:
+        suspect(bench, name)
+    for pace_percent in (100, 15):
+        report(bench, pace_percent)
+        streams = bench.watch.dispatcher.orders([], bench.now).streams
+        totals.append(streams["runs"] @ streams["run"])
+    assert totals[1] < 0.6 * totals[0]
+
+
+@pytest.mark.parametrize("others", [[], ["tor-0-0"]])
+def test_a_trial_uses_enough_of_a_mirrors_limit_for_that_to_grow(new_bench, others):
+    bench, limit, copies_each = new_bench(searching=True), 9000, 3
+    bench.evidence.policers.limits[COPIES, bench.number[NEW]] = limit
+    for name in (NEW, *others):
+        suspect(bench, name)
+    assert copies_each * ordered_for(bench, NEW) * LIMIT_GROWTH[0] > 0.95 * limit
+
+
+def test_a_mirrors_limit_is_what_got_through_as_it_was_met(bench):
+    """The analyzers' count of its copies is still that from before the trial."""
+    bench.now += 0.2
+    bench.watch.advance(bench.now)
+    tally(bench, NEW, {DUE: 0.2 * 72_000, MISSED: 0.2 * 52_000, CUT_SHORT: 100})
+    bench.watch.advance(bench.now + 0.2)
+    assert bench.evidence.policers.limits[COPIES, bench.number[NEW]] == pytest.approx(LIMIT_SHARE * 20_000, rel=0.05)
+
+
+def followed(bench, name: str) -> Trial:
+    """As if its alert had been read from the ledger."""
+    fault = bench.evidence.known.faults[bench.number[name]].copy()
+    fault["node"], fault["place"] = bench.number[name], bench.evidence.places.first[bench.number[name]]
+    fault["port"], fault["traffic"], fault["rate"] = -1, -1, 0.001
+    trial = Trial(bench.number[name], Stage.followed, Aim(DOWN, 0), bench.now, fault=fault, lost_at=bench.now)
+    bench.watch.trials.count_afresh(trial, bench.now)
+    return trial
+
+
+@pytest.mark.parametrize("has_seen_it", [False, True])
+def test_a_standby_keeps_the_clean_spell_unless_it_has_seen_the_fault(new_bench, has_seen_it):
+    bench = new_bench(searching=True)
+    trial, routes = followed(bench, NEW), bench.to_hosts(NEW)
+    bench.drop(NEW, 0.002 * has_seen_it)
+    bench.probe(routes, seconds=2)
+    bench.drops.clear()
+    bench.probe(routes, seconds=7)
+    assert not trial.is_promising
+    view = bench.watch.surveyor.report([trial.node], [], {}, Avoided(), bench.now)
+    view.clean_s[NEW] = 25.0
+    bench.watch.surveyor.take_over(view, bench.now)
+    assert trial.clean_s < 9 if has_seen_it else trial.clean_s == 25
+
+
+def test_an_alert_that_lacks_only_probes_resolves_between_two_takeovers(new_bench):
+    bench = new_bench(searching=True)
+    trial, routes = followed(bench, NEW), bench.to_hosts(NEW)
+    trial.clean_s = QUIET_S
+    for _ in bench.rounds(8):
+        bench.send(routes, round(ordered_for(bench, NEW) * 0.125 / 24 / 2))  # a trial counts it down and up again
+    assert trial.is_over(bench.now)
+
+
+def test_a_host_that_has_just_come_on_is_not_called_silent(bench):
+    nic = int(bench.site.fabric.rack_start[bench.number[NEW] - bench.site.fabric.first_tor])
+
+    def notices(seconds: float, what: int, passed: tuple[int, ...]) -> set[str]:
+        found = set()
+        for _ in bench.rounds(seconds):
+            report(bench, silent_nics=(nic,))
+            tally(bench, NEW, {what: 1}, passed)
+            found |= {notice.kind for notice in bench.watch.surveyor.report([], [], {}, Avoided(), bench.now).notices}
+        return found
+
+    assert notices(6, UNDELIVERED, ()) == {"hosts_off"}
+    port = int(bench.site.graph.nic_port[nic])
+    assert "hosts_silent" not in notices(5, DELIVERED, (port,))
+    assert "hosts_silent" in notices(3, DELIVERED, (port,))
+
+
+def test_the_screens_loop_is_compiled_for_the_same_types_whatever_the_size(bench, new_bench):
+    """Only a fabric of two switches is rehearsed."""
+    assert type(bench.watch.screen.tables.needed) is type(new_bench(**LARGE).watch.screen.tables.needed)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_fit_is_given_up_only_if_it_would_have_lost(seed):
+    random, rows, causes, each = np.random.default_rng(seed), 30, 8, 10
+    mixture = Mixture(
+        np.arange(causes + 1) * each,
+        random.integers(rows, size=causes * each),
+        10 ** random.uniform(-5, -2, causes * each),
+        np.full(causes, 8.0),
+        10 ** random.uniform(-1, 1, rows),
+        10 ** random.uniform(-7, -3, rows),
+    )
+    used, rates = np.arange(causes), np.zeros(rows)
+    score = settle(mixture, np.ones(causes), used, rates, -np.inf)
+    assert settle(mixture, np.ones(causes), used, rates, score - 1e-6) == score
+    assert settle(mixture, np.ones(causes), used, rates, score + 20) == -np.inf

@@ -1,0 +1,73 @@
+"""A fault that is due a page gets one, though its alert began as a warning."""
+
+import math
+from collections import Counter, deque
+
+from hopsight.lab.sim.agenda import Agenda
+from hopsight.lab.sim.ledger import MemoryLedger
+from hopsight.localizer.alerting import Alerting
+from hopsight.localizer.alerts import AlertWriter
+from hopsight.localizer.events import Events
+from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.plan import RACKS, RUN
+from hopsight.records import AlertEvent, Loss
+from hopsight.topology.graph import DOWN
+
+TOR = "tor-3-3"
+
+
+class Desk:
+    """A localizer's alerts, for a ToR that loses 0.1%. It is probed as ordered, but no faster than `most`."""
+
+    def __init__(self, bench, most: float) -> None:
+        self.bench, self.ledger, self._calls = bench, MemoryLedger(Agenda(0), lambda at, seal: None), deque()
+        self._writer, self._routes = AlertWriter(self, Counter()), bench.to_hosts(TOR)
+        self._alerting = Alerting(bench.evidence, bench.watch.trials, Events(bench.evidence), self._writer)
+        self._most, self.before_writing = most, lambda event: None
+        bench.drop(TOR, 0.001, behind="leaf-*")
+
+    def ask(self, method, *args, then, by=math.inf):
+        self._calls.append((method, args, then))
+
+    def run(self, seconds: float) -> None:
+        bench = self.bench
+        for _ in bench.rounds(seconds):
+            self._writer.tick(bench.now)
+            self._alerting.adopt(bench.now)
+            self._alerting.write(bench.now, in_charge=True)
+            while self._calls:
+                method, args, then = self._calls.popleft()
+                if method == "append_alert":
+                    self.before_writing(*args)
+                then(getattr(self.ledger, method)(*args))
+            streams = bench.watch.dispatcher.orders([], bench.now).streams
+            own = streams[(streams["kind"] == RACKS) & (streams["marked"] > 0)]
+            bench.send(self._routes, max(1, round(min(own["runs"] @ own["run"], self._most) / 8 / RUN)))
+
+    def written(self) -> list[tuple[str, str]]:
+        return [(event.state, event.severity) for _, event in self.ledger.alerts]
+
+
+def test_the_rise_is_written_though_an_acknowledgement_gets_there_first(new_bench):
+    desk, rose_at = Desk(new_bench(searching=True), most=1500), []
+
+    def acknowledge(event: AlertEvent) -> None:
+        if (event.state, event.severity) == ("updated", "critical") and not rose_at:
+            last = desk.ledger.latest_alerts()[TOR]
+            desk.ledger.append_alert(last.model_copy(update={"state": "acknowledged", "seq": last.seq + 1}))
+            rose_at.append(desk.bench.now)
+
+    desk.before_writing, bench = acknowledge, desk.bench
+    bench.watch.trials.count_afresh(Trial(bench.number[TOR], Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
+    for _ in range(40):
+        desk.run(0.5 * (not rose_at))
+    desk.run(1)
+    assert desk.written() == [("firing", "warning"), ("acknowledged", "warning"), ("updated", "critical")]
+
+
+def test_a_localizer_that_takes_over_a_warning_goes_on_to_settle_its_severity(new_bench):
+    desk = Desk(new_bench(searching=True), most=4000)
+    warning = {"state": "firing", "kind": "loss", "severity": "warning", "loss": Loss.measured(7, 7000)}
+    desk.ledger.append_alert(AlertEvent(switch=TOR, seq=1, at=0, **warning))
+    desk.run(8)
+    assert desk.written() == [("firing", "warning"), ("updated", "critical")]
