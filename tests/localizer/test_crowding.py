@@ -10,7 +10,7 @@ from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import FULL_RATE, LIMIT_GROWTH, LIMIT_SHARE, QUIET_S
 from hopsight.messages import CROSSING, CUT_SHORT, DELIVERED, DUE, LOSS, MISSED, TALLIES, UNDELIVERED
 from hopsight.plan import RACKS, Avoided
-from hopsight.topology.graph import DOWN
+from hopsight.topology.graph import BOUNCE, DOWN
 
 LARGE = {"pods": 26, "tors_per_pod": 40}
 STORMY, NEW = [f"tor-0-{number}" for number in range(40)], "tor-3-3"
@@ -71,6 +71,14 @@ def test_a_burst_of_losses_does_not_keep_a_sound_switch_on_trial(new_bench):
     bench.drops.clear()
     bench.probe(routes, seconds=4)
     assert trial.node not in bench.watch.trials
+
+
+def test_a_tor_whose_hosts_seem_to_lose_probes_is_tried_with_loopbacks_before_it_is_cleared(new_bench):
+    bench = new_bench(searching=True)
+    trial = suspect(bench, NEW)
+    bench.drop(NEW, 0.002, behind="host", eats_copy=True)
+    bench.probe(bench.to_hosts(NEW), seconds=0.5)
+    assert bench.watch.trials.get(trial.node) is trial and trial.aim.way == BOUNCE
 
 
 def test_fewer_marked_probes_are_ordered_while_the_baseline_is_shed(new_bench):

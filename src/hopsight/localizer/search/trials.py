@@ -8,9 +8,11 @@ import numpy as np
 import structlog
 
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
+from hopsight.localizer.inference.controls import lost_at_hosts
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import rows_near
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
@@ -276,6 +278,9 @@ class Trials(dict[int, Trial]):
         if trial.stage is Stage.lingering and now - trial.staged_at > ACTIVE_S:
             self._cleared_at[node, tier] = -math.inf
             self.end(node)
+        elif is_clear and tier == LOUDER and self._may_eat_replies(trial):
+            trial.aim = Aim(BOUNCE, trial.aim.cell | PINNED)
+            self.count_afresh(trial, now)
         elif is_clear or (is_stale and not trial.is_doubted):
             self._screen.clear(node, tier)
             self._cleared_at[node, tier], self._screen.tables.suspected[node] = now, 0
@@ -290,6 +295,14 @@ class Trials(dict[int, Trial]):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead if not is_stale else None
+
+    def _may_eat_replies(self, trial: Trial) -> bool:
+        """Replies that a ToR drops with their copies look like its hosts' own losses. Only loopbacks can tell."""
+        if trial.aim.way == BOUNCE or trial.is_promising or not self._evidence.can_loop[trial.node]:
+            return False
+        fault = np.zeros(1, FAULT)[0]
+        fault["node"], fault["port"], fault["traffic"] = trial.node, NONE, ANY
+        return bool(FEW / 2 <= lost_at_hosts(fault, self._evidence.log.since(trial.first_row), 0.0) < ENOUGH)
 
     def _crossed(self, node: int) -> float:
         return float(self._evidence.places.own(node)[ALL, :, PROBES].sum())
