@@ -39,7 +39,7 @@ from hopsight.localizer.tuning import (
     STRAY_SHAPE,
     SURE,
 )
-from hopsight.messages import CORRUPTED, SCATTERED
+from hopsight.messages import CORRUPTED, PINNED, SCATTERED
 from hopsight.topology.graph import NONE, ports_of, side_of
 
 
@@ -195,10 +195,14 @@ def _is_like_a_policer(losses: np.ndarray) -> bool:
 
 
 def _may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
-    """At the switches that last copied those losses."""
+    """At the switches that last copied those losses; or, if only loopbacks are lost, at its neighbours."""
     rows = take(weighing.rows, np.flatnonzero(weighing.shares > SURE))
     nodes = {*rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]].tolist()}
     is_limited = np.isfinite(evidence.policers.limits[LOOPBACKS])
+    graph = evidence.site.graph
+    peers = graph.peer[ports_of(graph, int(weighing.fault["node"]))]
+    if weighing.fault["sort"] & PINNED and is_limited[peers[peers < len(is_limited)]].sum() > 1:
+        return True  # its other neighbours are likely to police too, and short runs teach no limit
     policed = sum(is_limited[node] or evidence.links.has_newly_blocked(node, now) for node in nodes)
     return policed > len(nodes) / 2 or (weighing.fault["mode"] == SHOWN and not weighing.spares_loopbacks)
 
