@@ -22,6 +22,7 @@ HINDSIGHT_S = 1.0  # measured: a loud neighbour, which kills flows in the same p
 class _Tally:
     until: float
     asks_until: float = 0.0
+    loudest: float = 0.0  # of the fault's estimates. One that takes in the pauses of a flapping fault is far too low
     repeated: float = 0.0
     died: float = 0.0
     links: set[int] = field(default_factory=set)  # that they died on
@@ -36,7 +37,8 @@ class Flows:
 
     def count_afresh(self, node: int, now: float) -> None:
         """For a fault that has just become known."""
-        self._tallies[node] = _Tally(now - 2 * SILENT_S, now + ACTIVE_S)
+        since, last = now - 2 * SILENT_S, self._tallies.get(node)
+        self._tallies[node] = _Tally(since, now + ACTIVE_S, last.loudest if last and last.until > since else 0.0)
 
     def needs_repeats(self, node: int, now: float) -> bool:
         return node in self._tallies and now < self._tallies[node].asks_until and self._tallies[node].died < 2 * FEW
@@ -51,8 +53,9 @@ class Flows:
         repeated, died, links = _count(self._known, fault, rows, tally.until, until)
         tally.until, tally.repeated, tally.died = until, tally.repeated + repeated, tally.died + died
         tally.links.update(links.tolist())
+        tally.loudest = max(tally.loudest, rate)
         is_located = len(tally.links) > 1 or by_runs or fault["port"] != NONE
-        return bool(is_located and tally.died > 1 + min(1 / FEW**2 + 2 * rate, NEARLY_ALL) * tally.repeated)
+        return bool(is_located and tally.died > 1 + min(1 / FEW**2 + 2 * tally.loudest, NEARLY_ALL) * tally.repeated)
 
 
 @kernel
