@@ -1,0 +1,27 @@
+"""One prober is down, and the borders lose some of their copies."""
+
+import pytest
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 4, "hosts_per_tor": 8}
+
+
+def named(missing: float, loss: dict) -> set[str]:
+    events = [
+        {"kind": "kill", "process": "prober-0", "at": 0, "for": 8},
+        {"kind": "mirror_loss", "switch": "border-*", "rate": missing, "at": 0},
+        {"direction": "up", "rate": 0.002, "at": 1, "for": 7} | loss,
+    ]
+    record = Simulation(Scenario.model_validate({"duration": 8, "seed": 1, "fabric": FABRIC, "events": events})).run()
+    return {alert.switch for alert in record.alerts}
+
+
+@pytest.mark.parametrize("missing", [0.05, 0.15, 0.3])
+def test_the_other_probers_own_loss_names_no_border(missing):
+    assert not named(missing, {"kind": "prober_loss", "prober": "prober-1"})
+
+
+def test_a_borders_own_loss_still_names_it():
+    assert named(0.15, {"kind": "loss", "switch": "border-1"}) == {"border-1"}
