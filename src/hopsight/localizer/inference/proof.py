@@ -174,7 +174,10 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
         is_located[those] &= is_side_clear(
             known, evidence.mirrors.shares, fault, hop, events[those].sum(), logged, since
         )
-    return is_located
+    # If most of them may be one prober's own, so may the rest, with a copy missing.
+    at_prober, own_events = beside["node"] >= len(evidence.site.fabric), rows["loss"]["events"] * weighing.shares
+    is_probers = not is_spread and own_events[at_prober & is_shared].sum() > own_events[at_prober & ~is_shared].sum()
+    return is_located & ~(at_prober & is_probers)
 
 
 def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, step: int) -> bool:
