@@ -4,6 +4,7 @@ In order of need: troubled links, proved faults, suspects, switches to watch, an
 """
 
 import math
+from collections import Counter
 from itertools import islice
 from random import Random
 from typing import Any
@@ -18,7 +19,7 @@ from hopsight.localizer.search.room import ZIGZAG_VISITS, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
 from hopsight.localizer.search.trial import Stage
-from hopsight.localizer.search.trials import Trials, leisure_rate
+from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
 from hopsight.messages import LARGE, SORTS
 from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
@@ -47,7 +48,8 @@ class Dispatcher:
         self._rows, self._left = list[tuple](), site.rates.marked
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
-        leisure = leisure_rate(site)
+        leisure = self._trials.leisure_rate(now)
+        self._left /= 1 + self._trials.is_starved(now)
         watches = [stream for each in watched[: int(leisure / WATCH_RATE)] for stream in streams.of_watch(*each)]
         given = self._give(watches, STEADY_SHARE / 2, self._left / FEW)
         self._give_by_need(urgent, fade)
@@ -66,19 +68,24 @@ class Dispatcher:
         """Most trials end soon, and one that has not is unlikely to. So those that have had the fewest probes lately
         are served first, a few at a time, and each few may take most of what is left."""
         trials, least_left = self._trials, self._left * (1 - FOCUS) / 2
-        order = sorted(wanted, key=lambda node: trials[node].spent / (1 + trials[node].is_promising))
+        # In a large fleet, the many suspects that one cause makes of its area share one suspect's claim.
+        beside = Counter(trials.area_of[node] for node in wanted if trials.is_crowded)
+        claims = {node: (1 + trials[node].is_promising) / max(beside[trials.area_of[node]], 1) for node in wanted}
+        order = sorted(wanted, key=lambda node: (trials[node].spent + trials.is_crowded * WATCH_RATE) / claims[node])
+        later = [stream for node in order for stream in wanted[node]]
         for turn in np.array_split(order, max(1, min(FEW, len(order)))):
             streams = [stream for node in turn for stream in wanted[node]]
-            given = iter(
-                self._give(streams, 1 - STEADY_SHARE * (len(order) > 1), (self._left - least_left) * (1 - STEADY_SHARE))
-            )
+            later = later[len(streams) :]
+            given = iter(self._give(streams, 1 - STEADY_SHARE, (self._left - least_left) * (1 - STEADY_SHARE), later))
             for node in turn:
                 trials[node].spent = fade * trials[node].spent + (1 - fade) * sum(islice(given, len(wanted[node])))
 
-    def _give(self, streams: list[Stream], share_of_room: float, most: float) -> list[float]:
+    def _give(
+        self, streams: list[Stream], share_of_room: float, most: float, later: list[Stream] | None = None
+    ) -> list[float]:
         scale = min(1.0, most / (sum(stream.rate for stream in streams) + 1e-9))
         streams = [stream._replace(rate=scale * stream.rate) for stream in streams]
-        given = self._room.share(streams, share_of_room).tolist()
+        given = self._room.share(streams, share_of_room, later).tolist()
         for stream, rate in zip(streams, given, strict=True):
             self._rows.append(self._segment(stream._replace(rate=rate)))
             self._left -= rate

@@ -1,15 +1,18 @@
 """Opens a trial for each suspect, puts its best lead to `proof.check`, and follows each proved fault to its end."""
 
 import math
+from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
 import structlog
 
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
+from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
+from hopsight.localizer.inference.controls import lost_at_hosts
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import rows_near
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
@@ -32,13 +35,13 @@ from hopsight.localizer.tuning import (
     QUIET_S,
     QUIET_SHARE,
     RECENT_S,
+    SILENT_S,
     SOUGHT,
     WATCH_RATE,
 )
 from hopsight.messages import LARGE, PINNED
 from hopsight.plan import RUN
-from hopsight.site import Site
-from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, ports_of, side_of, width
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 
@@ -48,9 +51,10 @@ Clock = Callable[[], float]  # the machine's; one that stands still sets no limi
 log = structlog.get_logger()
 
 
-def leisure_rate(site: Site) -> float:
-    """The marked probes for each need that is in no hurry. In a large fleet background would take them all, always."""
-    return QUIET_RATE / (FEW if len(site.fabric) > LARGE_FLEET else 1)
+def _areas(evidence: Evidence) -> list[int]:
+    """For each node, the layer below it, or at a ToR that above. So a pod is one area."""
+    below, above = (evidence.places.of_layer[:, side, 0] for side in (LOWER, UPPER))
+    return ((np.where(below == NONE, above, below) - evidence.places.first[-1]) // 4).tolist()
 
 
 class Trials(dict[int, Trial]):
@@ -60,11 +64,12 @@ class Trials(dict[int, Trial]):
         self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
         self._blocked = 0  # links
         self._was_late = False
+        self.area_of, self.is_crowded = _areas(evidence), len(self._site.fabric) > LARGE_FLEET
         self.changes = 0  # of what is known
 
     def advance(self, now: float, is_review: bool, clock: Clock) -> None:
         """Once a pass has run out of time, the next begins with those that have waited longest for what they cost."""
-        is_crowded, until, by_news = len(self._site.fabric) > LARGE_FLEET, clock() + MOST_PASS_S, self._evidence.news
+        is_crowded, until, by_news = self.is_crowded, clock() + MOST_PASS_S, self._evidence.news
         order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
         if self._was_late:
             order.sort(key=lambda trial: (trial.weighed_at - now) / (trial.cost_s + MOST_PASS_S / ENOUGH))
@@ -76,14 +81,12 @@ class Trials(dict[int, Trial]):
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
             is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_congested)
-            if (
-                is_crowded
-                and not is_urgent
-                and news > trial.weighed
-                and now - trial.weighed_at < 1 + trial.is_congested / 2
-            ):
+            is_bystander = trial.weighed > FEW and not trial.is_promising  # its losses were all given to others
+            rest_s = RECENT_S * is_bystander if is_urgent else 1 + trial.is_congested / 2
+            if is_crowded and news > trial.weighed and now - trial.weighed_at < rest_s:
                 continue  # nor is it cleared, by probes whose losses have not been weighed
-            is_waiting = news and is_urgent and now - trial.weighed_at > RECENT_S / 2
+            again_s = 1 if is_crowded and not trial.is_promising else RECENT_S / 2
+            is_waiting = news and is_urgent and now - trial.weighed_at > again_s
             if is_due and (
                 news > MORE_NEWS * trial.weighed or is_waiting or (news > trial.weighed and now - trial.weighed_at > 1)
             ):
@@ -98,6 +101,14 @@ class Trials(dict[int, Trial]):
             self._drop_bystanders(NONE)
         self._blocked = blocked
         self._open_new(now)
+
+    def is_starved(self, now: float) -> bool:
+        """Then each marked probe takes the place of many of the baseline's, by which new faults are noticed."""
+        return self.is_crowded and self._evidence.baselines.is_shed(now)
+
+    def leisure_rate(self, now: float) -> float:
+        """The marked probes for each need that is in no hurry. In a large fleet background would take them all."""
+        return QUIET_RATE / FEW ** (self.is_crowded + self.is_starved(now))
 
     def count_afresh(self, trial: Trial, now: float) -> None:
         evidence, node = self._evidence, trial.node
@@ -131,13 +142,18 @@ class Trials(dict[int, Trial]):
             if (far_port := int(graph.far_port[trial.aim.port])) != NONE and not explained[graph.owner[far_port]]:
                 way = BOUNCE if side_of(graph, far_port) == UPPER else DOWN
                 self._suspect(int(graph.owner[far_port]), Aim(way, trial.aim.cell | PINNED, far_port), now)
-        fresh = sum(trial.stage is Stage.suspect and not trial.is_promising for trial in self.values())
+        unsure = (trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising)
+        fresh, most = Counter(self.area_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
+        is_starved = self.is_starved(now)
         for node, way, cell in self._screen.suspects(LOUDER, now - 1):
-            is_quiet = node in self and self[node].stage is Stage.quiet
+            is_quiet = node in self and self[node].stage is Stage.quiet and not is_starved
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
-            fresh += fresh < 1 + rates.marked / FULL_RATE and self._suspect(node, Aim(way, cell), now)
-        room = int(min(leisure_rate(self._site), rates.marked / 2) / WATCH_RATE) - sum(
+            # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
+            is_apart = self.is_crowded and fresh[self.area_of[node]] < FEW / 2
+            if fresh.total() < most * (FEW if is_apart else 1):
+                fresh[self.area_of[node]] += self._suspect(node, Aim(way, cell), now)
+        room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
         )
         for node, way, cell in self._screen.suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
@@ -180,7 +196,8 @@ class Trials(dict[int, Trial]):
         if not weighing or not trial.is_promising:
             trial.promising_since = math.inf
             return
-        trial.lost_at = max(trial.lost_at, weighing.rows["at"][weighing.shares > 0.5].max(initial=-math.inf))
+        if (lost_at := weighing.rows["at"][weighing.shares > 0.5].max(initial=-math.inf)) > trial.lost_at:
+            trial.lost_at, trial.crossed_by_then = lost_at, self._crossed(node)
         trial.promising_since, trial.rival = min(trial.promising_since, now), weighing.rival
         lead, harmless = weighing.fault, QUIET_SHARE * self._site.promise.loss
         is_harmless = lead["pattern"] == RANDOM and odds_against(lead["rate"], harmless, lead["events"]) < CLEAR_ODDS
@@ -214,7 +231,7 @@ class Trials(dict[int, Trial]):
                 "proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds
             )
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
-        trial.fault, trial.fault_aim, trial.clean_s, trial.clean = fault, aim, 0, 0
+        trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
             self._drop_bystanders(trial.node)
@@ -254,10 +271,16 @@ class Trials(dict[int, Trial]):
         by_runs = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] != RANDOM
         is_clear = _odds(trial, cells[:, RUNS if by_runs else PROBES].sum(), SOUGHT[tier]) < -CLEAR_ODDS
         is_stale = seconds > (2 * QUIET_S if tier else ACTIVE_S * (1 + 2 * trial.is_promising))
+        if self.is_crowded and self._has_stopped(trial):
+            self.count_afresh(trial, now)
+            return
         is_again = now - self._cleared_at[node, tier] < 2 * ACTIVE_S and tier == LOUDER
         if trial.stage is Stage.lingering and now - trial.staged_at > ACTIVE_S:
             self._cleared_at[node, tier] = -math.inf
             self.end(node)
+        elif is_clear and tier == LOUDER and self._may_eat_replies(trial):
+            trial.aim = Aim(BOUNCE, trial.aim.cell | PINNED)
+            self.count_afresh(trial, now)
         elif is_clear or (is_stale and not trial.is_doubted):
             self._screen.clear(node, tier)
             self._cleared_at[node, tier], self._screen.tables.suspected[node] = now, 0
@@ -272,6 +295,25 @@ class Trials(dict[int, Trial]):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead if not is_stale else None
+
+    def _may_eat_replies(self, trial: Trial) -> bool:
+        """Replies that a ToR drops with their copies look like its hosts' own losses. Only loopbacks can tell."""
+        if trial.aim.way == BOUNCE or trial.is_promising or not self._evidence.can_loop[trial.node]:
+            return False
+        fault = np.zeros(1, FAULT)[0]
+        fault["node"], fault["port"], fault["traffic"] = trial.node, NONE, ANY
+        return bool(FEW / 2 <= lost_at_hosts(fault, self._evidence.log.since(trial.first_row), 0.0) < ENOUGH)
+
+    def _crossed(self, node: int) -> float:
+        return float(self._evidence.places.own(node)[ALL, :, PROBES].sum())
+
+    def _has_stopped(self, trial: Trial) -> bool:
+        """Its losses were a burst, as when a policer is first met. Those can prove nothing now, and they would keep it
+        from being cleared, or hide a quiet fault."""
+        if trial.lead is None or not trial.is_promising or trial.lost_at < trial.began_at:
+            return False
+        missing = trial.lead["events"] * (self._crossed(trial.node) / (trial.crossed_by_then + 1) - 1)
+        return bool(trial.weighed_at - trial.lost_at > SILENT_S / 2 and missing > 2 * FEW)
 
     def _has_enough(self, trial: Trial, now: float) -> bool:
         """More losses would add nothing, and the first may date from before a neighbour's fault was known."""
@@ -305,6 +347,7 @@ class Trials(dict[int, Trial]):
                 trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
             )  # beyond background
             trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
+            trial.was_seen |= is_going_on and not trial.is_explained
         if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
             known.set(trial.node, trial.fault if trial.is_active(now) else None)
             self.changes += trial.is_active(now)
