@@ -19,6 +19,7 @@ from hopsight.localizer.evidence.places import (
     BY_PORT,
     BY_SIDE,
     BY_WAY,
+    BY_WHOLE_CHIP,
     ENTERING,
     LEAVING,
     add_crossings,
@@ -63,7 +64,7 @@ def part_of(graph: Graph, slot: int, ports: list[int], way: int) -> object:
     port, side = ports[slot & 1], side_of(graph, ports[slot & 1])
     if slot < BY_SIDE:
         return {BY_ALL: None, BY_WAY: way}[slot]
-    return {BY_SIDE: side, BY_CHIP: (side, graph.chip[port]), BY_PORT: port}[slot & ~1]
+    return {BY_SIDE: side, BY_CHIP: (side, graph.chip[port]), BY_WHOLE_CHIP: graph.chip[port], BY_PORT: port}[slot & ~1]
 
 
 @settings(deadline=None, max_examples=300)

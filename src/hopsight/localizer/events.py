@@ -8,7 +8,7 @@ import numpy as np
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, PROBES, WAY
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, PROBES, WAY
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
@@ -65,6 +65,8 @@ class Events:
     def _direction(self, proof: Proof) -> str:
         """One way through it is named only if the ways that share a side with it were probed as much."""
         fault, way = proof.fault, int(proof.rows[-1]["path"][proof.hops[-1]]["way"])
+        if fault["slot"] & ~1 == BY_WHOLE_CHIP:
+            return "any"
         if fault["slot"] >= BY_SIDE:
             stage = fault["slot"] & 1
             return "down" if (way & 1 if stage else way >> 1) == stage else "up"

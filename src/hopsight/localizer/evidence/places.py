@@ -1,8 +1,8 @@
 """The places where a fault can be, and how many marked probes cross each.
 
-A place is a set of ports, by which probes enter or leave: one port, a line chip's, all on one side of a switch, or the
-whole switch; or it is one way through a switch. A *layer* is a mesh of links between two levels, such as a pod's
-leaves and ToRs, and all the ports at one end of its links are a place too.
+A place is a set of ports, by which probes enter or leave: one port, a line chip's on one side or on both, all on one
+side of a switch, or the whole switch; or it is one way through a switch. A *layer* is a mesh of links between two
+levels, such as a pod's leaves and ToRs, and all the ports at one end of its links are a place too.
 """
 
 import math
@@ -21,16 +21,17 @@ ENTERING, LEAVING = 0, 1
 # was not counted. SIDE and SPREAD come in fours: twice the stage, plus the side.
 ALL, WAY, SIDE, SPREAD, OWN = 0, 1, 5, 9, 13
 # The places of one hop, from the widest. From BY_SIDE on they come in twos, one for each stage.
-BY_ALL, BY_WAY, BY_SIDE, BY_CHIP, BY_PORT, BY_LAYER, SLOTS = 0, 1, 2, 4, 6, 8, 10
+BY_ALL, BY_WAY, BY_SIDE, BY_CHIP, BY_WHOLE_CHIP, BY_PORT, BY_LAYER, SLOTS = 0, 1, 2, 4, 6, 8, 10, 12
 PROBES, RUNS = 0, 1
 
 
 class Places(NamedTuple):
     graph: Graph
     first: np.ndarray  # each node's first place, and after them the layers'
-    of_port: np.ndarray  # for each port, its place and its chip's; add the stage. A chip may have none
+    # For each port: its place, and its chip's on that side and on both; add the stage. A chip may have none.
+    of_port: np.ndarray
     of_layer: np.ndarray  # for each node and side, the place at its own end of that layer and at the far end; likewise
-    spread: np.ndarray  # for each place, the SPREAD that it has a `share` of
+    spread: np.ndarray  # for each place, the first of the two SPREADs, one for each side, that it has a `share` of
     share: np.ndarray
     total: np.ndarray  # by place, cell and unit, since the node's trial began; kept only where `is_tried`
     recent: np.ndarray  # the same for all places, fading, as it was at `updated_at`
@@ -52,28 +53,32 @@ def build_places(site: Site) -> Places:
     sides, widths = np.searchsorted(graph.sides, ports, "right") - 1, np.diff(graph.sides)
     chips, chip_of, sizes = np.unique(sides * 256 + graph.chip, return_inverse=True, return_counts=True)
     has_place = (sizes > 1) & (sizes < widths[chips // 256])  # or it is only a port, or a side, by another name
-    owners = np.concatenate([chips[has_place] // 512, graph.owner])
+    wholes, whole_of, totals = np.unique(sides // 2 * 256 + graph.chip, return_inverse=True, return_counts=True)
+    has_whole = np.bincount(whole_of, totals[whole_of] > sizes[chip_of]) > 0  # it has ports on both sides
+    has_whole &= totals < np.bincount(graph.owner)[wholes // 256]
+    owners = np.concatenate([chips[has_place] // 512, wholes[has_whole] // 256, graph.owner])
     numbers = np.empty(len(owners), np.int64)
     numbers[np.argsort(owners, kind="stable")] = 2 * np.arange(len(owners))
     numbers += OWN * (owners + 1)
-    of_chip, of_port = np.full(len(chips), NONE), numbers[-len(ports) :]
-    of_chip[has_place] = numbers[: -len(ports)]
+    of_chip, of_whole = np.full(len(chips), NONE), np.full(len(wholes), NONE)
+    of_chip[has_place], of_whole[has_whole], own = np.split(numbers, [has_place.sum(), len(owners) - len(ports)])
+    of_port = np.stack([own, of_chip[chip_of], of_whole[whole_of]], axis=1)
     first = np.append(0, np.cumsum(OWN + 2 * np.bincount(owners, minlength=site.nodes)))
     layers = _layers(graph, sides)
     ends = (np.arange(len(widths)) % 2)[:, None] ^ np.arange(2)
     of_layer = np.where(layers[:, None] == NONE, NONE, first[-1] + 4 * layers[:, None] + 2 * ends)
     count = first[-1] + 4 * (layers.max() + 1)
-    spread, share = np.zeros(count, np.int32), np.zeros(count, np.float32)
-    for places, size in ((of_port, 1), (of_chip[chip_of], sizes[chip_of])):
+    spread, share = np.zeros(count, np.int32), np.zeros((count, 2), np.float32)
+    for places, size in zip(of_port.T, (1, sizes[chip_of], sizes[chip_of]), strict=True):
         for stage in (ENTERING, LEAVING):
             at = places != NONE
-            spread[places[at] + stage] = (first[graph.owner] + SPREAD + 2 * stage + sides % 2)[at]
-            share[places[at] + stage] = (size / widths[sides])[at]
+            spread[places[at] + stage] = (first[graph.owner] + SPREAD + 2 * stage)[at]
+            share[places[at] + stage, sides[at] % 2] = (size / widths[sides])[at]
     cells = SORTS * site.classes
     total, recent = np.zeros((2, count, cells, 2), np.float32)
     return Places(
-        graph, first, np.stack([of_port, of_chip[chip_of]], axis=1), of_layer.reshape(-1, 2, 2), spread, share, total,
-        recent, np.zeros(count), np.zeros(site.nodes, bool), np.zeros((site.nodes, WAYS, cells, 2), np.float32),
+        graph, first, of_port, of_layer.reshape(-1, 2, 2), spread, share, total, recent, np.zeros(count),
+        np.zeros(site.nodes, bool), np.zeros((site.nodes, WAYS, cells, 2), np.float32),
     )  # fmt: skip
 
 
@@ -104,7 +109,7 @@ def place_of(places, node, way, port, slot):
     if kind == BY_LAYER:
         place = places.of_layer[node, side_at(way, stage), 0]
     else:
-        place = NONE if port == NONE else places.of_port[port, int(kind == BY_CHIP)]
+        place = NONE if port == NONE else places.of_port[port, (kind == BY_CHIP) + 2 * (kind == BY_WHOLE_CHIP)]
     return NONE if place == NONE else place + stage
 
 
@@ -170,7 +175,10 @@ def add_crossings(places, crossings, in_view, now):
 @inner
 def total_at(places, place, cell, unit):
     """With its even share of the probes that were not counted by port."""
-    return places.total[place, cell, unit] + places.share[place] * places.total[places.spread[place], cell, unit]
+    total = places.total[place, cell, unit]
+    for side in range(2):
+        total += places.share[place, side] * places.total[places.spread[place] + side, cell, unit]
+    return total
 
 
 @inner
@@ -178,7 +186,9 @@ def note_recent(places, place, cell, counts, now):
     """Adds to `counts`, by whether they were pinned and by unit, those of that cell's class and at least its size."""
     if place == NONE:
         return
-    for each, share in ((signed(place), 1.0), (signed(places.spread[place]), np.float64(places.share[place]))):
+    for side in range(-1, 2):
+        each = signed(place) if side < 0 else signed(places.spread[place]) + side
+        share = 1.0 if side < 0 else np.float64(places.share[place, side])
         fade = share * math.exp((places.updated_at[each] - now) / RECENT_S) if share else 0.0
         for sort in range(cell & LARGE, SORTS if fade else 0, 1 + (cell & LARGE)):
             for unit in (PROBES, RUNS):

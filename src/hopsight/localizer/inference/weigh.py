@@ -8,7 +8,17 @@ import numpy as np
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, ENTERING, LEAVING, PROBES, RUNS, WAY, total_at
+from hopsight.localizer.evidence.places import (
+    BY_CHIP,
+    BY_PORT,
+    ENTERING,
+    LEAVING,
+    PROBES,
+    RUNS,
+    WAY,
+    place_of,
+    total_at,
+)
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
@@ -226,18 +236,22 @@ def _read_runs(places, fault, rows):
 
 
 @inner
-def _unnamed_rate_of(graph, fault, row):
+def _unnamed_rate_of(places, fault, row):
     """A fault that eats copies, or is on a link, also loses routed probes that no copy ties to it. They are no evidence
     either way."""
-    last = row["path"][row["seen_at"]]
+    graph, last = places.graph, row["path"][row["seen_at"]]
     if last["node"] == NONE or row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"] != NONE:
         return 0.0
     node, side, is_next = signed(last["node"]), signed(last["way"]) & 1, False
     if is_on_link(graph, fault):
         port = signed(graph.far_port[fault["port"]]) if fault["mode"] == EATEN else signed(fault["port"])
         is_next = graph.owner[port] == node and side_of(graph, port) == side
-    elif fault["mode"] == EATEN and fault["slot"] < BY_CHIP:
-        is_next = port_towards(graph, node, side, fault["node"]) != NONE
+    elif fault["mode"] == EATEN:
+        port = signed(port_towards(graph, node, side, fault["node"]))
+        is_next = port != NONE
+        if is_next and fault["slot"] >= BY_CHIP:
+            entered = place_of(places, fault["node"], 0, signed(graph.far_port[port]), fault["slot"] & ~1)
+            is_next = entered == fault["place"]
     return fault["rate"] / width(graph, node, side) if is_next and is_hit(fault, last["cell"]) else 0.0
 
 
@@ -249,7 +263,7 @@ def _mix(known, fault, rows, hops, chances, entries):
         background, by_faults = floor_of(known, row, fault["node"])
         if by_faults < LOUD:  # a quiet fault is fitted afresh from the least that it may be, at no cost
             by_faults -= known_rate(known, row, fault["node"]) * (KNOWN_MARGIN - 1 / KNOWN_MARGIN**2)
-        by_faults += _unnamed_rate_of(known.places.graph, fault, row)
+        by_faults += _unnamed_rate_of(known.places, fault, row)
         weights[number] = size_of(row["loss"], fault["pattern"])
         floors[number] = background * chances[number, RANDOM] + by_faults * (
             1 if by_faults > LOUD else chances[number, ANY_FAULT]
