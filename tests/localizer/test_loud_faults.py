@@ -4,6 +4,7 @@ import pytest
 
 from hopsight.localizer.events import Events
 from hopsight.localizer.search.trial import Aim
+from hopsight.topology.graph import NONE
 
 SPINE = "spine-0-0"
 
@@ -17,3 +18,11 @@ def test_a_chip_with_ports_on_both_sides_is_one_fault(bench, rate):
     bench.probe(bench.to_hosts("spine-0-*") + bench.loopbacks("spine-0-*"))
     alerts = [Events(bench.evidence).of(proof, Aim(0, 0), bench.now) for proof in bench.named().values()]
     assert [(alert.switch, alert.peer, alert.chip, alert.direction) for alert in alerts] == [(SPINE, None, 0, "any")]
+
+
+@pytest.mark.parametrize("rate", [0.5, 0.8])
+def test_a_switch_that_eats_most_packets_is_not_taken_for_a_fault_on_each_link(bench, rate):
+    """Chance then takes whole runs and their ends, which must not count for its rivals alone."""
+    bench.drop(SPINE, rate, behind="border-*", eats_copy=True)
+    bench.probe(bench.to_hosts("spine-0-*") + bench.loopbacks("spine-0-*"), run=2)
+    assert {name: int(proof.fault["port"]) for name, proof in bench.named().items()} == {SPINE: NONE}

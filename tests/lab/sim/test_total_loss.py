@@ -1,0 +1,69 @@
+"""Faults that take all or most of what they meet. They look like shut links, policers or silent hosts."""
+
+import pytest
+
+from hopsight.lab.drill.record import Record
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.findings import findings_of
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 4, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 100], "busy_hosts": 0.01}
+TOR = "tor-1-1"
+ALL = {"at": 2, "kind": "loss", "rate": 1}
+OUT = ALL | {"stage": "egress"}
+
+
+def run(*events: dict, **fabric: object) -> Record:
+    fields = {"fabric": FABRIC | {"spine_chips": 2} | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
+    return Simulation(Scenario.model_validate({"duration": 12, "events": events, **fields})).run()
+
+
+def assert_is_alerted(record: Record) -> None:
+    findings = findings_of(record)
+    assert not [str(timing) for timing in findings.timings if timing.late]
+    assert not [problem for problem in findings.problems if problem.check != "healthy_when_quiet"]
+
+
+@pytest.mark.parametrize(("switch", "direction"), [("border-0", "down"), ("leaf-1-0", "up"), (TOR, "up")])
+def test_a_switch_that_drops_all_that_leaves_by_one_side_is_not_taken_for_one_link(switch: str, direction: str) -> None:
+    assert_is_alerted(run(OUT | {"switch": switch, "direction": direction}))
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        pytest.param(ALL | {"direction": "down"}, id="all that comes from above"),
+        pytest.param(OUT | {"direction": "up", "eats_mirror": True}, id="all that goes up, with its copies"),
+    ],
+)
+def test_a_tor_that_stops_loopbacks_and_replies_at_once_is_named(fault: dict) -> None:
+    assert_is_alerted(run(fault | {"switch": TOR}))
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        pytest.param([{"at": 0, "kind": "decap_limit", "switch": TOR, "per_second": 0}], id="it ends no IP-in-IP"),
+        pytest.param([{"at": 4, "kind": "link_down", "switch": TOR, "peer": "leaf-1-0"}], id="one link is shut too"),
+        pytest.param([{"at": 4, "for": 3, "kind": "switch_off", "switch": TOR}], id="it is back before its hosts"),
+    ],
+)
+def test_a_sound_tor_whose_rack_goes_off_is_not(events: list[dict]) -> None:
+    assert not run(*events, {"at": 4, "kind": "host_off", "rack": TOR, "share": 1}).firing
+
+
+def test_a_tor_with_no_egress_copies_shows_by_its_numbers_what_it_ate_while_no_host_answers() -> None:
+    stall = {"at": 0, "kind": "host_stall", "rack": TOR, "delay_ms": [0, 0], "drop": 1}
+    eats = OUT | {"switch": TOR, "rate": 0.001, "direction": "down", "eats_mirror": True}
+    findings = findings_of(run(stall, eats, mirror_egress=False))
+    assert not findings.false_alerts
+    assert not [str(timing) for timing in findings.timings if timing.late]
+
+
+def test_sound_tors_are_healthy_beside_a_dead_border_though_a_spine_has_no_mirror() -> None:
+    dead = {"at": 2, "kind": "switch_down", "switch": "border-0"}
+    record = run(dead, tors_per_pod=6, hosts_per_tor=20, unmirrored=["spine-1-0"])
+    readings = [reading for reading in record.coverage if 6 <= reading.seen_at <= 10]
+    doubted = sum(switch.startswith("tor") for reading in readings for switch in reading.partial)
+    assert doubted < len(record.layout.tiers["tor"]) * len(readings) / 4
