@@ -19,9 +19,9 @@ from hopsight.localizer.evidence.places import RUNS
 from hopsight.localizer.tuning import (
     COPIES_KEPT,
     COPY_MARGIN,
+    FEW,
     HEALTHY_ODDS,
     KNOWN_MARGIN,
-    LOUD,
     QUIET_SHARE,
     RECENT_S,
     SILENT_S,
@@ -34,7 +34,7 @@ PERIODS, REVISED = round(WINDOW_S / RECENT_S), round(SILENT_S / RECENT_S)
 # Derived from Poisson's tail: a likelihood ratio is cautious. With its odds scaled by this, the promised loss still
 # passes a test with a chance under exp(-HEALTHY_ODDS), however many probes there are.
 SHARPNESS = 1.2
-MOST_REVISED = 4000  # rows of one period
+MOST_REVISED = 4000 * REVISED  # rows; a switch that dies loses most of these in the second before it is known
 # The ways that each test adds up. A ToR's are those of its own hosts' traffic, and large packets towards the probers.
 TESTS, TOR_TESTS = np.zeros((2, WAYS, 3), np.float32)
 TESTS[[BOUNCE, DOWN], 0] = TESTS[[BOUNCE, UP], 1] = TESTS[ACROSS, 2] = 1
@@ -53,22 +53,20 @@ class LossBounds:
 
     def add_losses(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
         rows = rows if is_steady.all() else take(rows, np.flatnonzero(is_steady))
-        rows = (
-            self._allow_for_copies(rows)
-            if len(rows) and ((rows["explained"] > LOUD).any() or self._evidence.dying.any())
-            else rows
-        )
+        rows = self._allow_for_copies(rows)
+        self._allow_for_dead(rows)
         _add_gains(rows, *self._rates, 1.0, self._gains[self._period % PERIODS])
-        if self._kept < MOST_REVISED:
+        if len(rows := _unsettled(rows)) and self._kept < MOST_REVISED:
             self._kept += len(rows)
             self._rows.setdefault(self._period, []).append(rows)
 
     def _allow_for_copies(self, rows: np.ndarray) -> np.ndarray:
-        """A probe that a loud fault may have lost far above its rack reached the ToR only if the copies before went
-        missing."""
+        """A probe that was last seen far above its rack reached the ToR only if the copies between went missing."""
         rows, mirrors, graph = take(rows, np.arange(len(rows))), self._evidence.mirrors, self._evidence.site.graph
         outward, path = rows["loss"]["outward_hops"].astype(int), rows["path"]
-        far = np.flatnonzero((rows["loss"]["nic"] >= 0) & (rows["explained"] > LOUD) & (rows["seen_at"] < outward - 1))
+        far = np.flatnonzero((rows["loss"]["nic"] >= 0) & (rows["seen_at"] < outward - 1))
+        if not len(far):
+            return rows
         shares = np.where(mirrors.is_heard(rows["at"][0]), mirrors.shares[..., ANY_COPY].max(axis=1), 1)
         worst = np.zeros(graph.level.max() + 1)  # the lossiest mirror of each level
         np.maximum.at(worst, graph.level[graph.level >= 0], shares[graph.level >= 0])
@@ -77,8 +75,14 @@ class LossBounds:
             missing = np.minimum(COPY_MARGIN * worst[outward[far] - above - 1] + 1 / COPIES_KEPT, 1)
             for at in (outward[far], outward[far] + 1):
                 path["weights"][far, at] *= missing[:, None]
-        # Likewise a reply that a dead switch took seems lost at its ToR, as often as all the copies between go missing.
-        levels, dying = self._evidence.site.fabric.level, self._evidence.dying
+        return rows
+
+    def _allow_for_dead(self, rows: np.ndarray) -> None:
+        """A reply that a dead switch took seems lost at its ToR, as often as all the copies between go missing."""
+        levels, dying, mirrors = self._evidence.site.fabric.level, self._evidence.dying, self._evidence.mirrors
+        if not len(rows) or not dying.any():
+            return
+        outward, path = rows["loss"]["outward_hops"].astype(int), rows["path"]
         is_heard = mirrors.is_heard(rows["at"][0])[: len(levels)]
         usual = np.bincount(levels, mirrors.shares[: len(levels), 0, ANY_COPY] * is_heard) / np.bincount(
             levels, is_heard
@@ -89,14 +93,15 @@ class LossBounds:
         back = np.flatnonzero((rows["loss"]["nic"] >= 0) & (rows["seen_at"] == outward + 1))
         back = back[path["node"][back, outward[back] + 2] == NONE]
         rows["explained"][back] = np.maximum(rows["explained"][back], astray[outward[back] - 1])
-        return rows
 
     def revise(self) -> None:
         for period, parts in self._rows.items():
             parts[:] = [np.concatenate([rows.view(np.uint8) for rows in parts]).view(parts[0].dtype)]
             _add_gains(parts[0], *self._rates, -1.0, self._gains[period % PERIODS])
             explain(self._evidence.known, parts[0])
+            self._allow_for_dead(parts[0])
             _add_gains(parts[0], *self._rates, 1.0, self._gains[period % PERIODS])
+            parts[0] = _unsettled(parts[0])
 
     def add_probes(self, unmarked: np.ndarray, marked: np.ndarray, now: float) -> None:
         """Those since the last call: as `Baselines.counts`; and by node, way, class, whether pinned, size and unit."""
@@ -107,9 +112,10 @@ class LossBounds:
         probes[1, tors, DOWN] += marked[tors, DOWN, :, 0, LARGE, RUNS]
         probes[1, tors, UP] += marked[tors, UP, :, 0, 0, RUNS]
         for period in range(self._period + 1, min(int(now / RECENT_S), self._period + PERIODS) + 1):
-            self._gains[period % PERIODS] = self._probes[period % PERIODS] = self._kept = 0
+            self._gains[period % PERIODS] = self._probes[period % PERIODS] = 0
         self._period = int(now / RECENT_S)
         self._rows = {period: parts for period, parts in self._rows.items() if period > self._period - REVISED}
+        self._kept = sum(len(rows) for parts in self._rows.values() for rows in parts)
 
     def odds(self) -> tuple[np.ndarray, np.ndarray]:
         """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been
@@ -120,6 +126,11 @@ class LossBounds:
         upper, tors = by_way[:, :, : fabric.first_tor], by_way[:, :, fabric.first_tor : len(fabric)]
         odds, clean = np.concatenate([upper @ TESTS, tors @ TOR_TESTS], axis=2)
         return odds, clean
+
+
+def _unsettled(rows: np.ndarray) -> np.ndarray:
+    """Those that a fault yet to be proved could explain much better."""
+    return take(rows, np.flatnonzero(rows["explained"] < 1 / FEW))
 
 
 def best_of(odds: np.ndarray) -> np.ndarray:
