@@ -120,12 +120,21 @@ class LossBounds:
     def odds(self) -> tuple[np.ndarray, np.ndarray]:
         """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been
         lost."""
-        fabric = self._evidence.site.fabric
         clean = (self._rates[1] - self._rates[0]) * self._probes.sum(axis=0)
-        by_way = np.float32(SHARPNESS) * np.stack([clean + self._gains.sum(axis=0), clean]).swapaxes(-1, -2)
-        upper, tors = by_way[:, :, : fabric.first_tor], by_way[:, :, fabric.first_tor : len(fabric)]
-        odds, clean = np.concatenate([upper @ TESTS, tors @ TOR_TESTS], axis=2)
+        odds, clean = self._by_test(np.stack([clean + self._gains.sum(axis=0), clean]))
         return odds, clean
+
+    def outlook(self) -> np.ndarray:
+        """By switch, class and test: the odds from unmarked probes, if a whole window were like its last part."""
+        periods = (self._period - 1 - np.arange(FEW)) % PERIODS
+        latest = (self._rates[1] - self._rates[0]) * self._probes[periods, 0] + self._gains[periods, 0]
+        return self._by_test(PERIODS * latest.mean(axis=0))
+
+    def _by_test(self, odds: np.ndarray) -> np.ndarray:
+        """Its last three axes are node, way and class."""
+        fabric, by_way = self._evidence.site.fabric, np.float32(SHARPNESS) * odds.swapaxes(-1, -2)
+        upper, tors = by_way[..., : fabric.first_tor, :, :], by_way[..., fabric.first_tor : len(fabric), :, :]
+        return np.concatenate([upper @ TESTS, tors @ TOR_TESTS], axis=-3)
 
 
 def _unsettled(rows: np.ndarray) -> np.ndarray:

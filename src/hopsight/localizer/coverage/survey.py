@@ -177,6 +177,9 @@ class Surveyor:
         is_wanted = ((odds[0] > -needed) | is_slipping) & (best > -2 * needed) | (reasons == Reason.mirror_lossy)[
             :, None, None
         ]
+        # Beside a loud fault unmarked probes earn little, and what they earned before will soon be out of date.
+        if (self._evidence.known.faults["rate"][: self._site.fabric.first_tor] > LOUD).any():
+            is_wanted |= (self._bounds.outlook() > -1.5 * needed) & (odds[1] > -2 * needed)
         is_wanted &= (~UNOBSERVED[reasons] & (reasons != Reason.alert_open) & (ripe > 0))[:, None, None]
         tests = np.argwhere(is_wanted)[
             np.argsort(np.where(best > -needed, best, 1e4 - best)[is_wanted], kind="stable")[:MOST_NOTICES]
