@@ -181,7 +181,9 @@ def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, s
     """With several losses for each link, a fault of the whole switch would have shown on nearly all that are in use."""
     graph, sides = evidence.site.graph, own["way"] & 1 if step > 0 else own["way"] >> 1
     ports = np.array(ports_of(graph, own["node"][0], side := int(np.bincount(sides).argmax())))
-    peers = graph.peer[ports][evidence.links.table["state"][ports] < State.blocked]
+    states = evidence.links.table["state"]
+    is_shut_in = np.isin(states[graph.far_port[ports]], (State.blocked, State.shut)) & (step < 0)
+    peers = graph.peer[ports][(states[ports] < State.blocked) & ~is_shut_in]
     peers = peers[peers < evidence.site.nodes]
     peers = peers[evidence.can_loop[peers] & (evidence.known.faults["rate"][peers] == 0)]
     lossy = beside["node"][sides == side]
