@@ -17,6 +17,7 @@ from hopsight.localizer.evidence.places import (
     BY_LAYER,
     BY_PORT,
     BY_WAY,
+    ENTERING,
     LEAVING,
     PROBES,
     RUNS,
@@ -26,7 +27,7 @@ from hopsight.localizer.evidence.places import (
 )
 from hopsight.localizer.tuning import SILENT_S
 from hopsight.messages import LARGE
-from hopsight.topology.graph import NONE, width
+from hopsight.topology.graph import NONE, UP, width
 
 
 @inner
@@ -39,11 +40,32 @@ def _note_any_link(places, links, hop, probed, now):
         if links[port]["state"] != State.shut:
             counts[1, PROBES] = counts[1, RUNS] = 0
             note_recent(places, places.of_port[port, 0] + LEAVING, signed(hop["cell"]), counts, now)
-            if links[port]["deaths"] or links[port]["blocked_at"] > now - SILENT_S:
+            is_troubled = links[port]["deaths"] or links[port]["blocked_at"] > now - SILENT_S
+            if is_troubled and links[port]["state"] != State.dead:
                 counts[1, PROBES] = counts[1, RUNS] = 0
             least_probes, least_runs = min(least_probes, counts[1, PROBES]), min(least_runs, counts[1, RUNS])
     for unit, least in ((PROBES, least_probes), (RUNS, least_runs)):
         counts[0, unit], counts[1, unit] = probed[BY_WAY, 0, unit], ports * least if least < np.inf else 0
+
+
+@inner
+def _is_in_use(link):
+    """One that may yet turn out to be shut is not."""
+    return link["state"] == State.dead or not link["deaths"]
+
+
+@inner
+def _note_choices(places, links, row, now):
+    """For a probe whose next hop no copy showed. On its way up it may have got to the far end of any link."""
+    graph, hop, loss = places.graph, row["path"][row["seen_at"]], row["loss"]
+    side = 2 * hop["node"] + (hop["way"] & 1)
+    for port in range(graph.sides[side], graph.sides[side + 1]):
+        row["choices"] += _is_in_use(links[port])
+    for port in range(graph.sides[side], graph.sides[side + 1] if hop["way"] == UP else 0):
+        if _is_in_use(links[port]):
+            peer, far_port, share = signed(graph.peer[port]), signed(graph.far_port[port]), 1 / row["choices"]
+            probes, runs = share * loss["probes"], share * loss["runs"]
+            add_at(places, peer, UP, ENTERING, far_port, signed(hop["cell"]), probes, runs, 0.0, now)
 
 
 @hot
@@ -61,6 +83,9 @@ def note_probing(places, links, rows, now):
                     signed(hop["cell"]),
                 )
                 add_at(places, node, way, stage, port, cell, loss["probes"], loss["runs"], 0.0, now)
+        last = row["seen_at"]
+        if last + 1 < row["hops"] and row["path"][last + 1]["node"] == NONE != row["path"][last]["node"]:
+            _note_choices(places, links, row, now)
     for row in rows:
         for at in near_hops(row):
             hop, probed, cell = row["path"][at], row["probed"][at - row["seen_at"]], signed(row["path"][at]["cell"])

@@ -31,7 +31,7 @@ from hopsight.localizer.evidence.places import (
     SLOTS,
 )
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, POLICER, QUEUE, unit_of
-from hopsight.localizer.tuning import FAULT_COST, RARE_COST
+from hopsight.localizer.tuning import FAULT_COST, KNOWN_MARGIN, RARE_COST
 from hopsight.messages import LARGE, PINNED
 from hopsight.topology.graph import NONE, UPPER
 
@@ -133,6 +133,8 @@ def _put_unnamed(places, fault, row, number, at, chances, entries, filled):
     filled = _put(entries, filled, layer_ahead(places, behind), EATEN, NONE, number, NONE, by_layer, cost)
     is_lead_link = is_on_link(places.graph, fault) and behind["node"] == fault["node"] and fault["slot"] & 1 == LEAVING
     by_link = weight / probed_at(row, at - 1, BY_PORT + LEAVING, fault)
+    if behind["node"] == fault["node"] and fault["slot"] < BY_CHIP:  # one link can lose no more than it carries
+        by_link /= max(fault["rate"] * row["choices"] / KNOWN_MARGIN, 1.0)
     side = place_at(places, behind, BY_SIDE + LEAVING) if heaviest(behind) >= NEGLIGIBLE and not is_lead_link else NONE
     return _put(entries, filled, side, SOME_LINK, NONE, number, NONE, by_link, cost)
 
