@@ -81,7 +81,8 @@ class Events:
             return "congestion"
         if 2 * np.count_nonzero(proof.rows["loss"]["flags"] & CORRUPTED) > len(proof.rows):
             return "corruption"
-        if (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY):
+        is_reached = evidence.links.is_still_reached(node, now)
+        if (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY) and not is_reached:
             looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
             passed_at = max(looped_at + RECENT_S / 2, evidence.mirrors.passed_at[node])
             if fault["rate"] > 0.5 and passed_at < silent_since:

@@ -43,6 +43,7 @@ class Evidence:
         self.mirrors.add(look.tallies, sent_at)
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         rows = observe(site.graph, site.fabric.egress, self.mirrors.shares, look.losses, now, sent_at + look.seconds)
+        self.links.note_racks(look.tallies, sent_at)
         self.links.add(look.looped, rows, sent_at)
         if len(rows):
             self.policers.add(rows)

@@ -2,6 +2,9 @@
 
 Routing goes round a link that is shut, but a loopback is pinned to it and dies there. So loopbacks alone prove nothing:
 the link is *dead*, which is a fault, only if the routed probes that would cross it die too.
+
+Near a rack those look like the hosts' own silence. There it is enough that the replies stopped just when the loopbacks
+did, on all of the ToR's links, while probes went on reaching it.
 """
 
 import math
@@ -13,7 +16,20 @@ from hopsight.jit import hot, inner, signed
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, near_hops
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
 from hopsight.localizer.tuning import ACTIVE_S, DEAD_ODDS, DEAD_SHARE, FEW, RECENT_S, SHUT_S, SILENT_S
-from hopsight.messages import CORRUPTED, PINNED, REPLIED, ROUTED, SCATTERED, SILENT_HOST, SORTS, TAIL, UNMARKED
+from hopsight.messages import (
+    CORRUPTED,
+    DELIVERED,
+    PINNED,
+    REPLIED,
+    ROUTED,
+    SCATTERED,
+    SILENT_HOST,
+    SORTS,
+    TAIL,
+    TALLIES,
+    UNDELIVERED,
+    UNMARKED,
+)
 from hopsight.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, ancestry, is_above, ports_of, side_of, width
 from hopsight.topology.multipath import Multipath
@@ -46,6 +62,12 @@ class Links:
         self._lost = np.zeros(2 * site.nodes)  # loopbacks lost on leaving each side of each node, as in LINK
         self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
         self._fresh: set[int] = set()
+        # For each ToR: when a marked probe was last sent that its hosts answered, and that got to it; and since when
+        # such have got to it without a break.
+        self._replied_at, self._reached_at, self._reached_since = np.full((3, site.nodes), -np.inf)
+
+    def note_racks(self, tallies: np.ndarray, sent_at: float) -> None:
+        _note_racks(tallies, self._replied_at, self._reached_at, self._reached_since, sent_at)
 
     def add(self, looped: np.ndarray, rows: np.ndarray, sent_at: float) -> None:
         _note_passed(self.table, looped, sent_at)
@@ -69,6 +91,7 @@ class Links:
         is_quiet |= (links["odds"] <= 0) & (self.table["state"][self._site.graph.far_port[ports]] == State.shut)
         is_shut = (is_quiet & (now - links["died_at"] > SILENT_S / 2)) | (was_shut & (links["odds"] < DEAD_ODDS))
         is_dead = (links["odds"] >= DEAD_ODDS * (1 + was_shut)) | (was_dead & (links["odds"] > 0))
+        is_dead |= self._stopped_with_replies(ports, links, is_blocked, now)
         links["state"] = np.select(
             [links["deaths"] == 0, is_dead & (links["deaths"] >= FEW), ~is_blocked, is_shut],
             [State.passing, State.dead, State.doubted, State.shut],
@@ -80,6 +103,22 @@ class Links:
         self._lost *= fade
         self._fresh.clear()
         tallies[:, [ROUTED, REPLIED]] = 0
+
+    def _stopped_with_replies(
+        self, ports: np.ndarray, links: np.ndarray, is_blocked: np.ndarray, now: float
+    ) -> np.ndarray:
+        """Probes still reach the ToR, so its links are not all shut. Sound gear would need two causes to begin at
+        once: that it ends no more IP-in-IP, and that its hosts fall silent."""
+        graph, died_at = self._site.graph, links["died_at"]
+        upward = np.where(ports >= graph.sides[2 * graph.owner[ports] + 1], graph.far_port[ports], ports)
+        tors = graph.owner[upward]
+        is_so = is_blocked & (abs(self._replied_at[tors] - died_at) < 2 * SHUT_S)
+        is_so &= self._reached_since[tors] < died_at - SILENT_S
+        stopped_at = np.maximum(died_at, self._replied_at[tors])
+        is_so &= self._reached_at[tors] > np.maximum(stopped_at + SHUT_S, now - SILENT_S)
+        for tor in {*tors[is_so].tolist()}:
+            is_so[tors == tor] &= np.isin(ports_of(graph, tor, UPPER), upward[is_blocked]).all()
+        return is_so
 
     def _odds(self, ports: np.ndarray, links: np.ndarray, tallies: np.ndarray, now: float) -> np.ndarray:
         """Of the routed runs that have just died: if each link is dead, against what else is lost beside it."""
@@ -106,6 +145,12 @@ class Links:
             ((self._site.graph.owner[ports] == node) & (self.table["died_at"][ports] > now - 2 * ACTIVE_S)).any()
         )
 
+    def is_still_reached(self, node: int, now: float) -> bool:
+        """Whether it is a ToR that has gone on copying routed probes since the links to it died."""
+        ports = self.having(State.dead)
+        died_at = self.table["died_at"][ports[self._site.graph.peer[ports] == node]]
+        return bool(len(died_at) and self._reached_at[node] > max(died_at.max() + SHUT_S, now - SILENT_S))
+
     def is_unsettled(self, node: int) -> bool:
         """Whether a link to or from it may yet turn out to be dead."""
         ports, graph = self.having(State.doubted, State.blocked), self._site.graph
@@ -125,6 +170,16 @@ class Links:
             states = down if side == LOWER else np.maximum(up, down)
             found += [node] * bool(states.min() >= State.blocked and max(up.max(), down.max()) < State.dead)
         return sorted(found)
+
+
+@hot
+def _note_racks(tallies, replied_at, reached_at, reached_since, sent_at):
+    for tally in tallies:
+        node, what = divmod(signed(tally["key"]), TALLIES)
+        if 0 <= node < len(replied_at) and what in (REPLIED, DELIVERED, UNDELIVERED):
+            reached_since[node] = reached_since[node] if sent_at < reached_at[node] + 2 * SHUT_S else sent_at
+            reached_at[node] = max(reached_at[node], sent_at)
+            replied_at[node] = max(replied_at[node], sent_at) if what == REPLIED else replied_at[node]
 
 
 @hot

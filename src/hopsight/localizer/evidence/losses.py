@@ -29,6 +29,7 @@ ROW = np.dtype(
         ("beyond", "f4"),
         ("explained", "f4"),
         ("is_deniable", "i4"),  # a shut link may have lost it, so it is evidence only for the switch's rivals
+        ("is_on_dead_link", "i4"),  # routed probes die there too, so it was no policer's
         ("choices", "i4"),  # where no copy shows the next hop, the links that it may have taken and that are not shut
         ("hops", "i4"),
         ("seen_at", "i4"),

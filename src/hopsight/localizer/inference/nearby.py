@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, known_rate
-from hopsight.localizer.evidence.links import may_be_shut_out, worst_link
+from hopsight.localizer.evidence.links import State, may_be_shut_out, worst_link
 from hopsight.localizer.evidence.losses import heaviest, layer_ahead, near_hops, place_at, take, weight_of
 from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, LARGE_FLEET, LOUD, STRAY_SHAPE
@@ -63,6 +63,9 @@ def _pick(known, node, rows):
         if not is_wanted or known_rate(known, row, node) > (LOUD if may_be_at(row, node) else most_known):
             continue
         row["is_deniable"] = may_be_shut_out(known.links, row)
+        row["is_on_dead_link"] = (
+            loss["nic"] < 0 and known.links[last["ports"][LEAVING]]["state"] == State.dead and not row["is_deniable"]
+        )
         if not row["is_deniable"] or worst_link(known.links, row):
             kind = (loss["flags"] & ~SCATTERED) * 8 + (loss["last"] & 1) * 4 + (loss["limit"] < 2 * loss["hops"]) * 2
             numbers.append(number)

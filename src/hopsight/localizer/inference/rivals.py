@@ -115,7 +115,7 @@ def _put_sound_gear(places, fault, row, number, at, chances, entries, filled):
     probed, unit = row["probed"][at - row["seen_at"], :, 1], unit_of(fault["pattern"], True)
     of_any_size = max(probed[ANY_SIZE, unit] / (probed[BY_ALL, unit] + 1e-9), 1.0) if fault["sort"] & LARGE else 1.0
     for slot in (BY_ALL, BY_SIDE + ENTERING):
-        if row["loss"]["nic"] < 0 and (slot == BY_ALL or hop["way"] >> 1 == UPPER):
+        if row["loss"]["nic"] < 0 and not row["is_on_dead_link"] and (slot == BY_ALL or hop["way"] >> 1 == UPPER):
             by_policer = shown * chances[POLICER] / max(probed[slot, unit] * of_any_size, 0.1)
             filled = _put(
                 entries, filled, place_at(places, hop, slot), DECAP_POLICER, NONE, number, node, by_policer, cost
