@@ -118,6 +118,8 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     if fault["pattern"] == RANDOM:  # or a rival would gain from each run in which chance took two, at no cost
         few = own[(rows["loss"]["flags"][own] == SCATTERED) & (rows["loss"]["together"][own] <= FEW / 2)]
         chances[few, ANYTHING] = chances[few, ANY_FAULT]
+    if fault["pattern"] == RANDOM and fault["rate"] > 1 / FEW:  # then chance takes the ends of runs, and whole runs
+        chances[own, ANYTHING] = chances[own, RANDOM]
     mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
     margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
     own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
