@@ -31,7 +31,7 @@ from hopsight.localizer.evidence.places import (
     SLOTS,
 )
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, POLICER, QUEUE, unit_of
-from hopsight.localizer.tuning import FAULT_COST, RARE_COST
+from hopsight.localizer.tuning import FAULT_COST, KNOWN_MARGIN, RARE_COST
 from hopsight.messages import LARGE, PINNED
 from hopsight.topology.graph import NONE, UPPER
 
@@ -116,7 +116,7 @@ def _put_sound_gear(places, fault, row, number, at, chances, entries, filled):
     probed, unit = row["probed"][at - row["seen_at"], :, 1], unit_of(fault["pattern"], True)
     of_any_size = max(probed[ANY_SIZE, unit] / (probed[BY_ALL, unit] + 1e-9), 1.0) if fault["sort"] & LARGE else 1.0
     for slot in (BY_ALL, BY_SIDE + ENTERING):
-        if row["loss"]["nic"] < 0 and (slot == BY_ALL or hop["way"] >> 1 == UPPER):
+        if row["loss"]["nic"] < 0 and not row["is_on_dead_link"] and (slot == BY_ALL or hop["way"] >> 1 == UPPER):
             by_policer = shown * chances[POLICER] / max(probed[slot, unit] * of_any_size, 0.1)
             filled = _put(
                 entries, filled, place_at(places, hop, slot), DECAP_POLICER, NONE, number, node, by_policer, cost
@@ -134,6 +134,8 @@ def _put_unnamed(places, fault, row, number, at, chances, entries, filled):
     filled = _put(entries, filled, layer_ahead(places, behind), EATEN, NONE, number, NONE, by_layer, cost)
     is_lead_link = is_on_link(places.graph, fault) and behind["node"] == fault["node"] and fault["slot"] & 1 == LEAVING
     by_link = weight / probed_at(row, at - 1, BY_PORT + LEAVING, fault)
+    if behind["node"] == fault["node"] and fault["slot"] < BY_CHIP:  # one link can lose no more than it carries
+        by_link /= max(fault["rate"] * row["choices"] / KNOWN_MARGIN, 1.0)
     side = place_at(places, behind, BY_SIDE + LEAVING) if heaviest(behind) >= NEGLIGIBLE and not is_lead_link else NONE
     return _put(entries, filled, side, SOME_LINK, NONE, number, NONE, by_link, cost)
 
