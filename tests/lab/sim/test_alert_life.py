@@ -1,0 +1,86 @@
+"""What becomes of an alert when something more happens to its switch."""
+
+import pytest
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.simulation import ZERO, Simulation
+from hopsight.records import AlertEvent
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+LOSS = {"at": 0, "kind": "loss", "switch": "leaf-1-1", "rate": 0.003}
+
+
+def told(duration: float, *events: dict, **more: object) -> list[tuple[float, AlertEvent]]:
+    """Each alert event, and when it was written."""
+    fields = {"seed": 1, "duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    simulation = Simulation(Scenario.model_validate(fields | {"events": events} | more))
+    simulation.run()
+    return [(at - ZERO, event) for at, event in simulation.ledger.alerts]
+
+
+@pytest.mark.parametrize("kind", ["congestion", "loss"])
+def test_a_switch_that_dies_while_loopbacks_are_sent_round_it_is_called_down(kind: str) -> None:
+    before = {"at": 0, "for": 5, "kind": kind, "switch": "tor-1-1", "direction": "down", "rate": 0.02}
+    before |= {"stage": "egress"} if kind == "loss" else {}
+    alerts = told(16, before, {"at": 6, "kind": "switch_down", "switch": "tor-1-1"})
+    said = [(event.kind, event.severity) for at, event in alerts if at < 16]
+    assert (said[0][0], said[-1]) == (kind, ("down", "critical"))
+
+
+def test_a_warning_does_not_become_a_page_while_its_switch_is_in_maintenance() -> None:
+    alerts = told(
+        14,
+        {"at": 0, "for": 4, "kind": "congestion", "switch": "tor-1-1", "direction": "down", "rate": 0.01},
+        {"at": 4, "for": 7, "kind": "maintenance", "switch": "tor-1-1"},
+        LOSS | {"at": 6, "switch": "tor-1-1", "rate": 0.05, "direction": "up"},
+    )
+    assert (alerts[0][1].kind, alerts[0][1].severity) == ("congestion", "warning")
+    assert 11 < min(at for at, event in alerts if event.severity == "critical") < 14
+
+
+def test_the_neighbour_of_a_switch_in_maintenance_is_not_named_for_their_link() -> None:
+    alerts = told(
+        9,
+        {"at": 0, "for": 6, "kind": "maintenance", "switch": "leaf-0-1"},
+        LOSS | {"at": 2, "switch": "leaf-0-1", "peer": "spine-1-0", "rate": 0.01, "eats_mirror": True},
+    )
+    [(at, event)] = alerts
+    assert at > 6 and {event.switch, event.peer} == {"leaf-0-1", "spine-1-0"}
+
+
+def test_a_fault_that_outlasts_maintenance_is_alerted_at_once() -> None:
+    work = {"at": 0, "for": 12, "kind": "maintenance", "switch": "leaf-1-1"}
+    alerts = told(16, work, LOSS | {"at": 2, "rate": 0.001, "direction": "down"})
+    assert [(event.switch, 12 < at < 16) for at, event in alerts] == [("leaf-1-1", True)]
+
+
+@pytest.mark.parametrize(
+    ("fault", "drained"),
+    [
+        pytest.param({}, {"kind": "switch_off"}, id="a switch that is off"),
+        pytest.param(
+            {"peer": "tor-1-0", "rate": 0.01, "stage": "egress"},
+            {"kind": "link_down", "peer": "tor-1-0"},
+            id="a link that is shut",
+        ),
+    ],
+)
+def test_no_all_clear_is_given_for_a_part_that_no_probe_crosses(fault: dict, drained: dict) -> None:
+    alerts = told(40, LOSS | fault, {"at": 3, "switch": "leaf-1-1"} | drained)
+    assert [event.state for at, event in alerts if at < 40] == ["firing"]
+
+
+def test_an_open_alert_stops_saying_one_class_or_one_way_when_others_are_lost() -> None:
+    tor = LOSS | {"switch": "tor-0-1", "stage": "egress"}
+    alerts = told(
+        12,
+        LOSS | {"for": 4, "rate": 0.01, "direction": "down", "queue": "storage"},
+        LOSS | {"at": 5, "rate": 0.01, "direction": "down", "queue": "default"},
+        tor | {"for": 4, "direction": "down"},
+        tor | {"at": 5, "direction": "up", "stage": "ingress"},
+        classes=["default", "storage"],
+    )
+    before, after = ({event.switch: event for at, event in alerts if at < until} for until in (5, 12))
+    assert (before["leaf-1-1"].traffic_class, before["tor-0-1"].direction) == ("storage", "down")
+    assert after["leaf-1-1"].traffic_class != "storage" and after["tor-0-1"].direction != "down"
