@@ -251,8 +251,12 @@ def _doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wai
 
 
 def _is_covered(evidence: Evidence, node: int, now: float) -> bool:
-    """A dead switch takes its mirror with it. One whose mirror had stopped before was not covered."""
+    """A dead switch takes its mirror with it. One whose mirror had stopped before, while it still passed probes, was
+    not covered. Loopbacks may have been going round it, so the first of them to die can be seconds late."""
     links, mirrors = evidence.links, evidence.mirrors
     into = links.having(State.dead)[evidence.site.graph.peer[links.having(State.dead)] == node]
     since = links.table["died_at"][into].min(initial=now)
+    if len(into):
+        looped_at = links.table["passed_at"][ports_of(evidence.site.graph, node)].max()
+        since = min(since, max(looped_at, mirrors.passed_at[node]))
     return bool(mirrors.copied_at[node] > since - SILENT_S / 2 and mirrors.shares[node, 0, ANY_COPY] < 0.98)
