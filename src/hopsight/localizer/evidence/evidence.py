@@ -67,6 +67,15 @@ class Evidence:
             is_shut and self.can_loop[graph.peer[ports]].any() and self.mirrors.passed_at[node] < now - SILENT_S
         )
 
+    def is_drained(self, node: int, port: int, now: float) -> bool:
+        """Whether routing goes round that switch, or round the link at that port, so that nothing tests it."""
+        graph = self.site.graph
+        if node in self.unreachable and self.is_away(node, now):
+            return True
+        if port == NONE or graph.far_port[port] == NONE or not self.can_loop[[node, graph.peer[port]]].all():
+            return False  # a link to a switch that ends no IP-in-IP only looks shut
+        return bool((self.links.table["state"][[port, graph.far_port[port]]] == State.shut).any())
+
     def is_dead(self, now: float) -> np.ndarray:
         """For each node: whether it has been proved to lose much of all that reaches it, and sends no copies."""
         faults = self.known.faults

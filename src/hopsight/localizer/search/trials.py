@@ -291,6 +291,9 @@ class Trials(dict[int, Trial]):
     def _follow(self, trial: Trial, now: float) -> None:
         """A cumulative-sum test of whether its fault has ended."""
         assert trial.fault is not None
+        if self._evidence.is_drained(trial.node, int(trial.fault["port"]), now):
+            self._evidence.places.own(trial.node)[:] = 0  # these died on a shut link, and are counted a hop further
+            trial.probed, trial.odds, trial.clean = (0.0, trial.probed[1]), 0.0, 0.0
         if not self._evidence.can_loop[trial.node] or now - max(trial.probed[1], trial.lost_at) > ACTIVE_S:
             trial.fault = np.array([trial.fault])[0]
             trial.fault["sort"] &= ~PINNED  # routed probes must do
