@@ -105,7 +105,9 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.rival
     is_sure &= rows["at"] > now - ACTIVE_S - SILENT_S * (rate < site.alerting.critical)
     is_like_gear = not is_dead and _is_like_a_policer(rows["loss"][(weighing.shares > SURE) & ~_may_be_hosts(weighing)])
-    if not len(best := _surest(weighing, is_sure)) or (is_like_gear and _may_be_policed(evidence, weighing, now)):
+    if not len(best := _surest(evidence, weighing, is_sure)) or (
+        is_like_gear and _may_be_policed(evidence, weighing, now)
+    ):
         return Wait.rival
     least_s = (
         SILENT_S / 2
@@ -188,9 +190,13 @@ def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, s
     return len(lossy) < (FEW - 1) * len(peers) or np.isin(peers, lossy).sum() >= (1 - 1 / FEW) * len(peers)
 
 
-def _is_like_a_policer(losses: np.ndarray) -> bool:
+def _fits_a_policer(losses: np.ndarray) -> np.ndarray:
     """One takes only loopbacks, from some probe of their run to its end."""
-    is_like = (losses["nic"] < 0) & (losses["flags"] & (SCATTERED | CORRUPTED) == 0)
+    return (losses["nic"] < 0) & (losses["flags"] & (SCATTERED | CORRUPTED) == 0)
+
+
+def _is_like_a_policer(losses: np.ndarray) -> bool:
+    is_like = _fits_a_policer(losses)
     return bool(losses["events"][~is_like].sum() < max(FEW - 1, losses["events"].sum() / FEW**2))
 
 
@@ -203,14 +209,23 @@ def _may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
     return policed > len(nodes) / 2 or (weighing.fault["mode"] == SHOWN and not weighing.spares_loopbacks)
 
 
-def _surest(weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
-    """As many rows as can be listed with hardly a chance that two are another's; none if three cannot."""
-    rows, mode = weighing.rows, weighing.fault["mode"]
-    weights, own = rows["path"]["weights"], rows["path"]["weights"][np.arange(len(rows)), weighing.hops, mode]
-    doubts = 1 - weighing.shares * own + STRAY_SHAPE / FEW * (weights.sum(axis=(1, 2)) - own) + ~is_sure
-    order = np.argsort(doubts, kind="stable")[: 2 * FEW]
-    count = max(FEW - 1, int(np.count_nonzero(np.cumsum(doubts[order]) < STRAY_SHAPE / 2)))
-    return np.sort(order[:count]) if len(order) >= count and doubts[order[count - 1]] < 2 * (1 - SURE) else order[:0]
+def _surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
+    """As many rows as can be listed with hardly a chance that two are another's; none if three cannot. Those that a
+    known policer may have taken give way to those that told the fault from it."""
+    rows, mode, every = weighing.rows, weighing.fault["mode"], np.arange(len(weighing.rows))
+    weights, own = rows["path"]["weights"], rows["path"]["weights"][every, weighing.hops, mode]
+    doubts = 1 - weighing.shares * own + STRAY_SHAPE / FEW * (weights.sum(axis=(1, 2)) - own)
+    is_clear, is_like = doubts < 2 * (1 - SURE), _fits_a_policer(rows["loss"])
+    if np.count_nonzero(is_fit := is_clear & is_sure) < FEW - 1:
+        return every[:0]
+    is_policed = is_like & np.isfinite(
+        evidence.policers.limits[LOOPBACKS, rows["path"]["node"][every, rows["seen_at"]]]
+    )
+    if (is_fit & is_policed).any():
+        is_fit |= is_clear & ~is_like & ~_may_be_hosts(weighing) & (rows["at"] >= rows["at"][is_fit][0])
+    doubts += (1 - SURE) * (2 * is_policed + ~is_sure)
+    order = every[is_fit][np.argsort(doubts[is_fit], kind="stable")][: 2 * FEW]
+    return np.sort(order[: max(FEW - 1, int(np.count_nonzero(np.cumsum(doubts[order]) < STRAY_SHAPE / 2)))])
 
 
 def _dead_ports(evidence: Evidence, node: int) -> list[int]:
