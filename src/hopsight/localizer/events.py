@@ -13,7 +13,7 @@ from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S
-from hopsight.messages import CORRUPTED, LARGE, SCATTERED, WHOLE_RUN
+from hopsight.messages import CORRUPTED, SCATTERED, WHOLE_RUN
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, WAYS, ports_of, side_of
@@ -40,8 +40,8 @@ class Events:
             severity="critical" if proof.is_critical else "warning",
             at=time.time(),
             servers_affected=self._servers_below(node),
-            traffic_class=None if fault["traffic"] == ANY else list(site.probing.classes)[fault["traffic"]],
-            large_packets=bool(fault["sort"] & LARGE),
+            traffic_class=None if proof.extent.traffic == ANY else list(site.probing.classes)[proof.extent.traffic],
+            large_packets=proof.extent.spares_small,
             congestion_ruled_out=bool(fault["pattern"] != QUEUE),
             loss=interval.model_copy(
                 update={"lost": round(fault["rate"] * fault["probed"]), "of": round(fault["probed"])}
@@ -63,11 +63,14 @@ class Events:
         return event
 
     def _direction(self, proof: Proof) -> str:
-        """One way through it is named only if the ways that share a side with it were probed as much."""
+        """One way through it is named only if the ways that share a side with it were probed as much. Loopbacks
+        that turn back at it come from above and leave upwards, so they show a direction only for a link."""
         fault, way = proof.fault, int(proof.rows[-1]["path"][proof.hops[-1]]["way"])
         if fault["slot"] >= BY_SIDE:
             stage = fault["slot"] & 1
-            return "down" if (way & 1 if stage else way >> 1) == stage else "up"
+            is_down = (way & 1 if stage else way >> 1) == stage
+            is_shown = fault["port"] != NONE or proof.extent.lost[DOWN if is_down else UP].sum() >= FEW / 2
+            return "any" if not is_shown else "down" if is_down else "up"
         probed = self._evidence.places.own(int(fault["node"]))[WAY : WAY + WAYS, :, PROBES].sum(axis=1)
         is_told_apart = min(probed[DOWN], probed[UP]) * fault["rate"] > 2 * FEW or way != ACROSS
         return {DOWN: "down", UP: "up", ACROSS: "across"}.get(way, "any") if fault["slot"] and is_told_apart else "any"

@@ -21,6 +21,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear, lost_at_hosts
+from hopsight.localizer.inference.extent import Extent, extent_of
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
@@ -62,6 +63,7 @@ class Proof:
     is_covered: bool  # if not, the loss is there but no alert may name the switch
     at: float
     lost_at: float  # of the latest of its losses
+    extent: Extent
 
     @property
     def is_critical(self) -> bool:
@@ -130,6 +132,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         is_covered,
         now,
         float(times[-1]),
+        extent_of(evidence.places, weighing),
     )
 
 
