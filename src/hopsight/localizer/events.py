@@ -13,7 +13,7 @@ from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S
-from hopsight.messages import CORRUPTED, SCATTERED, WHOLE_RUN
+from hopsight.messages import CORRUPTED, LARGE, SCATTERED, WHOLE_RUN
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, WAYS, ports_of, side_of
@@ -61,6 +61,14 @@ class Events:
             )
             event.interface = site.fabric.port_name[listed] or f"port {listed - site.fabric.port_start[node]}"
         return event
+
+    def belies(self, proof: Proof, said: AlertEvent) -> bool:
+        """Whether it lost probes of a direction, class or size that the alert says are spared."""
+        lost, classes = proof.extent.lost, [*self._site.probing.classes]
+        spared = {"down": [UP], "up": [DOWN], "across": [DOWN, UP], "any": []}[said.direction]
+        by_class = lost[:, [said.traffic_class not in (None, name) for name in classes]].sum()
+        small = lost[..., 0].sum() * (said.large_packets and lost[..., 0].sum() > lost[..., LARGE].sum())
+        return bool(max(lost[spared].sum(), by_class, small) >= FEW)
 
     def _direction(self, proof: Proof) -> str:
         """One way through it is named only if the ways that share a side with it were probed as much. Loopbacks
