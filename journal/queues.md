@@ -30,6 +30,8 @@ With a drop share *d* and a run of *n*, the chance that a run which is hit loses
 - Where an operator's limit leaves nothing for follow-up, the census itself goes in runs of 12.
 - A queue that drops less than a tenth while it is full looks like a fault. One that is full for more than a fifth of
   the time is taken for one. Both limits are in `tuning.py`.
+- One that drops three quarters takes most runs of 2 whole, as an outage does. So an outage is proved only once so many
+  runs were lost whole, and so few in part, that such a queue is ruled out. One that drops nearly all is still an outage.
 
 ## Wrong guesses
 

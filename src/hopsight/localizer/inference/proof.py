@@ -30,8 +30,11 @@ from hopsight.localizer.tuning import (
     ALERT_ODDS,
     BACKGROUND,
     CRITICAL_ODDS,
+    DEEP_DROP,
     FEW,
+    FULL_SHARE,
     LOUD,
+    PRECISE_ODDS,
     QUIET_SHARE,
     RECENT_S,
     RIVAL_ODDS,
@@ -102,6 +105,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_at_host = fault["port"] != NONE and site.graph.far_port[fault["port"]] == NONE
     if weighing.margin < RIVAL_ODDS * (1 + is_at_host) or (not is_congestion and weighing.supposed_rate > FEW * rate):
         return Wait.rival
+    if _is_like_a_deep_queue(weighing):
+        return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing)  # the rest may be errors in others' rates
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
@@ -134,6 +139,21 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         float(times[-1]),
         extent_of(evidence.places, weighing),
     )
+
+
+def _is_like_a_deep_queue(weighing: Weighing) -> bool:
+    """One that drops most of what meets it takes many short runs whole, as an outage does; but it spares some
+    probes."""
+    fault, losses = weighing.fault, weighing.rows["loss"]
+    if fault["pattern"] != OUTAGE or fault["mode"] == EATEN or fault["rate"] > FULL_SHARE:
+        return False
+    sizes = losses["arrived"].astype(float)
+    whole = DEEP_DROP**sizes / (1 - (1 - DEEP_DROP) ** sizes)
+    is_whole = losses["together"] == losses["arrived"]
+    odds = np.log(np.where(is_whole, 1 / whole, STRAY_SHAPE / (1 + STRAY_SHAPE - whole)))
+    # The runs that it spoils in part have been put on other causes, so here they count in full.
+    is_most = (2 * losses["together"] >= sizes) & (weighing.rows["explained"] == 0) & ~_fits_a_policer(losses)
+    return bool((losses["events"] * np.where(is_whole, weighing.shares, is_most)) @ odds < PRECISE_ODDS)
 
 
 def _may_be_hosts(weighing: Weighing) -> np.ndarray:
