@@ -1,0 +1,26 @@
+"""A black hole and random loss are told apart by what becomes of a lost flow that is sent again."""
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+
+
+def kinds_told(switch: str, *faults: dict, **fabric: object) -> list[str]:
+    fields = {"seed": 1, "duration": 8, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
+    simulation = Simulation(Scenario.model_validate(fields | {"events": [{"at": 0.5} | fault for fault in faults]}))
+    simulation.run()
+    return [event.kind for _, event in simulation.ledger.alerts if event.switch == switch]
+
+
+def test_heavy_bit_errors_are_never_called_a_black_hole() -> None:
+    fault = {"kind": "loss", "switch": "leaf-1-1", "direction": "up", "rate": 0.6, "per_bytes": 1500}
+    assert set(kinds_told("leaf-1-1", fault)) == {"loss"}
+
+
+def test_a_black_hole_is_called_one_at_a_tor_without_egress_copies() -> None:
+    fault = {"kind": "blackhole", "switch": "tor-1-1", "direction": "down", "rate": 0.003}
+    louder = fault | {"switch": "tor-0-1", "rate": 0.07}
+    above = fault | {"switch": "leaf-0-0", "direction": "up", "rate": 0.01}
+    assert kinds_told("tor-1-1", louder, fault, above, mirror_egress=False)[-1] == "blackhole"
