@@ -7,6 +7,7 @@ import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
@@ -28,7 +29,8 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.messages import LARGE, PINNED, SORTS
 from hopsight.plan import RUN
-from hopsight.topology.graph import ACROSS, BOUNCE, LOWER, NONE, UPPER, ports_of, side_of
+from hopsight.topology.fabric import EGRESS_NONE
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of, side_of
 
 # To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn.
 ROUTED, BOUNCED, CROSSING, ZIGZAG = range(4)
@@ -103,6 +105,8 @@ class Streams:
         fault, aim = trial.fault, trial.fault_aim or trial.aim
         if fault is None or fault["pattern"] == QUEUE or not self._evidence.flows.needs_repeats(trial.node, now):
             return []
+        if self._is_tor(trial.node) and aim.way == DOWN and self._site.fabric.egress[trial.node] == EGRESS_NONE:
+            aim = aim if fault["mode"] == EATEN else Aim(BOUNCE, aim.cell)  # a routed flow might be dying at its host
         return [self._aimed(trial.node, aim, min(WATCH_RATE, 2 / fault["rate"]), 1)._replace(marked=False)]
 
     def _is_tor(self, node: int) -> bool:
