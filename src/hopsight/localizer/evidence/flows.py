@@ -24,6 +24,7 @@ class _Tally:
     asks_until: float = 0.0
     repeated: float = 0.0
     died: float = 0.0
+    halved: float = 0.0  # of whose repeat some probes were lost and some not, which no black hole does
     links: set[int] = field(default_factory=set)  # that they died on
 
 
@@ -48,17 +49,22 @@ class Flows:
         fault = np.array([fault])[0]
         fault["sort"] &= ~PINNED  # the trial may have sent only loopbacks
         until = max(tally.until, now - HINDSIGHT_S * (rate < LOUD))
-        repeated, died, links = _count(self._known, fault, rows, tally.until, until)
+        repeated, died, halved, links = _count(self._known, fault, rows, tally.until, until)
         tally.until, tally.repeated, tally.died = until, tally.repeated + repeated, tally.died + died
+        tally.halved += halved
         tally.links.update(links.tolist())
+        if tally.died < FEW**2 * tally.halved:
+            return False
         is_located = len(tally.links) > 1 or by_runs or fault["port"] != NONE
         return bool(is_located and tally.died > 1 + min(1 / FEW**2 + 2 * rate, NEARLY_ALL) * tally.repeated)
 
 
 @kernel
 def _count(known, fault, rows, since, until):
-    """Of the lost flows that it may have lost: how many were sent again, how many died there, and on which links."""
+    """Of the lost flows that it may have lost: how many were sent again, how many died there, how many were lost
+    in part, and on which links they died."""
     repeated, died, links, stage = 0.0, 0, np.zeros(len(rows), np.int64), int(fault["mode"] != EATEN)
+    halved = 0
     for number in range(len(rows) - 1, -1, -1):
         row = rows[number]
         if row["at"] <= since:
@@ -70,6 +76,8 @@ def _count(known, fault, rows, since, until):
                 continue
             if not is_dead:
                 repeated += fault["rate"] / (fault["rate"] + others)
+                is_own = row["loss"]["nic"] < 0 or 0 <= at - row["loss"]["outward_hops"] <= 1  # and no far rack's
+                halved += row["loss"]["arrived"] > 1 and is_own and others < fault["rate"] / FEW
                 break
             port = last["ports"][LEAVING]
             is_troubled = fault["rate"] < LOUD and port != NONE and known.links[port]["state"] != State.passing
@@ -78,4 +86,4 @@ def _count(known, fault, rows, since, until):
                 fault["rate"], LOUD / FEW
             ):
                 repeated, links[died], died = repeated + 1, hop["ports"][stage], died + 1
-    return repeated, died, links[:died]
+    return repeated, died, halved, links[:died]
