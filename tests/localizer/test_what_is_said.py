@@ -1,5 +1,7 @@
 """An alert says no more of a fault than its probes showed, and lists none that sound gear may have dropped."""
 
+import pytest
+
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.proof import Proof
@@ -47,3 +49,18 @@ def test_loopbacks_that_a_policer_may_have_taken_are_not_listed_while_there_are_
         bench.send(bench.to_hosts("tor-1-1"), 100)
         bench.send(bench.loopbacks("tor-1-2"), 100)
     assert {probe.leg for probe in said_of(bench, "tor-1-1").evidence} == {"reply"}
+
+
+@pytest.mark.parametrize(("dying", "kind"), [(0.5, "loss"), (1, "blackhole")])
+def test_outages_whose_rate_is_understated_are_no_black_hole(bench, monkeypatch, dying: float, kind: str) -> None:
+    """The trial's count began before the fault did. Half of the flows that an outage took get through when repeated."""
+    routes, trace = bench.to_hosts("tor-1-1"), bench._trace
+    bench.probe(routes, 1.5)
+    bench.drop("tor-1-1", 0.5, behind="leaf-*", shape="whole", eats_copy=True)
+    for _ in bench.rounds(0.875):
+        bench.send(bench.to_hosts("tor-1-1") + bench.loopbacks("tor-1-1"), 100, 2)
+        bench.send(bench.loopbacks("tor-1-2"), 100, 2)
+    bench.drops = [bench.drops[0]._replace(rate=dying)]
+    monkeypatch.setattr(bench, "_trace", lambda *route_and_more: trace(*route_and_more[:-1], True))
+    bench.lose_unmarked(routes, 200)
+    assert said_of(bench, "tor-1-1").kind == kind
