@@ -56,7 +56,9 @@ class Flows:
         if tally.died < FEW**2 * tally.halved:
             return False
         is_located = len(tally.links) > 1 or by_runs or fault["port"] != NONE
-        return bool(is_located and tally.died > 1 + min(1 / FEW**2 + 2 * rate, NEARLY_ALL) * tally.repeated)
+        # A count that began before a loud fault understates it; but then few of the repeats are of others' losses.
+        share = max(1 / FEW**2 + 2 * rate, (1 - 1 / FEW) * (by_runs and rate > LOUD))
+        return bool(is_located and tally.died > 1 + min(share, NEARLY_ALL) * tally.repeated)
 
 
 @kernel
