@@ -91,3 +91,10 @@ def test_an_open_alert_stops_saying_one_class_or_one_way_when_others_are_lost() 
     before, after = ({event.switch: event for at, event in alerts if at < until} for until in (5, 12))
     assert (before["leaf-1-1"].traffic_class, before["tor-0-1"].direction) == ("storage", "down")
     assert after["leaf-1-1"].traffic_class != "storage" and after["tor-0-1"].direction != "down"
+
+
+def test_a_link_that_one_end_is_alerted_for_does_not_page_again_from_the_other() -> None:
+    """With the rack down no reply dies on the link, so its first alert has only loopbacks to stay open by."""
+    dead = {"switch": "tor-0-1", "peer": "leaf-0-0", "direction": "up", "stage": "egress", "rate": 1}
+    alerts = told(48, LOSS | dead, {"at": 4, "kind": "host_down", "rack": "tor-0-1"})
+    assert [event.state for at, event in alerts if at < 48 and event.state != "updated"] == ["firing"]
