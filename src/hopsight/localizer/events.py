@@ -40,8 +40,8 @@ class Events:
             severity="critical" if proof.is_critical else "warning",
             at=time.time(),
             servers_affected=self._servers_below(node),
-            traffic_class=None if fault["traffic"] == ANY else list(site.probing.classes)[fault["traffic"]],
-            large_packets=bool(fault["sort"] & LARGE),
+            traffic_class=None if proof.extent.traffic == ANY else list(site.probing.classes)[proof.extent.traffic],
+            large_packets=proof.extent.spares_small,
             congestion_ruled_out=bool(fault["pattern"] != QUEUE),
             loss=interval.model_copy(
                 update={"lost": round(fault["rate"] * fault["probed"]), "of": round(fault["probed"])}
@@ -62,14 +62,25 @@ class Events:
             event.interface = site.fabric.port_name[listed] or f"port {listed - site.fabric.port_start[node]}"
         return event
 
+    def belies(self, proof: Proof, said: AlertEvent) -> bool:
+        """Whether it lost probes of a direction, class or size that the alert says are spared."""
+        lost, classes = proof.extent.lost, [*self._site.probing.classes]
+        spared = {"down": [UP], "up": [DOWN], "across": [DOWN, UP], "any": []}[said.direction]
+        by_class = lost[:, [said.traffic_class not in (None, name) for name in classes]].sum()
+        small = lost[..., 0].sum() * (said.large_packets and lost[..., 0].sum() > lost[..., LARGE].sum())
+        return bool(max(lost[spared].sum(), by_class, small) >= FEW)
+
     def _direction(self, proof: Proof) -> str:
-        """One way through it is named only if the ways that share a side with it were probed as much."""
+        """One way through it is named only if the ways that share a side with it were probed as much. Loopbacks
+        that turn back at it come from above and leave upwards, so they show a direction only for a link."""
         fault, way = proof.fault, int(proof.rows[-1]["path"][proof.hops[-1]]["way"])
         if fault["slot"] & ~1 == BY_WHOLE_CHIP:
             return "any"
         if fault["slot"] >= BY_SIDE:
             stage = fault["slot"] & 1
-            return "down" if (way & 1 if stage else way >> 1) == stage else "up"
+            is_down = (way & 1 if stage else way >> 1) == stage
+            is_shown = fault["port"] != NONE or proof.extent.lost[DOWN if is_down else UP].sum() >= FEW / 2
+            return "any" if not is_shown else "down" if is_down else "up"
         probed = self._evidence.places.own(int(fault["node"]))[WAY : WAY + WAYS, :, PROBES].sum(axis=1)
         is_told_apart = min(probed[DOWN], probed[UP]) * fault["rate"] > 2 * FEW or way != ACROSS
         return {DOWN: "down", UP: "up", ACROSS: "across"}.get(way, "any") if fault["slot"] and is_told_apart else "any"

@@ -25,6 +25,7 @@ class _Tally:
     loudest: float = 0.0  # of the fault's estimates. One that takes in the pauses of a flapping fault is far too low
     repeated: float = 0.0
     died: float = 0.0
+    halved: float = 0.0  # of whose repeat some probes were lost and some not, which no black hole does
     links: set[int] = field(default_factory=set)  # that they died on
 
 
@@ -50,18 +51,25 @@ class Flows:
         fault = np.array([fault])[0]
         fault["sort"] &= ~PINNED  # the trial may have sent only loopbacks
         until = max(tally.until, now - HINDSIGHT_S * (rate < LOUD))
-        repeated, died, links = _count(self._known, fault, rows, tally.until, until)
+        repeated, died, halved, links = _count(self._known, fault, rows, tally.until, until)
         tally.until, tally.repeated, tally.died = until, tally.repeated + repeated, tally.died + died
+        tally.halved += halved
         tally.links.update(links.tolist())
         tally.loudest = max(tally.loudest, rate)
+        if tally.died < FEW**2 * tally.halved:
+            return False
         is_located = len(tally.links) > 1 or by_runs or fault["port"] != NONE
-        return bool(is_located and tally.died > 1 + min(1 / FEW**2 + 2 * tally.loudest, NEARLY_ALL) * tally.repeated)
+        # A count that began before a loud fault understates it; but then few of the repeats are of others' losses.
+        share = max(1 / FEW**2 + 2 * tally.loudest, (1 - 1 / FEW) * (by_runs and rate > LOUD))
+        return bool(is_located and tally.died > 1 + min(share, NEARLY_ALL) * tally.repeated)
 
 
 @kernel
 def _count(known, fault, rows, since, until):
-    """Of the lost flows that it may have lost: how many were sent again, how many died there, and on which links."""
+    """Of the lost flows that it may have lost: how many were sent again, how many died there, how many were lost
+    in part, and on which links they died."""
     repeated, died, links, stage = 0.0, 0, np.zeros(len(rows), np.int64), int(fault["mode"] != EATEN)
+    halved = 0
     for number in range(len(rows) - 1, -1, -1):
         row = rows[number]
         if row["at"] <= since:
@@ -75,6 +83,8 @@ def _count(known, fault, rows, since, until):
                 continue
             if not is_dead:
                 repeated += fault["rate"] / (fault["rate"] + others)
+                is_own = row["loss"]["nic"] < 0 or 0 <= at - row["loss"]["outward_hops"] <= 1  # and no far rack's
+                halved += row["loss"]["arrived"] > 1 and is_own and others < fault["rate"] / FEW
                 break
             port = last["ports"][LEAVING]
             is_troubled = fault["rate"] < LOUD and port != NONE and known.links[port]["state"] != State.passing
@@ -83,4 +93,4 @@ def _count(known, fault, rows, since, until):
                 fault["rate"], LOUD / FEW
             ):
                 repeated, links[died], died = repeated + 1, hop["ports"][stage], died + 1
-    return repeated, died, links[:died]
+    return repeated, died, halved, links[:died]

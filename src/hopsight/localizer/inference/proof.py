@@ -21,6 +21,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear, lost_at_hosts
+from hopsight.localizer.inference.extent import Extent, extent_of
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
@@ -29,8 +30,11 @@ from hopsight.localizer.tuning import (
     ALERT_ODDS,
     BACKGROUND,
     CRITICAL_ODDS,
+    DEEP_DROP,
     FEW,
+    FULL_SHARE,
     LOUD,
+    PRECISE_ODDS,
     QUIET_SHARE,
     RECENT_S,
     RIVAL_ODDS,
@@ -62,6 +66,7 @@ class Proof:
     is_covered: bool  # if not, the loss is there but no alert may name the switch
     at: float
     lost_at: float  # of the latest of its losses
+    extent: Extent
 
     @property
     def is_critical(self) -> bool:
@@ -100,12 +105,16 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_at_host = fault["port"] != NONE and site.graph.far_port[fault["port"]] == NONE
     if weighing.margin < RIVAL_ODDS * (1 + is_at_host) or (not is_congestion and weighing.supposed_rate > FEW * rate):
         return Wait.rival
+    if _is_like_a_deep_queue(weighing):
+        return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing)  # the rest may be errors in others' rates
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
     is_sure &= rows["at"] > now - ACTIVE_S - SILENT_S * (rate < site.alerting.critical)
     is_like_gear = not is_dead and _is_like_a_policer(rows["loss"][(weighing.shares > SURE) & ~_may_be_hosts(weighing)])
-    if not len(best := _surest(weighing, is_sure)) or (is_like_gear and _may_be_policed(evidence, weighing, now)):
+    if not len(best := _surest(evidence, weighing, is_sure)) or (
+        is_like_gear and _may_be_policed(evidence, weighing, now)
+    ):
         return Wait.rival
     least_s = (
         SILENT_S / 2
@@ -128,7 +137,23 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         is_covered,
         now,
         float(times[-1]),
+        extent_of(evidence.places, weighing),
     )
+
+
+def _is_like_a_deep_queue(weighing: Weighing) -> bool:
+    """One that drops most of what meets it takes many short runs whole, as an outage does; but it spares some
+    probes."""
+    fault, losses = weighing.fault, weighing.rows["loss"]
+    if fault["pattern"] != OUTAGE or fault["mode"] == EATEN or fault["rate"] > FULL_SHARE:
+        return False
+    sizes = losses["arrived"].astype(float)
+    whole = DEEP_DROP**sizes / (1 - (1 - DEEP_DROP) ** sizes)
+    is_whole = losses["together"] == losses["arrived"]
+    odds = np.log(np.where(is_whole, 1 / whole, STRAY_SHAPE / (1 + STRAY_SHAPE - whole)))
+    # The runs that it spoils in part have been put on other causes, so here they count in full.
+    is_most = (2 * losses["together"] >= sizes) & (weighing.rows["explained"] == 0) & ~_fits_a_policer(losses)
+    return bool((losses["events"] * np.where(is_whole, weighing.shares, is_most)) @ odds < PRECISE_ODDS)
 
 
 def _may_be_hosts(weighing: Weighing) -> np.ndarray:
@@ -199,9 +224,13 @@ def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, s
     return len(lossy) < (FEW - 1) * len(peers) or np.isin(peers, lossy).sum() >= (1 - 1 / FEW) * len(peers)
 
 
-def _is_like_a_policer(losses: np.ndarray) -> bool:
+def _fits_a_policer(losses: np.ndarray) -> np.ndarray:
     """One takes only loopbacks, from some probe of their run to its end."""
-    is_like = (losses["nic"] < 0) & (losses["flags"] & (SCATTERED | CORRUPTED) == 0)
+    return (losses["nic"] < 0) & (losses["flags"] & (SCATTERED | CORRUPTED) == 0)
+
+
+def _is_like_a_policer(losses: np.ndarray) -> bool:
+    is_like = _fits_a_policer(losses)
     return bool(losses["events"][~is_like].sum() < max(FEW - 1, losses["events"].sum() / FEW**2))
 
 
@@ -218,14 +247,23 @@ def _may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
     return policed > len(nodes) / 2 or (weighing.fault["mode"] == SHOWN and not weighing.spares_loopbacks)
 
 
-def _surest(weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
-    """As many rows as can be listed with hardly a chance that two are another's; none if three cannot."""
-    rows, mode = weighing.rows, weighing.fault["mode"]
-    weights, own = rows["path"]["weights"], rows["path"]["weights"][np.arange(len(rows)), weighing.hops, mode]
-    doubts = 1 - weighing.shares * own + STRAY_SHAPE / FEW * (weights.sum(axis=(1, 2)) - own) + ~is_sure
-    order = np.argsort(doubts, kind="stable")[: 2 * FEW]
-    count = max(FEW - 1, int(np.count_nonzero(np.cumsum(doubts[order]) < STRAY_SHAPE / 2)))
-    return np.sort(order[:count]) if len(order) >= count and doubts[order[count - 1]] < 2 * (1 - SURE) else order[:0]
+def _surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
+    """As many rows as can be listed with hardly a chance that two are another's; none if three cannot. Those that a
+    known policer may have taken give way to those that told the fault from it."""
+    rows, mode, every = weighing.rows, weighing.fault["mode"], np.arange(len(weighing.rows))
+    weights, own = rows["path"]["weights"], rows["path"]["weights"][every, weighing.hops, mode]
+    doubts = 1 - weighing.shares * own + STRAY_SHAPE / FEW * (weights.sum(axis=(1, 2)) - own)
+    is_clear, is_like = doubts < 2 * (1 - SURE), _fits_a_policer(rows["loss"])
+    if np.count_nonzero(is_fit := is_clear & is_sure) < FEW - 1:
+        return every[:0]
+    is_policed = is_like & np.isfinite(
+        evidence.policers.limits[LOOPBACKS, rows["path"]["node"][every, rows["seen_at"]]]
+    )
+    if (is_fit & is_policed).any():
+        is_fit |= is_clear & ~is_like & ~_may_be_hosts(weighing) & (rows["at"] >= rows["at"][is_fit][0])
+    doubts += (1 - SURE) * (2 * is_policed + ~is_sure)
+    order = every[is_fit][np.argsort(doubts[is_fit], kind="stable")][: 2 * FEW]
+    return np.sort(order[: max(FEW - 1, int(np.count_nonzero(np.cumsum(doubts[order]) < STRAY_SHAPE / 2)))])
 
 
 def _dead_ports(evidence: Evidence, node: int) -> list[int]:
@@ -266,8 +304,12 @@ def _doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wai
 
 
 def _is_covered(evidence: Evidence, node: int, now: float) -> bool:
-    """A dead switch takes its mirror with it. One whose mirror had stopped before was not covered."""
+    """A dead switch takes its mirror with it. One whose mirror had stopped before, while it still passed probes, was
+    not covered. Loopbacks may have been going round it, so the first of them to die can be seconds late."""
     links, mirrors = evidence.links, evidence.mirrors
     into = links.having(State.dead)[evidence.site.graph.peer[links.having(State.dead)] == node]
     since = links.table["died_at"][into].min(initial=now)
+    if len(into):
+        looped_at = links.table["passed_at"][ports_of(evidence.site.graph, node)].max()
+        since = min(since, max(looped_at, mirrors.passed_at[node]))
     return bool(mirrors.copied_at[node] > since - SILENT_S / 2 and mirrors.shares[node, 0, ANY_COPY] < 0.98)
