@@ -28,13 +28,6 @@ def test_a_switch_that_dies_while_loopbacks_are_sent_round_it_is_called_down(kin
     assert (said[0][0], said[-1]) == (kind, ("down", "critical"))
 
 
-def test_full_queues_towards_its_hosts_do_not_stop_the_probing_of_the_rest_of_a_tor() -> None:
-    congestion = {"at": 0, "kind": "congestion", "switch": "tor-1-1", "direction": "down", "rate": 0.02}
-    fault = {"at": 5, "switch": "tor-1-1", "rate": 0.005, "direction": "up", "stage": "egress", "min_bytes": 512}
-    said = [(event.kind, event.severity) for at, event in told(15, congestion, LOSS | fault) if at < 15]
-    assert (said[0], said[-1]) == (("congestion", "warning"), ("loss", "critical"))
-
-
 def test_a_warning_does_not_become_a_page_while_its_switch_is_in_maintenance() -> None:
     alerts = told(
         14,

@@ -15,7 +15,6 @@ from hopsight import messages
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
-from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.search.room import ZIGZAG_VISITS, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
@@ -24,7 +23,7 @@ from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
 from hopsight.messages import LARGE, SORTS
 from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
-from hopsight.topology.graph import DOWN, NONE
+from hopsight.topology.graph import NONE
 
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
 
@@ -142,9 +141,6 @@ class Dispatcher:
             if trial.fault is None or now - trial.lost_at > ACTIVE_S or node >= switches:
                 continue
             port, rate = int(trial.fault["port"]), trial.fault["rate"]
-            is_to_hosts = node >= self._site.fabric.first_tor and (trial.fault_aim or trial.aim).way == DOWN
-            if trial.fault["pattern"] == QUEUE and is_to_hosts:
-                continue  # no loopback meets the queues to its hosts, and only loopbacks test the rest of it
             if port != NONE:
                 ports |= {port} if graph.far_port[port] != NONE and rate > LOUD else set()
             elif rate > BACKGROUND * self._levels[graph.level[node]]:
