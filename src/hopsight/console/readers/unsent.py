@@ -1,8 +1,8 @@
 """Bounds the memory that answers take while their readers have not taken them.
 
 A large answer goes out piece by piece, as fast as it is read. When too much is waiting, the reader that has gone
-longest without reading is cut off. It can ask again from its cursor. A bulk answer cuts off no reader that is still
-reading: it is thrown away, and made again once there is room.
+longest without reading is cut off. It can ask again from its cursor. A bulk answer first waits some seconds for
+readers that are still reading: it is thrown away, and made again afterwards.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ PIECE_BYTES = 64 << 10
 MOST_UNSENT_BYTES = 128 << 20
 BULK_BYTES, MOST_BULK_BYTES = 8 << 20, 112 << 20  # the rest is left for other answers, which never wait
 STALLED_S, ROOM_POLL_S = 0.5, 0.02
+LONGEST_WAIT_S = 6.0  # under a client's greatest patience, or a few slow readers would shut out all others
 
 log = structlog.get_logger()
 
@@ -40,9 +41,11 @@ class UnsentLimit:
         size = _size(answer)
         if size > BULK_BYTES and (self._bulk_queue.locked() or not self._make_room(size, MOST_BULK_BYTES, STALLED_S)):
             answer.clear()  # only a read has such an answer, so it is safe to repeat
+            client, until = Request(scope, receive), time.monotonic() + LONGEST_WAIT_S
             async with self._bulk_queue:
-                client = Request(scope, receive)
-                while not (await client.is_disconnected() or self._make_room(size, MOST_BULK_BYTES, STALLED_S)):
+                while time.monotonic() < until and not await client.is_disconnected():
+                    if self._make_room(size, MOST_BULK_BYTES, STALLED_S):
+                        break
                     await asyncio.sleep(ROOM_POLL_S)
                 answer = await self._answer(scope, receive)
             size = _size(answer)
