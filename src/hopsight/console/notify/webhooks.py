@@ -51,7 +51,7 @@ class WebhookCourier(Courier):
         self._seen: Progress | None = None
         self._seen_at = 0.0
         self._tried_after: int | None = None  # the position after which this node last tried
-        self._crashing_since = math.inf  # from when every answer to that has been CRASH
+        self._crashed_at, self._crashing_s = math.inf, 0.0  # its last answer there if CRASH, and how long those stood
         self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
 
     def _step(self) -> None:
@@ -83,7 +83,7 @@ class WebhookCourier(Courier):
     def _deliver(self, position: int, event: AlertEvent, claim: Progress) -> None:
         body, reached, rejected = _payload(event), claim.position, claim.rejected
         if self._tried_after != reached:
-            self._tried_after, self._crashing_since = reached, math.inf
+            self._tried_after, self._crashed_at, self._crashing_s = reached, math.inf, 0.0
         try:
             self._post(self._url, _signed_headers(self._key, body, int(time.time())), body)
             reached = max(reached, position)
@@ -91,8 +91,9 @@ class WebhookCourier(Courier):
         except Undelivered as error:
             is_retry, now = position <= reached, time.monotonic()
             if not is_retry:
-                self._crashing_since = min(self._crashing_since, now) if error.status == CRASH else math.inf
-            keeps_crashing = error.status == CRASH and (is_retry or now - self._crashing_since > CRASHING_FOR_S)
+                self._crashing_s += max(0.0, now - self._crashed_at)
+                self._crashed_at = now if error.status == CRASH else math.inf
+            keeps_crashing = error.status == CRASH and (is_retry or self._crashing_s > CRASHING_FOR_S)
             if not (error.status in REJECTIONS or keeps_crashing):
                 raise
             self.counters["failed"] += 1
