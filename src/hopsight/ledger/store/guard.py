@@ -5,6 +5,7 @@ Without one, `rules` picks a bare majority, which compares its contents before a
 """
 
 import contextlib
+import math
 import secrets
 import shutil
 import time
@@ -30,7 +31,7 @@ UPKEEP_S = 5.0
 COMPLAIN_AFTER_S = 3.0
 LONGEST_REST_S = 30.0  # between joins that fail, since each makes the others change their leader
 FAILED_STARTS = 3  # in a row, after which the disk is taken to be damaged
-TRY_AGAIN_S = 10.0  # since a full disk or a port that is taken fails them too, and may pass
+TRY_AGAIN_S = 10.0  # after etcd has exited, since a full disk or a port that is taken does that too, and may pass
 
 log = structlog.get_logger()
 
@@ -62,7 +63,7 @@ class Guard:
                 self._node.stop()
 
     def _forget_damage(self) -> None:
-        self._failed_starts, self._differs_from = 0, set[str]()
+        self._failed_starts, self._try_again_at, self._differs_from = 0, math.inf, set[str]()
 
     @property
     def _in_use(self) -> Copy:
@@ -117,7 +118,6 @@ class Guard:
         backup = Copy(self._disks.restored)
         backup_generation, copy = backup.generation, self._report_stopped()
         complain_at, complaint = time.monotonic() + COMPLAIN_AFTER_S, ""
-        try_again_at = time.monotonic() + TRY_AGAIN_S
         while backup.generation == backup_generation:
             reports = self._gather()
             if decided := rules.round_to_start(reports, self._name):
@@ -126,7 +126,7 @@ class Guard:
                 return self._join()
             if time.monotonic() > complain_at and complaint != (complaint := advice.why_waiting(reports)):
                 log.warning(complaint)
-            if self._failed_starts >= FAILED_STARTS and time.monotonic() > try_again_at:
+            if self._failed_starts >= FAILED_STARTS and time.monotonic() > self._try_again_at:
                 self._failed_starts = FAILED_STARTS - 1
                 break
             time.sleep(BUSY_POLL_S)
@@ -215,6 +215,7 @@ class Guard:
                 # It is this disk's fault if another starter has answered, and may be if etcd has not even loaded.
                 self._failed_starts += FAILED_STARTS if digests else not self._report.round
                 self._patience_s *= 2  # a large copy may simply need longer
+                self._try_again_at = math.inf  # while a start hangs, no cure is named and a restore is refused
                 return False
             time.sleep(CHECK_POLL_S)
             # Time in which another starter was paused or cut off says nothing about a disk.
@@ -283,6 +284,7 @@ class Guard:
 
     def _note_exit(self) -> None:
         self._failed_starts += self._report.state != "serving"
+        self._try_again_at = time.monotonic() + TRY_AGAIN_S
         log.error("etcd has exited")
         time.sleep(min(self._failed_starts * BUSY_POLL_S, CALM_POLL_S))
 
