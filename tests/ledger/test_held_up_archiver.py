@@ -36,6 +36,26 @@ def test_it_lists_no_file_of_seals_that_the_ledger_has_lost(stores, tmp_path, mo
     assert all(map(stores.history().find_seal, kept))
 
 
+def test_it_also_notices_a_second_restore_of_the_same_backup(stores, tmp_path, monkeypatch):
+    """Both recoveries then have the same revision."""
+    kept, mover, agree = stores.seal_batches(5), Archiver(stores.config, stores.ledger), Archiver._agree
+    assert mover.archive_next()
+    backup.back_up(stores.config, tmp_path / "backup")
+    restore(stores, tmp_path / "backup")
+    stores.seal_batches(5)
+
+    def agree_late(*arguments) -> bool:
+        monkeypatch.undo()
+        restore(stores, tmp_path / "backup")
+        kept.extend(stores.seal_batches(5))
+        return agree(*arguments)
+
+    monkeypatch.setattr(Archiver, "_agree", agree_late)
+    mover.archive_next()
+    mover.archive_next()
+    assert all(map(stores.history().find_seal, kept))
+
+
 def test_it_does_not_go_on_trimming_where_the_ledger_has_forgotten_that_it_began(stores, tmp_path, monkeypatch):
     sealed, mover, trim = stores.seal_batches(10), Archiver(stores.config, stores.ledger), Archiver._trim
 
