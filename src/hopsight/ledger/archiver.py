@@ -21,7 +21,17 @@ from hopsight.ledger.archive import Hole, Segment
 from hopsight.ledger.archive_index import ArchiveIndex, Expired, as_read
 from hopsight.ledger.backlog import Backlog, Trimmed
 from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.ledger.etcd import MAX_TXN_OPS, Message, delete, get, get_under, holds_less_than, put, times_written
+from hopsight.ledger.etcd import (
+    MAX_TXN_OPS,
+    Message,
+    delete,
+    get,
+    get_under,
+    holds,
+    holds_less_than,
+    put,
+    times_written,
+)
 
 SEALS_PER_FILE = 8192
 SEALS_PER_TRIM = (MAX_TXN_OPS - 1) // 2
@@ -112,7 +122,8 @@ class Archiver:
         order = self._backlog.order()
         adopted = self._index.prove()
         unchanged = [as_read(keys.LAST_SEGMENT, newest), as_read(keys.ARCHIVE, [adopted])]
-        unchanged.append(as_read(keys.RECOVERED, recovered))  # or the ledger may have gone back, and `order` be untrue
+        if recovered:  # the ledger may go back, and `order` be untrue. Its revisions are then used again
+            unchanged.append(holds(keys.RECOVERED, recovered[0].value))
         segment = Segment.model_validate_json(newest[0].value) if newest else None
         if segment is None or segment.last <= order.trimmed:
             if not order.entries:

@@ -168,6 +168,11 @@ def unchanged_since(key: bytes, revision: int) -> Message:
     return rpc.Compare(key=key, target=rpc.Compare.MOD, result=rpc.Compare.LESS, mod_revision=revision + 1)
 
 
+def holds(key: bytes, value: bytes) -> Message:
+    """False if the key does not exist."""
+    return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.EQUAL, value=value)
+
+
 def holds_less_than(key: bytes, value: bytes) -> Message:
     """False if the key does not exist."""
     return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.LESS, value=value)
