@@ -156,7 +156,7 @@ class Guard:
             damaged = self._others.damaged(through)
         if len(damaged) > len(self._config.stores) // 2:
             self._join_at = time.monotonic() + LONGEST_REST_S
-            raise CallFailed(f"{' and '.join(sorted(damaged))} differ; restart them, to compare them with this disk")
+            raise CallFailed(f"{' and '.join(sorted(damaged))} differ; restart neither before reading docs/stores.md")
         return damaged
 
     def _join(self) -> bool:
