@@ -70,3 +70,15 @@ def test_a_new_batch_does_not_wait_behind_those_that_others_have_sealed_meanwhil
     batch = line.report()
     line.run_for(PROMISED_S - REPORTED_AFTER_S)
     assert batch in line.sealed_at
+
+
+def test_giving_up_the_dropped_batches_drops_no_others_and_holds_up_no_new_one(monkeypatch):
+    """Their seals would push out as many again, which would be given up in turn, without end."""
+    monkeypatch.setattr(sealer, "MOST_WAITING", 2000)
+    line = Timeline()
+    line.cut_off_for(200)
+    for _ in range(30):
+        batch = line.report()
+        line.run_for(PROMISED_S - REPORTED_AFTER_S)
+        assert batch in line.sealed_at
+    assert not line.ledger.open_batches()
