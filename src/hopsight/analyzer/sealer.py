@@ -27,7 +27,7 @@ class Sealer:
         self._overdue: deque[tuple[float, int]] = deque()  # when each open batch is to be given up, soonest first
         self._adopted: set[int] = set()
         self._survey: tuple[float, list[OpenBatch]] | None = None  # when it was asked for; it waits for a tick's `now`
-        self._writing, self._survey_at = 0, 0.0
+        self._reading, self._writing, self._survey_at = 0, 0, 0.0
 
     def seal(self, seal: Seal) -> None:
         self._adopted.add(seal.intent.batch)
@@ -48,7 +48,8 @@ class Sealer:
         if self._survey:
             self._take_stock(*self._survey, now)
             self._survey = None
-        while self._overdue and self._overdue[0][0] <= now:
+        # A few at a time: their reads would hold up every write, and their seals push out those that know the outcomes.
+        while self._overdue and self._overdue[0][0] <= now and len(self._waiting) + self._reading < LONG_QUEUE:
             self._give_up(self._overdue.popleft()[1])
         while self._waiting and self._writing < 4:
             seal = self._waiting.pop() if len(self._waiting) > LONG_QUEUE else self._waiting.popleft()
@@ -95,9 +96,11 @@ class Sealer:
             self.seal(self._in_reserve.pop(batch)[1])
         elif batch not in self._adopted:
             self._adopted.add(batch)
+            self._reading += 1
             self._clerk.ask("read_intent", batch, then=partial(self._adopt, batch))
 
     def _adopt(self, batch: int, intent: Intent | Exception | None) -> None:
+        self._reading -= 1
         if isinstance(intent, Intent):
             self._counters["batches_orphaned"] += 1
             self.seal(Seal(intent, Outcome.insufficient_evidence, *_NONE))
