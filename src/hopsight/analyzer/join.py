@@ -121,7 +121,8 @@ def join_copies(records, slots, traces, level, beat, tor_of, copies):
                 continue
         else:
             hop = 2 * outward - 1 - level[switch] if flags & REPLY else signed(level[switch])
-            trace["reply_beat"], path[hop] = beat if flags & REPLY else trace["reply_beat"], switch
+            is_new_reply = flags & REPLY != 0 and trace["seen"] >> (2 * hop + egress) & 1 == 0  # and no replay
+            trace["reply_beat"], path[hop] = beat if is_new_reply else trace["reply_beat"], switch
             if hop == outward - 1:
                 trace["sequences"][egress], path[outward], tor_of[trace["nic"]] = record["sequence"], switch, switch
         bit = 1 << (2 * hop + egress)
