@@ -34,7 +34,7 @@ TRACE = np.dtype(
         ("nic", "i4"),  # NONE for a loopback
         ("outward_hops", "u1"),
         ("hops", "u1"),
-        ("reply_beat", "u1"),  # when the latest copy of its reply came
+        ("reply_beat", "u1"),  # when the latest new copy of its reply came
         ("told", "u1"),  # see hopsight.analyzer.evidence
         ("sequences", "u1", 4),  # of its ingress and egress copies at its target's ToR
         ("clocks", "u1", 2 * MAX_HOPS),
@@ -121,11 +121,13 @@ def join_copies(records, slots, traces, level, beat, tor_of, copies):
                 continue
         else:
             hop = 2 * outward - 1 - level[switch] if flags & REPLY else signed(level[switch])
-            trace["reply_beat"], path[hop] = beat if flags & REPLY else trace["reply_beat"], switch
+            path[hop] = switch
             if hop == outward - 1:
                 trace["sequences"][egress], path[outward], tor_of[trace["nic"]] = record["sequence"], switch, switch
         bit = 1 << (2 * hop + egress)
-        copies[switch] += trace["seen"] & bit == 0  # a replayed copy is no sign that its mirror still works
+        is_new = trace["seen"] & bit == 0  # a replay shows neither that its mirror still works nor that a reply is late
+        copies[switch] += is_new
+        trace["reply_beat"] = beat if is_new and flags & REPLY else trace["reply_beat"]
         trace["seen"] |= bit
         trace["clocks"][2 * hop + egress] = record["clock"]
         if flags & WHOLE and record["digest"] == trace["digest"]:
