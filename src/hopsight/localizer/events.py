@@ -47,7 +47,7 @@ class Events:
                 update={"lost": round(fault["rate"] * fault["probed"]), "of": round(fault["probed"])}
             ),
             evidence=[self._lost_probe(row, at) for row, at in zip(proof.rows, proof.hops.tolist(), strict=True)],
-            ruled_out=["its neighbours, hosts, probers and policers: they lose far less where it is not on the path"],
+            ruled_out=self._ruled_out(proof),
             signature=[*(int(fault[name]) for name in SIGNED), aim.way, aim.cell, aim.port, site.fabric.fingerprint],
         )
         event.direction = self._direction(proof)  # type: ignore[assignment]
@@ -61,6 +61,22 @@ class Events:
             )
             event.interface = site.fabric.port_name[listed] or f"port {listed - site.fabric.port_start[node]}"
         return event
+
+    def _ruled_out(self, proof: Proof) -> list[str]:
+        """What `proof.check` set against the fault. Each is a cause, a colon and why not. The far end of a link is no
+        rival, even where several dead links have been made one fault; and a policer is one only for loopbacks."""
+        fault, is_loopback, worse = proof.fault, proof.rows["loss"]["nic"] < 0, "these losses far worse"
+        is_link = fault["port"] != NONE and self._site.graph.far_port[fault["port"]] != NONE
+        but = ", unless it is at the far end of a link that loses them" * bool(is_link or np.isinf(fault["precise"]))
+        by_hosts = "the probes listed are loopbacks, which go to no host" if is_loopback.all() else f"they fit {worse}"
+        causes = [
+            f"Busy or silent hosts: {by_hosts}",
+            f"Other switches and the probers: a fault there fits {worse}{but}",
+            f"Full queues{' at other switches' * bool(fault['pattern'] == QUEUE)}: they fit {worse}",
+        ]
+        if (is_loopback & ~proof.rows["is_on_dead_link"].astype(bool)).any():
+            causes.append(f"Policers of IP-in-IP: they fit {worse}")
+        return [*causes, "Background loss: this is far more than a sound switch loses"]
 
     def belies(self, proof: Proof, said: AlertEvent) -> bool:
         """Whether it lost probes of a direction, class or size that the alert says are spared."""
