@@ -89,7 +89,7 @@ class Surveyor:
                 np.float32
             ),
             [Notice(kind=kind, switch=site.name_of(n) * (n >= 0), text=text) for kind, n, text in found][:MOST_NOTICES],
-            rechecks={site.name_of(node): Tally(*trials[node].tally.tolist()) for node in alerted if node in trials},
+            rechecks={site.name_of(n): Tally(*trials.tally_of(trials[n]).tolist()) for n in alerted if n in trials},
             clean_s={site.name_of(node): trials[node].clean_s for node in alerted if node in trials},
             peers=Tally(*self._evidence.take_background(RECENT_S)),
             topology=site.fabric.fingerprint,

@@ -68,7 +68,8 @@ class Trial:
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
     probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew
     clean: float = 0.0  # the odds that it has ended
-    tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed, in the counts that are over
+    tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed; see `Trials.tally_of`
+    tally_before: np.ndarray = field(default_factory=lambda: np.zeros(2))  # in the counts that are over
 
     def move(self, stage: Stage, now: float) -> None:
         if stage is not self.stage:

@@ -110,12 +110,16 @@ class Trials(dict[int, Trial]):
         """The marked probes for each need that is in no hurry. In a large fleet background would take them all."""
         return QUIET_RATE / FEW ** (self.is_crowded + self.is_starved(now))
 
+    def tally_of(self, trial: Trial) -> np.ndarray:
+        """With the count that is under way, which may last a minute. Readers take differences, so it never falls."""
+        if trial.fault is not None and trial.node in self:
+            lead, probed = trial.lead, probed_by(self._evidence.places, trial.fault)
+            count = (0, probed) if lead is None else (lead["rate"] * lead["probed"], max(lead["probed"], probed))
+            trial.tally = np.maximum(trial.tally, trial.tally_before + count)
+        return trial.tally
+
     def count_afresh(self, trial: Trial, now: float) -> None:
-        evidence, node = self._evidence, trial.node
-        if trial.fault is not None and trial.lead is not None:
-            trial.tally += trial.lead["rate"] * trial.lead["probed"], trial.lead["probed"]
-        elif trial.fault is not None and node in self:
-            trial.tally[1] += probed_by(evidence.places, trial.fault)
+        evidence, node, trial.tally_before = self._evidence, trial.node, self.tally_of(trial)
         trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
         trial.probed = 0.0, trial.probed[1]
         self[node], evidence.places.is_tried[node], evidence.places.own(node)[:], evidence.news[node] = (
