@@ -6,7 +6,7 @@ import numpy as np
 
 from hopsight.jit import hot, inner
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.losses import SHOWN, is_placed, place_at
+from hopsight.localizer.evidence.losses import SHOWN, is_placed, place_at, weight_of
 from hopsight.localizer.evidence.places import LEAVING, Places
 from hopsight.messages import SORTS
 from hopsight.site import Site
@@ -69,12 +69,15 @@ def known_rate(known, row, but):
 
 @inner
 def unnamed_rate(known, row):
-    """The same for hops that no copy showed, as a guess."""
+    """The same for hops that no copy showed, as a guess. Of a placed loss only the first such hop counts. If it is not
+    next to the last copy, the probe got to it as often as the copies between go missing."""
     rate = 0.0
-    for at in range(1, row["hops"] - 1):
+    for at in range(row["seen_at"] + 1 if is_placed(row) else 1, row["hops"] - 1):
         behind, hop, ahead = row["path"][at - 1], row["path"][at], row["path"][at + 1]
-        if hop["node"] == NONE and behind["node"] != NONE and (at - 1 == row["seen_at"] or not is_placed(row)):
+        if hop["node"] == NONE and behind["node"] != NONE:
             rate += known.beside[behind["node"], behind["way"] & 1]
+            if is_placed(row):
+                return rate * (1.0 if at - 1 == row["seen_at"] else weight_of(hop))
         elif hop["node"] == NONE and ahead["node"] != NONE and not is_placed(row):
             rate += known.beside[ahead["node"], ahead["way"] >> 1]
     return rate
