@@ -60,7 +60,7 @@ def best_weighing(
 ) -> Weighing | None:
     """Of the fault that fits best, once other causes have had their share. `rows` are from `nearby.rows_near`.
     `least` is the rate of the likeliest fault, where congestion is supposed instead."""
-    others, weighing = _floors(known, node, rows), None
+    others, first, weighing = _floors(known, node, rows), None, None
     for _ in range(MOST_TRIES):
         [supposed] = best_fault(known.places, node, rows, others, is_congestion)
         if supposed["odds"] == -np.inf or (weighing and supposed["events"] < weighing.fault["events"] + 1):
@@ -68,15 +68,22 @@ def best_weighing(
         supposed["rate"] = max(supposed["rate"], least)
         if not (found := weigh(known, supposed, rows)):
             break
+        first = first or found
         weighing = found if not weighing or found.fault["events"] > weighing.fault["events"] else weighing
         if found.fault["events"] > 0.75 * supposed["events"]:
             break
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
-    if not weighing or weighing.margin >= RIVAL_ODDS or is_congestion:
+    if not (first and weighing) or weighing.margin >= RIVAL_ODDS or is_congestion:
         return weighing
-    for link in _worst_link(known, weighing) or _only_link(known, weighing):
-        if (found := weigh(known, link, rows)) and found.margin > RIVAL_ODDS:
-            return found
+    if link := _worst_link(known, weighing):
+        found = weigh(known, link[0], rows)
+        return found if found and found.margin > RIVAL_ODDS else weighing
+    # A lone link's far end takes all its losses, and then the later tries fit only scraps. The link is the better lead
+    # even before it is proved, or the trial would be cleared without the probes that could prove it.
+    link = _only_link(known, first) or _only_link(known, weighing)
+    found = weigh(known, link[0], rows) if link else None
+    if found and (found.margin > RIVAL_ODDS or found.fault["events"] > weighing.fault["events"]):
+        return found
     return weighing
 
 
@@ -91,6 +98,10 @@ def _only_link(known: Known, weighing: Weighing) -> list[np.void]:
         return []
     stage = LEAVING if fault["mode"] == SHOWN else ENTERING
     fault["slot"], fault["port"], fault["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage
+    # Its rate so far is only what the rival left it. But the rival is the far end of this link, so all is its own.
+    rows, fault["pattern"] = weighing.rows, RANDOM
+    lost = rows["loss"]["probes"][rows["path"]["ports"][np.arange(len(rows)), weighing.hops, stage] == port].sum()
+    fault["rate"] = min(lost / max(probed_by(known.places, fault), 1), 1)
     return [fault] * (len(ports_of(graph, weighing.rival)) > 1)
 
 
