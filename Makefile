@@ -33,7 +33,8 @@ bench: runtime
 	@$(BIN)/hopsight drill drills/bench.yaml --out out/bench
 
 score: runtime
-	@$(BIN)/hopsight sweep score $(OLD) $(if $(NEW),--new $(NEW)) $(if $(SEED),--seed $(SEED)) $(if $(SCALE),--scale $(SCALE))
+	@$(BIN)/hopsight sweep score $(OLD) $(if $(NEW),--new $(NEW)) $(if $(SEED),--seed $(SEED)) $(if $(SCALE),--scale $(SCALE)) \
+		$(if $(CPU_LIMIT),--cpu-limit $(CPU_LIMIT))
 
 chaos: runtime
 	@$(BIN)/hopsight chaos

@@ -1,6 +1,8 @@
 """A sweep's jobs and tables."""
 
 import math
+import os
+import signal
 from itertools import pairwise
 
 import pytest
@@ -10,6 +12,7 @@ from hopsight.cli.sweep import app
 from hopsight.inputs import BadInput
 from hopsight.lab.drill.checks.catalogue import Problem
 from hopsight.lab.scenario import SwitchFault, load_scenario
+from hopsight.lab.sim import pool, report
 from hopsight.lab.sim.findings import Findings, Timing
 from hopsight.lab.sweep import results
 from hopsight.lab.sweep.jobs import Job, parse_jobs, scenario_of, share_of
@@ -61,9 +64,57 @@ def test_the_report_tells_wrong_answers_from_late_ones_and_leaves_host_ports_out
     shown = CliRunner().invoke(app, ["report", str(tmp_path / "out.jsonl"), "--shapes", "--check", "wrong"]).stdout
     assert {" ".join(line.split()) for line in shown.splitlines()} >= {
         "loud:2 no_false_alerts: sound",
-        "loud 2 0 1 2 50.00% 4.00 never 1 1 2 0 0 0",
+        "loud 2 0 0 1 2 50.00% 0 1 4.00 never 1 1 2 0 0 0",
         "loud 1/2 50.0% 0/2 0.0% 1/2 50.0% - -",
-        "loud: host port 1 0.00% never never 0",
+        "loud: host port 1 0.00% 0 1 never never 0",
         "loud, WRONG: no_false_alerts 1",
         "loud, late or partial: alerts_in_time 1",
     }
+
+
+def spin(*_: object) -> None:
+    while True:
+        pass
+
+
+def die(*_: object) -> None:
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def throw(*_: object) -> None:
+    raise ZeroDivisionError
+
+
+@pytest.fixture
+def no_kernels(monkeypatch) -> None:
+    monkeypatch.setattr(pool.rehearsal, "compile_kernels", lambda: None)
+    monkeypatch.setattr(pool.model, "compile_kernels", lambda: None)
+    monkeypatch.setattr(results.structlog, "configure", lambda **_: None)
+
+
+@pytest.mark.parametrize(("mishap", "check"), [(spin, "run_ends"), (die, "no_crash"), (throw, "no_crash")])
+def test_a_run_that_does_not_end_fails_and_its_due_faults_are_missed(no_kernels, monkeypatch, tmp_path, mishap, check):
+    monkeypatch.setattr(results, "Simulation", mishap)
+    monkeypatch.setattr(pool, "Simulation", mishap)
+    limit = 1 if mishap is spin else 60
+    shown = CliRunner().invoke(app, ["run", str(tmp_path / "out"), "stalled-racks:1-2", f"--cpu-limit={limit}"]).stdout
+    assert {" ".join(line.split()) for line in shown.splitlines()} >= {
+        "stalled-racks 2 2 0 2 6 0.00% 0 6 never never 0 0 0 0 0 0",
+        f"stalled-racks, WRONG: {check} 2",
+    }
+    [(_, findings)] = pool.in_parallel(pool.simulate, [("stalled-racks", 1)], pool.unfinished, limit)
+    assert {" ".join(line.split()) for line in report.summary([findings])} >= {
+        "all but ports 3 0 0.00% 0 3 never never never 0",
+        f"failed {check}: 1 times, in 1 scenarios",
+    }
+
+
+def test_a_sweep_that_is_cut_short_counts_the_runs_under_way(no_kernels, monkeypatch, tmp_path) -> None:
+    ended = results.Result("stalled-racks", 1, Findings("a", [], 0, 0, []))
+    monkeypatch.setattr(results, "simulate", lambda job: ended)
+    results.run([Job("stalled-racks", 1)], whole := tmp_path / "whole", 60)
+    (cut := tmp_path / "cut").write_bytes(whole.read_bytes().splitlines(keepends=True)[0])
+    [result] = results.load([cut])
+    assert result.findings.problems == [results.UNDER_WAY]
+    assert [timing.never for timing in result.findings.timings] == [True] * 3
+    assert results.load([whole, cut]) == [ended]

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 import typer
 
 from hopsight.cli.drill import PANEL
+from hopsight.cli.sweep import CPU_LIMIT_S, CpuLimit
 from hopsight.inputs import BadInput
 
 if TYPE_CHECKING:
@@ -50,6 +51,7 @@ def campaign(
     seed: Annotated[int, typer.Option(min=0, help="The first seed.")] = 0,
     out: Annotated[Path | None, typer.Option(help="Write each scenario that fails, and its problems, here.")] = None,
     save: Annotated[Path | None, typer.Option(help="Write the results to this file, for `campaign-report`.")] = None,
+    cpu_limit: CpuLimit = CPU_LIMIT_S,
 ) -> None:
     """Simulate random scenarios on every core. A failure replays from its seed, or from its file."""
     from hopsight.lab.sim import pool, report
@@ -57,8 +59,8 @@ def campaign(
 
     if name not in CAMPAIGNS:
         raise BadInput(f"no campaign {name}: there are {', '.join(CAMPAIGNS)}")
-    results = []
-    for scenario, findings in pool.in_parallel(pool.simulate, [(name, each) for each in range(seed, seed + runs)]):
+    results, jobs = [], [(name, each) for each in range(seed, seed + runs)]
+    for scenario, findings in pool.in_parallel(pool.simulate, jobs, pool.unfinished, cpu_limit):
         results.append(findings)
         lines = (*findings.timings, *_problems(findings, SHOWN_PER_CHECK)) if runs == 1 else _problems(findings, 1)
         for line in lines:

@@ -14,6 +14,8 @@ app = typer.Typer(help="Run campaigns in the simulator, whole or in parts, and c
 
 JOB = "CAMPAIGN:FIRST-LAST or FILE.yaml:FIRST-LAST. CAMPAIGN may go on: /alone, /calm, /sound, /no-KIND, /only-KIND."
 Shapes = Annotated[bool, typer.Option("--shapes", help="Also give the times for each shape of fault.")]
+CpuLimit = Annotated[int, typer.Option(min=1, metavar="SECONDS", help="Of CPU time. A run that needs more fails.")]
+CPU_LIMIT_S = 1200  # about twice what the dearest run that ends has taken
 
 
 @app.command()
@@ -22,11 +24,12 @@ def run(
     specs: Annotated[list[str], typer.Argument(metavar="JOB...", help=JOB)],
     shard: Annotated[str, typer.Option(metavar="I/N", help="Run only this share, as one of N machines.")] = "0/1",
     quiet: Annotated[bool, typer.Option("--quiet", help="Print no report.")] = False,
+    cpu_limit: CpuLimit = CPU_LIMIT_S,
 ) -> None:
     """Simulate the jobs on every core."""
     from hopsight.lab.sweep import jobs, results
 
-    results.run(jobs.share_of(jobs.parse_jobs(specs), shard), out)
+    results.run(jobs.share_of(jobs.parse_jobs(specs), shard), out, cpu_limit)
     if not quiet:
         report([out])
 
@@ -71,6 +74,7 @@ def score(
     scale: Annotated[float, typer.Option(min=0, help="So many times the usual number of runs.")] = 1,
     out: Annotated[Path, typer.Option(help="Gets the commits' code and their results.")] = Path("out/score"),
     shapes: Shapes = False,
+    cpu_limit: CpuLimit = CPU_LIMIT_S,
 ) -> None:
     """Run the same new scenarios on two commits, and print their figures side by side."""
     from hopsight.lab.sweep import results, tables
@@ -82,7 +86,7 @@ def score(
 
     def run_side(side: str) -> "Groups":
         source = scoring.check_out(commits[side], out / side) if side in commits else scoring.PACKAGE.parent
-        scoring.sweep(source, scoring.job_specs(seed, scale), file := out / f"{seed}-{side}.jsonl")
+        scoring.sweep(source, scoring.job_specs(seed, scale), file := out / f"{seed}-{side}.jsonl", cpu_limit)
         return tables.by_job(results.load([file]))
 
     with ThreadPoolExecutor() as both:  # one's last runs, and its compiling, would leave most cores idle

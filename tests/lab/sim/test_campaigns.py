@@ -179,7 +179,7 @@ def test_saved_results_add_up_with_each_scenario_counted_once(tmp_path) -> None:
     assert result.exit_code == 1
     assert lines >= {
         "b: alerts_in_time: late",
-        "all but ports 2 1 50.00% 2.00 s never never 1",
+        "all but ports 2 1 50.00% 0 1 2.00 s never never 1",
         "links and ports named as such: 1 of 2 (50.00%)",
         "sound switches named: 1; false alert events of any sort: 2",
         "failed alerts_in_time: 1 times, in 1 scenarios",

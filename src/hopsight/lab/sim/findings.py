@@ -18,8 +18,8 @@ from hopsight.lab.drill.checks import (
 from hopsight.lab.drill.checks.catalogue import EVERY_CHECK, Check, Problem, problems_in
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.matching import names
-from hopsight.lab.drill.record import Alert, Fault, Record
-from hopsight.lab.scenario import Shape, SwitchFault
+from hopsight.lab.drill.record import Alert, Episode, Fault, Record
+from hopsight.lab.scenario import Scenario, Shape, SwitchFault
 
 NEED_REAL_PROCESSES = (load.copies_taken_in, ordering.alerts_acknowledged)
 CHECKS = [check for check in EVERY_CHECK if check not in NEED_REAL_PROCESSES]
@@ -48,6 +48,10 @@ class Timing:
     def late(self) -> bool:
         return self.required and self.seconds > self.allowed_s
 
+    @property
+    def never(self) -> bool:
+        return self.required and math.isinf(self.seconds)
+
     def __str__(self) -> str:
         found = f"{self.seconds:6.2f} s" if math.isfinite(self.seconds) else "   never" if self.required else "       -"
         return f"{found} {'LATE' if self.late else '    '} {self.event}" + f" -> {self.alert}" * bool(self.alert)
@@ -72,6 +76,26 @@ def findings_of(record: Record, checks: list[Check] = CHECKS) -> Findings:
     return Findings(
         record.scenario.name, timings, len(false), len(sound), problems_in(record, checks), len(record.failures)
     )
+
+
+def nothing_found(scenario: Scenario, problem: Problem) -> Findings:
+    """For a run that crashed or did not end. Leaving its due faults out would flatter the figures."""
+    timings = [
+        Timing(
+            event=str(Episode(index, fault, fault.at, fault.ends_at(scenario.duration), frozenset())),
+            shape=shape_of(fault, scenario.fabric.tier_of),
+            rate=fault.rate,
+            required=fault.expect == "alert",
+            allowed_s=fault.within,
+            seconds=math.inf,
+            alert="",
+            names_part=False,
+            read_healthy=False,
+        )
+        for index, fault in enumerate(scenario.events)
+        if isinstance(fault, SwitchFault)
+    ]
+    return Findings(scenario.name, timings, 0, 0, [problem])
 
 
 def shape_of(fault: SwitchFault, tier_of: Callable[[str], str] = Shape.tier_of) -> str:

@@ -31,7 +31,8 @@ def load(paths: Iterable[Path]) -> list[Findings]:
 def summary(results: list[Findings]) -> Iterator[str]:
     due = [timing for result in results for timing in result.timings if timing.required]
     if switches := [timing for timing in due if timing.shape != HOST_PORT]:
-        yield f"{'':16}{'due':>7}{'in time':>9}{'':9}{'p50':>8}{'p99':>8}{'worst':>8}{'read healthy':>14}"
+        counts = f"{'due':>7}{'in time':>9}{'':9}{'late':>7}{'never':>7}"
+        yield f"{'':16}{counts}{'p50':>8}{'p99':>8}{'worst':>8}{'read healthy':>14}"
         for shape in sorted({timing.shape for timing in due}):
             yield _row(shape, [timing for timing in due if timing.shape == shape])
         yield _row("all but ports", switches)
@@ -54,5 +55,6 @@ def _row(title: str, timings: list[Timing]) -> str:
     seconds, in_time = sorted(timing.seconds for timing in timings), sum(not timing.late for timing in timings)
     ranks = (seconds[math.ceil(share * len(seconds)) - 1] for share in (0.5, 0.99, 1))
     times = "".join(f"{rank:6.2f} s" if math.isfinite(rank) else "   never" for rank in ranks)
-    healthy = sum(timing.read_healthy for timing in timings)
-    return f"{title:16}{len(timings):7}{in_time:9}{in_time / len(timings):9.2%}{times}{healthy:14}"
+    healthy, never = sum(timing.read_healthy for timing in timings), sum(timing.never for timing in timings)
+    missed = f"{len(timings) - in_time - never:7}{never:7}"
+    return f"{title:16}{len(timings):7}{in_time:9}{in_time / len(timings):9.2%}{missed}{times}{healthy:14}"

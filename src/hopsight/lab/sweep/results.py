@@ -1,7 +1,6 @@
 """Runs a sweep's jobs, and keeps each result as a line of JSON, so that a sweep cut short loses nothing."""
 
 import time
-import traceback
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,7 +11,7 @@ from pydantic import ConfigDict, TypeAdapter, ValidationError
 from hopsight.inputs import BadInput
 from hopsight.lab.drill.checks.catalogue import Problem
 from hopsight.lab.sim import pool
-from hopsight.lab.sim.findings import CAMPAIGN_CHECKS, Findings, findings_of
+from hopsight.lab.sim.findings import CAMPAIGN_CHECKS, Findings, findings_of, nothing_found
 from hopsight.lab.sim.simulation import Simulation
 from hopsight.lab.sweep.jobs import Job, scenario_of
 
@@ -30,6 +29,7 @@ class Result:
 
 
 _LINE = TypeAdapter(Result)
+UNDER_WAY = Problem("run_ends", "it was still running when the sweep was stopped or read")
 
 
 def simulate(job: Job) -> Result:
@@ -39,18 +39,30 @@ def simulate(job: Job) -> Result:
         record = Simulation(scenario).run()
         findings = findings_of(record, CAMPAIGN_CHECKS)
     except Exception:
-        return Result(*job, Findings(scenario.name, [], 0, 0, [Problem("no_crash", traceback.format_exc(limit=-3))]))
+        return unfinished(job, pool.crash())
     rates = record.run.probes_sent / scenario.duration, record.run.copies_sent / scenario.duration
     return Result(*job, findings, *rates, time.process_time() - began)
 
 
-def run(jobs: list[Job], out: Path) -> None:
-    """The longest first, so that no core is left with a long one at the end."""
+def unfinished(job: Job, problem: Problem) -> Result:
+    return Result(*job, nothing_found(scenario_of(job), problem))
+
+
+def run(jobs: list[Job], out: Path, cpu_limit_s: int) -> None:
+    """The longest first, so that no core is left with a long one at the end. A run is written down as a failure when
+    it starts, and again when it ends: a sweep that is cut short would otherwise leave out just its slowest runs."""
     structlog.configure(logger_factory=structlog.ReturnLoggerFactory())  # the nodes' logs would bury the report
     out.parent.mkdir(parents=True, exist_ok=True)
     with out.open("wb", buffering=0) as file:
-        for result in pool.in_parallel(simulate, sorted(jobs, key=lambda job: job.name != "failures")):
+
+        def write(result: Result) -> None:
             file.write(_LINE.dump_json(result) + b"\n")
+
+        jobs = sorted(jobs, key=lambda job: job.name != "failures")
+        for result in pool.in_parallel(
+            simulate, jobs, unfinished, cpu_limit_s, started=lambda job: write(unfinished(job, UNDER_WAY))
+        ):
+            write(result)
 
 
 def load(paths: Iterable[Path]) -> list[Result]:
@@ -59,7 +71,9 @@ def load(paths: Iterable[Path]) -> list[Result]:
     for path in paths:
         try:
             lines = path.read_bytes().split(b"\n")[:-1]  # a sweep under way may have written half of the last
-            results |= {Job(result.job, result.seed): result for result in map(_LINE.validate_json, lines)}
+            for result in map(_LINE.validate_json, lines):
+                if (job := Job(result.job, result.seed)) not in results or UNDER_WAY not in result.findings.problems:
+                    results[job] = result
         except (OSError, ValidationError) as error:
             raise BadInput(f"{path}: not a file that `hopsight sweep run` wrote") from error
     return [results[job] for job in sorted(results)]

@@ -61,8 +61,8 @@ def check_out(commit: str, folder: Path) -> Path:
     return source
 
 
-def sweep(source: Path, specs: list[str], out: Path) -> None:
-    if _python(source, SWEEP, "run", "--quiet", str(out), *specs).returncode:
+def sweep(source: Path, specs: list[str], out: Path, cpu_limit_s: int) -> None:
+    if _python(source, SWEEP, "run", "--quiet", f"--cpu-limit={cpu_limit_s}", str(out), *specs).returncode:
         raise BadInput(f"the sweep of {source} did not finish")
 
 

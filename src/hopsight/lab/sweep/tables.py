@@ -11,8 +11,9 @@ from hopsight.lab.sim.findings import HOST_PORT, LATENESS, LINK, Timing
 from hopsight.lab.sweep.results import Result
 
 Groups = dict[str, list[Result]]  # by the title of their row
-TIMES = ("due", "in time", "p50 s", "p99 s", "healthy")
-COLUMNS = ("runs", "clean", "wrong", *TIMES, "sound", "false", "kprobe/s", "kcopy/s", "cpu s")
+TIMES = ("due", "in time", "late", "never", "p50 s", "p99 s", "healthy")
+COLUMNS = ("runs", "unended", "clean", "wrong", *TIMES, "sound", "false", "kprobe/s", "kcopy/s", "cpu s")
+UNENDED = {"run_ends", "no_crash"}
 
 
 def by_job(results: list[Result]) -> Groups:
@@ -67,26 +68,29 @@ def _due(results: list[Result]) -> list[Timing]:
 
 def _figures(results: list[Result]) -> list[object]:
     findings = [result.findings for result in results]
+    ended = [result for result in results if UNENDED.isdisjoint(_checks(result))] or results
     return [
         len(results),
+        sum(not UNENDED.isdisjoint(_checks(result)) for result in results),
         sum(not found.problems for found in findings),
         sum(not LATENESS.issuperset(_checks(result)) for result in results),
         *_times([timing for timing in _due(results) if timing.shape != HOST_PORT]),
         sum(found.sound_switches_named for found in findings),
         sum(found.false_alerts for found in findings),
-        round(fmean(result.probes_per_s for result in results) / 1000),
-        round(fmean(result.copies_per_s for result in results) / 1000),
-        round(fmean(result.cpu_s for result in results)),
+        round(fmean(result.probes_per_s for result in ended) / 1000),
+        round(fmean(result.copies_per_s for result in ended) / 1000),
+        round(fmean(result.cpu_s for result in ended)),
     ]
 
 
 def _times(due: list[Timing]) -> list[object]:
     if not due:
-        return [0, "-", "-", "-", 0]
+        return [0, "-", 0, 0, "-", "-", 0]
     seconds, in_time = sorted(timing.seconds for timing in due), fmean(not timing.late for timing in due)
     ranks = (seconds[math.ceil(share * len(seconds)) - 1] for share in (0.5, 0.99))
     times = (f"{rank:.2f}" if math.isfinite(rank) else "never" for rank in ranks)
-    return [len(due), f"{in_time:.2%}", *times, sum(timing.read_healthy for timing in due)]
+    late, never = sum(timing.late and not timing.never for timing in due), sum(timing.never for timing in due)
+    return [len(due), f"{in_time:.2%}", late, never, *times, sum(timing.read_healthy for timing in due)]
 
 
 def _goals(results: list[Result]) -> list[object]:
