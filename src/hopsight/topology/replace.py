@@ -2,49 +2,96 @@
 
 import os
 import stat
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
 import yaml
+from pydantic import RootModel
 
 from hopsight.inputs import BadInput, blaming, read_model
 from hopsight.topology.schema import TopologyFile
 
 MOST_REMOVED = 0.1
+FABRIC_CABLES, HOST_CABLES = "cables between switches", "cables to hosts and probers"
+
+Part = tuple[str, ...]  # a device's name; or a cable's two ends, and its number among the cables between them
+Parts = dict[str, set[Part]]  # by kind
 
 
 def replace_topology(path: Path, new: TopologyFile, allow_removals: bool) -> bool:
-    """Whether the file had to change. An inventory that has lost much is likelier to be broken than right."""
-    if path.exists():
-        old = read_model(path, TopologyFile)
-        if old.model_dump() == new.model_dump():
-            return False
-        for what, before, after in (("switches", _names(old), _names(new)), ("hosts", {*old.hosts}, {*new.hosts})):
-            if len(gone := before - after) > max(1, MOST_REMOVED * len(before)) and not allow_removals:
-                raise BadInput(
-                    f"{path}: is unchanged, since {len(gone)} of its {len(before)} {what} would go, such as "
-                    f"{min(gone)}. If that is right, import once with --allow-removals"
-                )
-    if path.suffix == ".json":
-        text = new.model_dump_json(exclude_unset=True)
-    else:
-        text = yaml.safe_dump(new.model_dump(exclude_unset=True), sort_keys=False, default_flow_style=None)
-    # A node that starts meanwhile, or after a power cut, must find one whole file or the other.
+    """Whether the file had to change. An inventory that has lost much is likelier to be broken than right.
+
+    One that is being emptied loses a little in each round, so what has gone is kept count of in a file beside it.
+    """
+    record = path.with_name(f"{path.name}.removed.json")
+    with blaming(str(path)):
+        old = read_model(path, TopologyFile) if path.exists() else None
+        earlier = read_model(record, RootModel[Parts]).root if old and not allow_removals and record.exists() else {}
+        removed = _removed(path, old, new, earlier) if old and not allow_removals else {}
+        if removed and removed != earlier:
+            _write(record, RootModel[Parts](removed).model_dump_json(), like=path)
+        if is_changed := not old or old.model_dump() != new.model_dump():
+            _write(path, _text(new, path.suffix), like=path)
+        if not removed:
+            record.unlink(missing_ok=True)
+    return is_changed
+
+
+def _removed(path: Path, old: TopologyFile, new: TopologyFile, earlier: Parts) -> Parts:
+    """All that has gone since a person last allowed removals, and has not come back."""
+    kept, removed = _parts(new), {}
+    devices = {*new.hosts, *new.probers, *(switch.name for switch in new.switches)}
+    for what, before in _parts(old).items():
+        before |= earlier.get(what, set())
+        gone = before - kept[what]
+        if gone:
+            removed[what] = gone
+        if what in (FABRIC_CABLES, HOST_CABLES):  # those of a device that goes are counted as that device
+            gone = {cable for cable in gone if devices.issuperset(cable[:2])}
+        if len(gone) > max(1, MOST_REMOVED * len(before)):
+            already = len(gone & earlier.get(what, set()))
+            raise BadInput(
+                f"{path}: is unchanged, since {len(gone)} of its {len(before)} {what} would go"
+                + f" ({already} of them went in earlier imports)" * (already > 0)
+                + f", such as {' to '.join(min(gone)[:2])}. If that is right, import once with --allow-removals"
+            )
+    return removed
+
+
+def _parts(described: TopologyFile) -> Parts:
+    """The cables to hosts are so many that every cable between switches could hide in a tenth of them."""
+    switches = {switch.name for switch in described.switches}
+    parts: Parts = {"switches": {(name,) for name in switches}, "hosts": {(name,) for name in described.hosts}}
+    parts |= {FABRIC_CABLES: set(), HOST_CABLES: set()}
+    for switch in described.switches:
+        for peer, count in Counter(switch.ports).items():
+            if peer not in switches or switch.name < peer:
+                cables = parts[FABRIC_CABLES if peer in switches else HOST_CABLES]
+                cables.update((switch.name, peer, str(number)) for number in range(count))
+    return parts
+
+
+def _text(described: TopologyFile, suffix: str) -> str:
+    if suffix == ".json":
+        return described.model_dump_json(exclude_unset=True)
+    return yaml.safe_dump(described.model_dump(exclude_unset=True), sort_keys=False, default_flow_style=None)
+
+
+def _write(path: Path, text: str, like: Path) -> None:
+    """A node that starts meanwhile, or after a power cut, must find one whole file or the other."""
     target = path.resolve()
     draft = target.with_name(f".{target.name}.{os.getpid()}")
-    with blaming(str(path)):
+    try:
         with draft.open("w") as file:
             file.write(text)
             file.flush()
-            if target.exists():  # the nodes may run as another user
-                old_file = target.stat()
+            if like.exists():  # the nodes may run as another user
+                old_file = like.stat()
                 with suppress(PermissionError):
                     os.fchown(file.fileno(), old_file.st_uid, old_file.st_gid)
                 os.fchmod(file.fileno(), stat.S_IMODE(old_file.st_mode))
             os.fsync(file.fileno())
         draft.replace(target)
-    return True
-
-
-def _names(described: TopologyFile) -> set[str]:
-    return {switch.name for switch in described.switches}
+    finally:
+        draft.unlink(missing_ok=True)
