@@ -1,0 +1,11 @@
+# M7: A ToR that drops only large packets is updated to `down`
+
+- **State:** fixed
+- **Kind:** wrong answer
+- **Test:** none: only the seed `loud/calm:300101` was replayed
+
+**How it showed.** In that seed, once the other fixes for loud faults were in.
+
+**Cause.** Only the census got through that ToR, and news of it can be older than `DOWN_S`.
+
+**Fix.** A lossy switch is called down only after three silent rounds. (Commit ef155fe.)
