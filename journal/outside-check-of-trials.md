@@ -1,6 +1,6 @@
 # An outside check of the round's changed tests, and of the promises
 
-This describes the localizer of c69a81e, which is **not in use**: 8296014 took it out again. See [two-checks.md](two-checks.md).
+This describes the localizer of c69a81e, before its fixes. It was taken out after this check, and is in use again with them: see [two-checks.md](two-checks.md).
 
 Someone who wrote none of this read the fault tests and checker rules that changed between `c402f64` and `ae8b062`, and then ran the audit.
 

@@ -28,9 +28,30 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### Two checks and a hundred fixes, against 89bdff4
+
+89bdff4 has the localizer of c402f64. c69a81e has [today's](two-checks.md), before its [fixes](bugs/README.md). "With the fixes" is 19 commits
+short of c65da00, and has none of the later ones. Each row has the same seeds in every column. These runs were not made by `make score`.
+
+| | 89bdff4 | c69a81e | with the fixes |
+| --- | --- | --- | --- |
+| `production:700000-700023` without 700007: in time, of 395 | 84% | 90% | 92% |
+| ... sound switches named; due faults that read healthy | 23; 7 | 2; 0 | 3; 0 |
+| ... runs that fail a check other than for lateness, of 23 | 21 | 9 | 12 |
+| the audit, 32 cores, seeds 811000 to 811002: in time | 28/53, 32/56, 34/55 | | 45/53, 46/56, 43/55 |
+| ... false alerts; median share healthy | 0, 2, 0; 16%, not noted, 46% | | 0, 1, 0; 29%, 32%, 20% |
+| `tenth-production`, the same seeds: in time, of 60; cores | 57, 56, 56; 4.1 to 4.4 | | 58, 60, 57; 5.8 to 6.0 |
+| three other drills with loud faults, real processes, once each: in time, of 92; false pages | 86; 0 | 76; 0 | 83; **5** |
+| `larkfield`, 32 cores: in time, of 300; `partial` | 267, 295, 295; 64% in the first, else under the limit | 298, 295, 299; 90 to 95% | not run |
+| `larkfield-production`: in time; false pages | 92, 89, 87; 0 | 67, 82, 70; 1 | not run |
+
+**The cost is in cores and coverage, most of all at full size:** nearly 40% more cores in `tenth-production`, and hardly a healthy switch in
+`larkfield`. Some of the fixes also seemed to have bought time with false pages (X3 and X4, in the index of bugs). Seed 700007 is left out because
+the new localizer took over 60 s of CPU for each of its simulated seconds (X1).
+
 ### Trials and two checks, against the localizer of c402f64
 
-`new` is held back, and `old` is still in use: see [two-checks.md](two-checks.md).
+`new` was held back at first. It is in use now, with the fixes that are scored above: see [two-checks.md](two-checks.md).
 
 The same 196 seeds, from 52000 up, none of them used for mending. More were started: machines were lost and time ran out, and only
 seeds that both finished are counted, which leaves out some of the slowest runs. `old` is 1a4c689: c402f64's localizer in today's lab.
