@@ -59,6 +59,8 @@ class Shape(Strict):
     erspan: Literal[1, 2, 3] = 3
     mirror_egress: bool = True
     unmirrored: list[str] = []
+    levels: Literal[2, 4] = Field(4, description="with 2 there are no spines or leaves: each ToR links to each border")
+    parallel_links: int = Field(1, ge=1, le=16, description="in the bundle between two linked switches")
 
     @field_validator("hosts_per_tor", mode="before")
     @classmethod
@@ -71,12 +73,23 @@ class Shape(Strict):
         _rising(value)
         return value
 
+    @model_validator(mode="after")
+    def _bundles_on_one_chip(self) -> Self:
+        if self.parallel_links > 1 and self.spine_chips > 1:
+            raise ValueError("parallel_links: only with `spine_chips: 1`, since a bundle is one link to the lab")
+        return self
+
+    @property
+    def is_regular(self) -> bool:
+        """Whether the lab can work out its routes from a switch's place alone."""
+        return (self.levels, self.parallel_links) == (4, 1)
+
     def grid(self) -> dict[str, tuple[int, ...]]:
         """How far each number in a switch's name runs, tier by tier from the probers down."""
+        middle = {"spine": (self.leaves_per_pod, self.spines_per_plane), "leaf": (self.pods, self.leaves_per_pod)}
         return {
             "border": (self.borders,),
-            "spine": (self.leaves_per_pod, self.spines_per_plane),
-            "leaf": (self.pods, self.leaves_per_pod),
+            **(middle if self.levels == 4 else {}),
             "tor": (self.pods, self.tors_per_pod),
         }
 
@@ -118,6 +131,8 @@ class Shape(Strict):
     def linked(self, switch: str) -> list[str]:
         """The switches that it has a link to, those towards the probers first."""
         tier, *place = switch.split("-")
+        if self.levels == 2:
+            return [other for other in self.switches() if self.tier_of(other) != tier]
         first, last = place[0], place[-1]
         planes, spines = range(self.leaves_per_pod), range(self.spines_per_plane)
         if tier == "border":

@@ -12,6 +12,7 @@ from typer.testing import CliRunner
 from hopsight.cli.simulate import app
 from hopsight.lab.conditions import Condition, RealGear
 from hopsight.lab.drill.checks.catalogue import Problem
+from hopsight.lab.network.clos import topology_of
 from hopsight.lab.scenario import ProcessFailure, Scenario, Shape, SwitchFault
 from hopsight.lab.sim import report
 from hopsight.lab.sim.campaigns import CAMPAIGNS, draw_scenario, due, real_gear
@@ -161,6 +162,27 @@ def test_failures_stutter_as_faults_begin_and_strike_the_leader_long_after_they_
     stuttering = {one.process[:-2] for one, fault in pairs if one.every and abs(one.at - fault.at) <= 1}
     assert stuttering == {"analyzer", "prober"}
     assert any(one.process == "analyzer-0" and 40 < one.at - fault.ends_at(math.inf) < 60 for one, fault in pairs)
+
+
+def test_beside_loud_draws_one_loud_fault_that_is_due_on_every_sort_of_fabric() -> None:
+    scenarios = [draw_scenario("beside-loud", seed) for seed in range(60)]
+    faults = [fault for fault, _ in faults_of(scenarios)]
+    assert len(faults) == len(scenarios)
+    assert all(f.rate >= 0.1 and f.expect == "alert" and f.at + f.within < scenarios[0].duration for f in faults)
+    parts = {("chip" if f.chip is not None else Shape.tier_of(f.switch), f.rate == 1) for f in faults}
+    assert parts == {(part, is_total) for part in ("leaf", "spine", "chip", "border") for is_total in (True, False)}
+    assert len({(s.fabric.levels, s.fabric.parallel_links > 1) for s in scenarios}) == 2 * 2
+    assert len({(s.fabric.levels, s.cluster.probers) for s in scenarios}) == 2 * 2
+    assert all(10 <= scenario.fabric.tors_per_pod <= 50 for scenario in scenarios)
+    beside = {"decap_limit", "mirror_limit", "host_policer", "host_stall", "maintenance", "switch_off", "link_down"}
+    assert {event.kind for scenario in scenarios for event in scenario.events} == beside | {"loss", "switch_down"}
+
+
+def test_a_fabric_of_two_levels_with_bundles_is_wired_so() -> None:
+    shape = SHAPE.model_copy(update={"levels": 2, "parallel_links": 3, "pods": 1, "spine_chips": 1})
+    ports = {switch.name: Counter(switch.ports) for switch in topology_of(Scenario(duration=1, fabric=shape)).switches}
+    assert ports["border-1"] == {"prober-0": 1, "prober-1": 1} | {f"tor-0-{tor}": 3 for tor in range(4)}
+    assert (len(ports), ports["tor-0-2"]["border-0"]) == (2 + 4, 3)
 
 
 def test_a_stutter_is_many_short_pauses() -> None:

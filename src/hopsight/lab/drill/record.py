@@ -101,6 +101,9 @@ class Alert:
     seen_at: float  # infinite in the second reading
     severity: str = "critical"
     loss: float | None = None  # the estimate
+    direction: str = "any"
+    traffic_class: str | None = None
+    large_packets: bool = False
 
     @classmethod
     def of(cls, event: AlertEvent, seen_at: float) -> "Alert":

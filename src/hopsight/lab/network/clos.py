@@ -23,7 +23,7 @@ def topology_of(scenario: Scenario) -> TopologyFile:
     switches = []
     for number, name in enumerate(names):
         tier, *place = name.split("-")
-        ports = shape.linked(name)
+        ports = shape.linked(name) * shape.parallel_links
         ports += probers if tier == "border" else [host for host, nics in racks.get(name, {}).items() for _ in nics]
         chance.shuffle(ports)
         switches.append(

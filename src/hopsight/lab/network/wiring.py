@@ -48,7 +48,7 @@ def build_tables(scenario: Scenario, fabric: Fabric, marks: list[int], origin: f
     """One set for each worker. They are meant for forked processes, each of which then owns the unshared arrays."""
     chance = np.random.default_rng(scenario.seed)
     nodes = _nodes(scenario, fabric, chance)
-    if isinstance(scenario.fabric, Shape):
+    if isinstance(scenario.fabric, Shape) and scenario.fabric.is_regular:
         node_at, listed = np.full(int(nodes["address"].max()) + 1 - t.FIRST_ADDRESS, t.NONE, np.int32), NOT_LISTED
         node_at[nodes["address"] - t.FIRST_ADDRESS] = np.arange(len(nodes))
     else:
@@ -123,7 +123,7 @@ def _one(dtype: np.dtype, shared: bool = False, **fields: object) -> np.ndarray:
 def _settings(scenario: Scenario, fabric: Fabric, marks: list[int]) -> np.ndarray:
     shape, noise = scenario.fabric, scenario.noise
     routing = {"is_listed": 1}
-    if isinstance(shape, Shape):
+    if isinstance(shape, Shape) and shape.is_regular:
         routing = {
             "planes": shape.leaves_per_pod,
             "spines_per_plane": shape.spines_per_plane,
@@ -167,7 +167,7 @@ def _nodes(scenario: Scenario, fabric: Fabric, chance: np.random.Generator) -> n
     switches["tier"], switches["first_link"] = t.BORDER + fabric.level, fabric.port_start[:-1]
     switches["erspan"], switches["egress"] = fabric.erspan, fabric.egress
     probers["tier"], nics["tier"], nics["switch"] = t.PROBER, t.NIC, fabric.nic_switch
-    if isinstance(shape, Shape):
+    if isinstance(shape, Shape) and shape.is_regular:
         _place_in_clos(shape, fabric, switches, nics, probers)
     return nodes
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from random import Random
 
 from hopsight.lab.scenario import Scenario
-from hopsight.lab.sim.campaigns import failures, hard_cases, innocent, production, real_gear
+from hopsight.lab.sim.campaigns import beside_loud, failures, hard_cases, innocent, production, real_gear
 from hopsight.lab.sim.campaigns.draft import Draft
 
 CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
@@ -22,6 +22,7 @@ CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
     "stalled-racks": hard_cases.stalled_racks,
     "loud-above-quiet": hard_cases.loud_above_quiet,
     "blind-spots": hard_cases.blind_spots,
+    "beside-loud": beside_loud.beside_loud,
 }
 
 
