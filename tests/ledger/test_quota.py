@@ -1,12 +1,31 @@
 """An etcd that reaches its quota refuses every write for good, also those that would make room."""
 
+import secrets
+from functools import partial
+
 import pytest
 from pydantic import ValidationError
 
 from hopsight.config import Archive
+from hopsight.ledger import keys
+from hopsight.ledger.etcd import put
 from hopsight.ledger.store.node import FLAGS
 
 
 def test_the_backlog_cannot_be_allowed_to_reach_the_quota():
     with pytest.raises(ValidationError, match="backlog_mb"):
         Archive(backlog_mb=FLAGS["quota-backend-bytes"] >> 20)
+
+
+@pytest.mark.cluster
+def test_alerts_do_not_stop_probing_but_a_backlog_beside_them_does(start_stores):
+    """Archiving would never free them."""
+    stores = start_stores(how_many=1, backlog_mb=2)
+    for seq in range(1, 301):
+        event = stores.alert("tor", seq).model_copy(update={"note": secrets.token_hex(8000)})
+        assert stores.eventually(partial(stores.ledger.append_alert, event))
+    room = stores.eventually(lambda: (room := stores.ledger.room()).used_bytes > 2 << 20 and room)
+    stores.eventually(lambda: not stores.ledger.room().refusal)  # once the replaced `latest` events are compacted
+    for number in range(2 + (room.used_bytes >> 20)):
+        stores.ledger.etcd.write(put(keys.numbered(keys.SEAL, number), secrets.token_bytes(1 << 20)))
+    assert "not yet archived" in stores.eventually(lambda: stores.ledger.room().refusal)

@@ -1,8 +1,11 @@
 """One flipped bit in a running store's database, which then changes what it writes, or is copied to another store."""
 
+import random
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -10,13 +13,19 @@ from hopsight.lab.stores.trial import LONG_LOG
 from hopsight.ledger import codec, keys
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd import get, put
+from hopsight.ledger.store import backup, comparison, database
+from hopsight.ledger.transport import CallFailed
 
 pytestmark = pytest.mark.cluster
 
 
+def database_of(stores, name: str) -> Path:
+    return stores.config.state_dir / name / "etcd/member/snap/db"
+
+
 def flip_last_byte_of(stores, name: str, pattern: bytes) -> None:
     """In every copy of it, since all but one are in pages that are no longer used."""
-    file = stores.config.state_dir / name / "etcd/member/snap/db"
+    file = database_of(stores, name)
     matches = stores.eventually(lambda: list(re.finditer(pattern, file.read_bytes(), re.DOTALL)))
     with file.open("r+b") as data:
         for match in matches:
@@ -40,11 +49,24 @@ def test_a_store_whose_damage_made_it_miss_a_write_is_replaced(stores):
     stores.eventually(lambda: len(damaged.alerts_after(0)) == 2)
 
 
+def spoil_a_value_with_no_checksum(stores, name: str) -> None:
+    flip_last_byte_of(stores, name, rb"10\.0\.0\.1:7")
+    alone = stores.connect(name)
+    stores.eventually(lambda: alone.members() != {"node": "10.0.0.1:7"})
+
+
+def write_a_long_log(stores) -> None:
+    """So that a new copy is made from the leader's database, as it usually is."""
+    with ThreadPoolExecutor(8) as pool:
+        fill = partial(stores.ledger.etcd.txn, (), [put(b"filler")])
+        list(pool.map(lambda _: stores.eventually(fill), range(LONG_LOG)))
+
+
 def test_a_store_that_returns_keeps_its_disk_if_nothing_shows_which_of_the_others_is_sound(stores):
-    stores.ledger.register("node", "10.0.0.1:7")
-    flip_last_byte_of(stores, "store-1", rb"10\.0\.0\.1:7")
-    stores.eventually(lambda: stores.connect("store-1").members() != {"node": "10.0.0.1:7"})
-    stores.supervisor.restart("store-2")
+    stores.supervisor.kill("store-2")
+    stores.eventually(lambda: stores.ledger.register("node", "10.0.0.1:7") or True)
+    spoil_a_value_with_no_checksum(stores, "store-1")
+    stores.supervisor.start("store-2")
     stores.await_complaint("store-0 and store-1 differ", "store-2")
     stores.supervisor.restart("store-0", "store-1")
     stores.await_serving()
@@ -54,8 +76,7 @@ def test_a_store_that_returns_keeps_its_disk_if_nothing_shows_which_of_the_other
 def test_a_store_that_returns_does_not_help_a_damaged_one_to_outvote_the_sound_one(stores):
     assert stores.ledger.append_alert(stores.alert("tor", 1))
     alerts = [*stores.ledger.alerts_after(0), stores.history().acknowledge("tor", "ada")]
-    with ThreadPoolExecutor(8) as pool:  # so that a new copy is made from the leader's database, as it usually is
-        list(pool.map(lambda _: stores.ledger.etcd.txn((), [put(b"filler")]), range(LONG_LOG)))
+    write_a_long_log(stores)
     sound = stores.leader()
     damaged, returning = (name for name in stores.names if name != sound)  # the return makes the first one leader
     flip_last_byte_of(stores, damaged, re.escape(codec.encode_alert(alerts[-1])[:-8]))
@@ -66,3 +87,98 @@ def test_a_store_that_returns_does_not_help_a_damaged_one_to_outvote_the_sound_o
     stores.await_serving()
     call_comparison(stores)
     stores.eventually(lambda: all(stores.connect(name).alerts_after(0) == alerts for name in stores.names))
+
+
+def test_the_old_disk_of_a_store_that_returns_shows_which_of_the_others_is_sound(stores):
+    stores.ledger.register("node", "10.0.0.1:7")
+    sound = stores.leader()
+    damaged, returning = (name for name in stores.names if name != sound)
+    spoil_a_value_with_no_checksum(stores, damaged)
+    stores.eventually(lambda: b"10.0.0.1:7" in database_of(stores, returning).read_bytes())
+    time.sleep(1)  # for that commit to end
+    stores.supervisor.kill(returning)
+    write_a_long_log(stores)
+    stores.supervisor.start(returning)
+    stores.await_serving()
+    call_comparison(stores)
+    clients = list(map(stores.connect, stores.names))
+    stores.eventually(lambda: all(client.members() == {"node": "10.0.0.1:7"} for client in clients))
+
+
+def test_a_store_rejoins_two_that_differ_in_a_value_that_it_never_had(stores):
+    stores.supervisor.kill("store-2")
+    stores.eventually(lambda: stores.ledger.register("node", "10.0.0.1:7") or True)
+    spoil_a_value_with_no_checksum(stores, "store-1")
+    stores.supervisor.start("store-2")
+    log = stores.config_file.parent / "logs/store-2.log"
+    stores.eventually(lambda: stores.state("store-2") == "serving" or "differ" in log.read_text())
+    assert stores.state("store-2") == "serving"
+
+
+def test_a_large_ledger_is_compared_too(stores):
+    """As one of many alerts will be. The damaged store is not copied from, and is then replaced."""
+    for number in range(140):
+        stores.eventually(partial(stores.ledger.etcd.txn, (), [put(b"big/%d" % number, random.randbytes(2**20))]))
+    stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
+    write_a_long_log(stores)
+    sound = stores.leader()
+    damaged, returning = (name for name in stores.names if name != sound)
+    flip_last_byte_of(stores, damaged, re.escape(codec.encode_alert(alert)[:-8]))
+    stores.supervisor.restart(returning)
+    stores.await_serving()
+    assert stores.eventually(partial(stores.connect(returning).alerts_after, 0)) == [alert]
+    call_comparison(stores)
+    assert stores.eventually(partial(stores.connect(damaged).alerts_after, 0)) == [alert]
+
+
+@pytest.mark.parametrize("method", ["Maintenance/Status", "KV/Range", "Maintenance/HashKV"])
+def test_no_store_is_taken_for_sound_because_a_call_failed(stores, monkeypatch, method):
+    members = dict(zip(stores.names[:2], stores.ledger.etcd.members, strict=False))
+    assert stores.eventually(lambda: comparison.sound_stores(members)) == set(members)
+    call = members["store-1"].call
+
+    def call_unless_slow(called: str, *arguments):
+        if called == method:
+            raise CallFailed("no answer")
+        return call(called, *arguments)
+
+    monkeypatch.setattr(members["store-1"], "call", call_unless_slow)
+    with pytest.raises(CallFailed):
+        comparison.sound_stores(members)
+
+
+@pytest.mark.parametrize("has_checksum", [True, False])
+def test_a_backup_is_not_made_of_a_damaged_store(stores, tmp_path, has_checksum):
+    stores.ledger.register("node", "10.0.0.1:7")
+    alert = stores.alert("tor", 1)
+    assert stores.ledger.append_alert(alert)
+    if has_checksum:
+        flip_last_byte_of(stores, "store-0", re.escape(codec.encode_alert(alert)[:-8]))
+    else:
+        spoil_a_value_with_no_checksum(stores, "store-0")
+    stores.eventually(lambda: backup.back_up(stores.config, tmp_path / "backup") or True)
+    stores.supervisor.kill()
+    backup.restore(stores.config, "store-0", tmp_path / "backup")
+    stores.supervisor.start(*stores.names)
+    assert stores.eventually(stores.ledger.members) == {"node": "10.0.0.1:7"}
+    assert stores.eventually(partial(stores.ledger.alerts_after, 0)) == [alert]
+
+
+def test_no_backup_is_made_and_the_last_is_kept_if_no_store_is_sound(start_stores, tmp_path):
+    stores, file = start_stores(how_many=1), tmp_path / "backup"
+    alert = stores.alert("tor", 1)
+    assert stores.ledger.append_alert(alert)
+    backup.back_up(stores.config, file)
+    flip_last_byte_of(stores, "store-0", re.escape(codec.encode_alert(alert)[:-8]))
+    ran = stores.command("backup-ledger", file)
+    assert ran.returncode == 1 and "damaged record" in ran.stderr
+    assert codec.encode_alert(alert) in [entry.value for entry in database.entries(file)]
+
+
+def test_a_backup_is_read_as_etcd_serves_it(start_stores, tmp_path):
+    stores, file = start_stores(how_many=1), tmp_path / "backup"
+    for size in (0, 100, 5000, 100_000):  # which make a tree of several levels, and values of several pages
+        stores.ledger.etcd.write(*(put(b"%d/%d" % (size, n), random.randbytes(size)) for n in range(50)))
+    backup.back_up(stores.config, file)
+    (served,) = stores.eventually(lambda: stores.ledger.etcd.read(get(b"\0", range_end=b"\0")))
+    assert sorted(database.entries(file), key=lambda entry: entry.key) == list(served)

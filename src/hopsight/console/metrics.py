@@ -110,8 +110,7 @@ class Scrape:
         yield _gauge("ledger_up", "Whether this api node reaches a quorum of the ledger.", room is not None)
         if room is None:
             return
-        limits = self.config.archive
-        fullness = max(room.used_bytes / (limits.backlog_mb << 20), room.unarchived_seals / limits.backlog_seals)
+        fullness = room.fullness(self.config.archive)
         yield _gauge("ledger_used_bytes", "What the ledger holds.", room.used_bytes)
         yield _gauge("ledger_unarchived_batches", "Sealed batches not yet in the archive.", room.unarchived_seals)
         yield _gauge("ledger_fullness_ratio", "How full the ledger is; probing stops at 1.", fullness)

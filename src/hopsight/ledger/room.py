@@ -1,29 +1,53 @@
 """Back-pressure. Intents are refused long before etcd is full, so seals and alerts always have room."""
 
+import random
 from dataclasses import dataclass
 
 from hopsight.config import Archive
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import Etcd, get, rpc, times_written
 
+MOST_BYTES = 6 * 2**30  # three quarters of the stores' quota, at which etcd refuses every write for good
+ALERTS_SAMPLED = 32
+ENTRY_BYTES = 100  # that etcd adds to a value: its key, revisions and place in a page
+
 
 @dataclass(frozen=True)
 class Room:
     used_bytes: int
+    backlog_bytes: int  # those that archiving would free: alerts are kept for ever
     unarchived_seals: int
     refusal: str | None  # why probing is stopped, as a sentence for the operator
 
+    def fullness(self, limits: Archive) -> float:
+        """Probing stops at 1."""
+        backlog = max(self.backlog_bytes / (limits.backlog_mb << 20), self.unarchived_seals / limits.backlog_seals)
+        return max(backlog, self.used_bytes / MOST_BYTES)
+
 
 def measure_room(etcd: Etcd, limits: Archive) -> Room:
-    counter, trimmed, disk_full = etcd.read(get(keys.SEAL_COUNTER), get(keys.TRIMMED), get(keys.DISK_FULL))
+    counter, trimmed, disk_full, alerts = etcd.read(
+        get(keys.SEAL_COUNTER), get(keys.TRIMMED), get(keys.DISK_FULL), get(keys.ALERT_COUNTER)
+    )
     unarchived = times_written(counter) - keys.number_held(trimmed)
-    used_bytes = etcd.call("Maintenance/Status", rpc.StatusRequest()).dbSizeInUse
+    backlog_bytes = used_bytes = etcd.call("Maintenance/Status", rpc.StatusRequest()).dbSizeInUse
+    if used_bytes > (limits.backlog_mb << 20) / 10:  # below that it is not worth a read
+        backlog_bytes = max(0, used_bytes - _bytes_of_alerts(etcd, times_written(alerts)))
     refusal = None
     if disk_full:
         refusal = f"probing is stopped: {disk_full[0].value.decode()}"
-    elif unarchived >= limits.backlog_seals or used_bytes >= limits.backlog_mb * 2**20:
+    elif unarchived >= limits.backlog_seals or backlog_bytes >= limits.backlog_mb << 20:
         refusal = (
             f"probing is stopped: the ledger holds {used_bytes >> 20} MB, with {unarchived} batches not yet archived; "
             f"check that an api node is running and can write to {limits.url or limits.path}"
         )
-    return Room(used_bytes, unarchived, refusal)
+    elif used_bytes >= MOST_BYTES:
+        refusal = f"probing is stopped: with its alerts the ledger holds {used_bytes >> 20} MB, which is near its quota"
+    return Room(used_bytes, backlog_bytes, unarchived, refusal)
+
+
+def _bytes_of_alerts(etcd: Etcd, count: int) -> int:
+    """At most, by a sample. A page of the database may be half empty."""
+    positions = random.Random(0).sample(range(1, count + 1), min(count, ALERTS_SAMPLED))
+    sample = etcd.read(*(get(keys.numbered(keys.ALERT, position)) for position in positions)) if count else []
+    return 2 * count * sum(len(keys.value_held(event)) + ENTRY_BYTES for event in sample) // max(len(sample), 1)

@@ -15,6 +15,7 @@ from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole
 from hopsight.ledger.disk import sync
 from hopsight.ledger.etcd import LedgerUnavailable, Member, rpc
 from hopsight.ledger.rollback import note_loss
+from hopsight.ledger.store import comparison, contents, database
 from hopsight.ledger.store.disks import Copy, new_generation
 from hopsight.ledger.store.founding import disks_of
 from hopsight.ledger.store.node import Node, find_program, initial_cluster, peer_url, unused_port_beside
@@ -35,18 +36,30 @@ RESTORES_FILE = "hopsight-restores"  # beside the backups: the last epoch that e
 
 def back_up(config: Config, file: Path) -> None:
     """It holds every write that was confirmed before the call. An older file of that name is replaced whole."""
-    problems, unfinished = [], file.with_name(f"{file.name}.part")
-    for address in config.etcd_endpoints:
-        try:
-            with contextlib.closing(Member(address, credentials(config.security.tls))) as member:
+    problems, unfinished = list[str](), file.with_name(f"{file.name}.part")
+    with contextlib.ExitStack() as stack:
+        stack.callback(unfinished.unlink, missing_ok=True)
+        context = credentials(config.security.tls)
+        members = {at: stack.enter_context(contextlib.closing(Member(at, context))) for at in config.etcd_endpoints}
+        for address, member in members.items():
+            try:
+                _refuse_unless_sound(members, address)  # afterwards, a damaged store may have been replaced
                 _download(member, unfinished)
-        except CallFailed as error:
-            problems.append(str(error))
-            unfinished.unlink(missing_ok=True)
-            continue
-        unfinished.rename(file)
-        return sync(file.parent)
-    raise LedgerUnavailable("; ".join(problems))
+                if any(map(contents.is_damaged_record, database.entries(unfinished))):
+                    raise CallFailed(f"{address} holds a damaged record")
+                _refuse_unless_sound(members, address)
+            except (CallFailed, database.Unreadable) as error:
+                problems.append(str(error))
+                continue
+            unfinished.rename(file)
+            return sync(file.parent)
+    raise LedgerUnavailable("; ".join(dict.fromkeys(problems)))
+
+
+def _refuse_unless_sound(members: dict[str, Member], address: str) -> None:
+    """The snapshot's checksum is made as it is sent, so it covers whatever damage the database has."""
+    if len(members) > 1 and address not in comparison.sound_stores(members):
+        raise CallFailed(f"{address} does not answer, or differs from the other stores")
 
 
 def _download(member: Member, file: Path) -> None:

@@ -30,18 +30,18 @@ def last_comparison(member: Member, key: bytes) -> tuple[str, int]:
 def digest(member: Member, revision: int) -> str:
     """Of every key, value and count at that revision, read as a client would read them."""
     summary = hashlib.sha256()
-    for entry in _entries(member, revision):
+    for entry in entries(member, revision):
         summary.update(entry.SerializeToString())
     return f"{revision}:{summary.hexdigest()}"
 
 
-def has_damaged_record(member: Member, revision: int) -> bool:
-    """Of the kinds that have a checksum."""
-    records = (entry.value for entry in _entries(member, revision) if entry.key.startswith(WITH_CHECKSUM))
-    return not all(map(codec.is_intact, records))
+def is_damaged_record(entry: Message) -> bool:
+    """Only some kinds have a checksum."""
+    return entry.key.startswith(WITH_CHECKSUM) and not codec.is_intact(entry.value)
 
 
-def _entries(member: Member, revision: int) -> Iterator[Message]:
+def entries(member: Member, revision: int = 0) -> Iterator[Message]:
+    """With no revision, each page is of the present."""
     start, limit = b"\0", KEYS_PER_READ
     while True:
         page = rpc.RangeRequest(key=start, range_end=b"\0", revision=revision, limit=limit)

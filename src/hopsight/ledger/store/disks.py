@@ -74,10 +74,13 @@ class Copy:
         return bool(names) and all(name.endswith(".snap") for name in names)
 
     @property
+    def database(self) -> Path:
+        return self.path / "member/snap/db"
+
+    @property
     def database_id(self) -> int:
         """Changes when a leader's snapshot takes the place of the database."""
-        database = self.path / "member/snap/db"
-        return database.stat().st_ino if database.exists() else 0
+        return self.database.stat().st_ino if self.database.exists() else 0
 
     def mark_generation(self, generation: int) -> None:
         _mark(self.path, f"{_GENERATION}{generation}")

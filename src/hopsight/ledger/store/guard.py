@@ -9,6 +9,7 @@ import math
 import secrets
 import shutil
 import time
+from pathlib import Path
 
 import structlog
 
@@ -16,7 +17,7 @@ from hopsight.config import Config
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import LedgerUnavailable, Message
 from hopsight.ledger.rollback import note_loss
-from hopsight.ledger.store import advice, contents, gone, rules, upkeep
+from hopsight.ledger.store import advice, comparison, contents, gone, rules, upkeep
 from hopsight.ledger.store.disks import Copy, Disks
 from hopsight.ledger.store.node import Node
 from hopsight.ledger.store.quorum import Others
@@ -47,7 +48,7 @@ class Guard:
         self._node, self._disks = Node(config, name), Disks(config.state_dir / name)
         self._disks.folder.mkdir(parents=True, exist_ok=True)
         self._tls, self._others = tls.calling(config.security.tls), Others(config, name)
-        self._report, self._comparisons = Report(state="starting"), upkeep.Comparisons()
+        self._report, self._comparisons = Report(state="starting"), upkeep.Comparisons(name, self._others.members)
         self._committed, self._joins, self._join_at, self._patience_s = (0, 0), 0, 0.0, NO_ANSWER_S
         self._found_gone = gone.when_given_up(self._disks.folder)
         self._forget_damage()
@@ -142,22 +143,29 @@ class Guard:
         # Said first: a round that took us for stopped would not be a bare majority once we had started.
         before, self._report = self._report, Report(state="starting", generation=report.generation)
         try:
-            self._others.begin_new_term(other, self._damaged_others(other))
+            self._others.begin_new_term(other, self._sound_others())
         except CallFailed as error:
             log.info("could not join yet", reason=str(error))
             self._report = before
             return False
         return True
 
-    def _damaged_others(self, through: str) -> set[str]:
-        """Raises CallFailed if that may be most of them."""
-        damaged = set[str]()
-        with contextlib.suppress(CallFailed):  # on a slow network they may be too much to read, and we must still join
-            damaged = self._others.damaged(through)
-        if len(damaged) > len(self._config.stores) // 2:
+    def _sound_others(self) -> set[str]:
+        """Raises CallFailed. If the others differ, our own copy may show which of them has changed."""
+
+        def old_database() -> Path | None:
+            copy = self._disks.newest()
+            return copy.database if copy.generation == self._report.generation else None
+
+        began_at = time.monotonic()
+        try:
+            return comparison.sound_stores(self._others.members, old_database)
+        except comparison.StoresDiffer as error:
             self._join_at = time.monotonic() + LONGEST_REST_S
-            raise CallFailed(f"{' and '.join(sorted(damaged))} differ; restart neither before reading docs/stores.md")
-        return damaged
+            raise CallFailed(f"{error}; restart neither before reading docs/stores.md") from error
+        except CallFailed:
+            self._join_at = time.monotonic() + _awake_since(began_at)  # a comparison holds up the others' writes
+            raise
 
     def _join(self) -> bool:
         log.info("starting etcd", how="on a new copy from the others")
@@ -299,7 +307,7 @@ class Guard:
     def _upkeep(self, status: Message) -> bool:
         """Whether this copy may go on serving."""
         reports = self._gather()
-        if rules.is_outvoted(reports, self._name):
+        if rules.is_outvoted(reports, self._name) or self._differs_from_most(status):
             log.error("the other stores agree on contents that differ from ours, so this copy is replaced")
             self._differs_from = set(self._config.stores) - {self._name}
             return False
@@ -308,9 +316,13 @@ class Guard:
             if status.leader == status.header.member_id:
                 upkeep.flag_full_disks(self._node.member, reports, self._config.archive.min_free_mb)
             upkeep.shrink(self._node.member, status)
-            if digest := self._comparisons.take_part(self._node.member, status):
-                self._update_report(recent_digest=digest)
         return True
+
+    def _differs_from_most(self, status: Message) -> bool:
+        try:
+            return self._comparisons.is_outvoted(self._node.member, status)
+        except CallFailed:
+            return False
 
 
 def _awake_since(began_at: float) -> float:

@@ -47,7 +47,6 @@ class Report(BaseModel):
     committed: tuple[int, int] = (0, 0)  # the highest generation and log index that it has seen or heard to be
     round: Round | None = None  # on which it started
     digest: str | None = None  # of its contents in that round
-    recent_digest: str | None = None  # at the last comparison while it served, whose occasion comes before a colon
     differs_from: list[str] = []  # stores whose contents were not the same as its own
     gone: list[str] = []  # stores whose disks an operator has given up
     found_gone: list[str] = []  # those of them that it has only its disk's word for, which may be an old one
@@ -191,10 +190,7 @@ def must_stop(reports: Reports, is_overdue: bool = False) -> bool:
 
 
 def is_outvoted(reports: Reports, me: str) -> bool:
-    """Whether a majority of the stores serve a later generation, or agree on contents that are not those of `me`."""
+    """Whether a majority of the stores serve a later generation than `me`."""
     stores = heard(reports)
     later = [r for r in stores.values() if r.state == "serving" and r.generation > stores[me].generation]
-    made = [report.recent_digest for report in stores.values() if report.recent_digest]
-    own = stores[me].recent_digest or ""
-    others = [digest for digest in made if digest != own and digest.partition(":")[0] == own.partition(":")[0]]
-    return max([len(later), *map(others.count, others)]) >= majority(reports)
+    return len(later) >= majority(reports)

@@ -2,10 +2,11 @@
 
 import secrets
 import time
+from collections.abc import Mapping
 
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import Member, Message, delete, put, rpc, unchanged_since
-from hopsight.ledger.store import contents
+from hopsight.ledger.store import comparison, contents
 from hopsight.ledger.store.rules import Reports
 
 CALL_S = 1.0
@@ -16,19 +17,26 @@ COMPARE_S = 60.0
 
 
 class Comparisons:
-    """From time to time the leader names a revision, and every store makes a digest of its contents at that one."""
+    """From time to time the leader names a revision, and every store looks whether the others outvote it there."""
 
-    def __init__(self) -> None:
-        self._revision, self._call_at = 0, time.monotonic() + COMPARE_S
+    def __init__(self, name: str, others: Mapping[str, Member]) -> None:
+        self._name, self._others = name, others
+        self._seen, self._call_at = "", time.monotonic() + COMPARE_S
 
-    def take_part(self, member: Member, status: Message) -> str | None:
-        """The digest, if a new one was called for. None is during a backlog, which would take too long to read."""
-        is_leader = status.leader == status.header.member_id
-        if is_leader and time.monotonic() > self._call_at and status.dbSizeInUse < LIVE_BYTES:
+    def is_outvoted(self, member: Member, status: Message) -> bool:
+        """Raises CallFailed, and then looks again the next time."""
+        if status.leader == status.header.member_id and time.monotonic() > self._call_at:
             self._call_at = time.monotonic() + COMPARE_S
             contents.call_comparison(member, keys.COMPARED, secrets.token_hex(8))
-        seen, (occasion, self._revision) = self._revision, contents.last_comparison(member, keys.COMPARED)
-        return f"{occasion}:{contents.digest(member, self._revision)}" if self._revision not in (0, seen) else None
+        occasion, _ = contents.last_comparison(member, keys.COMPARED)
+        if occasion == self._seen or not self._others:
+            return False
+        members = {self._name: member, **self._others}
+        sums = comparison.compare(members, call=False)
+        if self._name not in sums:
+            return False
+        self._seen, most = occasion, comparison.agreeing(sums)
+        return self._name not in most and len(most) > len(members) // 2
 
 
 def flag_full_disks(leader: Member, reports: Reports, min_free_mb: int) -> None:

@@ -1,0 +1,106 @@
+"""Which of the running stores are sound. Everything here raises CallFailed.
+
+Each etcd sums its own database, so a comparison moves no data, and is made at any size and over any network.
+"""
+
+import contextlib
+import secrets
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from hopsight.ledger import keys
+from hopsight.ledger.etcd import Member, Message, rpc
+from hopsight.ledger.store import contents, database
+from hopsight.ledger.transport import CallFailed
+
+CALL_S = 1.0
+SLOWEST_BYTES_PER_S = 10 * 2**20  # at which a database is summed, from a busy disk
+TRIES = 3  # a compaction, or another store's comparison, may fall between two stores' answers
+
+Sums = dict[str, tuple[int, int]]  # for each store that answered: its revision at the comparison, and its checksum
+Answer = TypeVar("Answer")
+
+
+class StoresDiffer(CallFailed):
+    """And nothing shows which is sound."""
+
+
+def sound_stores(members: Mapping[str, Member], old_database: Callable[[], Path | None] = lambda: None) -> set[str]:
+    """Those that most agree with. Failing that, those that neither a checksum nor an old copy shows to be damaged."""
+    sums = compare(members, call=True)
+    if most := agreeing(sums):
+        return most
+    is_unlike_old = _unlike(old_database())
+
+    def is_damaged(entry: Message) -> bool:
+        return contents.is_damaged_record(entry) or is_unlike_old(entry)
+
+    left = {name for name in sums if not any(map(is_damaged, contents.entries(members[name])))}
+    if len({sums[name] for name in left}) != 1:
+        raise StoresDiffer(f"{' and '.join(sums)} differ, and nothing shows which is sound")
+    return left
+
+
+def agreeing(sums: Sums) -> set[str]:
+    """The largest group with one sum. Empty if another is as large."""
+    (most, size), *rest = Counter(sums.values()).most_common(2)
+    return set() if rest and rest[0][1] == size else {name for name in sums if sums[name] == most}
+
+
+def compare(members: Mapping[str, Member], call: bool) -> Sums:
+    """At the last comparison that was called, or with `call` at a new one. It takes two stores at least."""
+    statuses = _ask(members, lambda name: members[name].call("Maintenance/Status", rpc.StatusRequest(), CALL_S))
+    sum_s = CALL_S + max(status.dbSizeInUse for status in statuses.values()) / SLOWEST_BYTES_PER_S
+    if call:
+        contents.call_comparison(members[next(iter(statuses))], keys.COMPARED, secrets.token_hex(8))
+    for _ in range(TRIES):
+        if sums := _sums({name: members[name] for name in statuses}, sum_s):
+            return sums
+    raise CallFailed("the stores could not be compared at one revision")
+
+
+def _sums(members: Mapping[str, Member], sum_s: float) -> Sums | None:
+    calls = _ask(members, lambda name: contents.last_comparison(members[name], keys.COMPARED))
+    if len({occasion for occasion, _ in calls.values()}) > 1:
+        return None
+    revisions = {name: revision for name, (_, revision) in calls.items()}
+
+    def checksum(name: str) -> Message:
+        if list(revisions.values()).count(revisions[name]) == 1:  # it differs already, and may have compacted that one
+            return rpc.HashKVResponse()
+        return members[name].call("Maintenance/HashKV", rpc.HashKVRequest(revision=revisions[name]), sum_s)
+
+    replies = _ask(revisions, checksum)
+    # A sum covers the revisions since the last compaction too.
+    compactions = {(revisions[name], reply.compact_revision) for name, reply in replies.items()}
+    if len(compactions) > len(dict(compactions)):
+        return None
+    return {name: (revisions[name], reply.hash) for name, reply in replies.items()}
+
+
+def _ask(names: Iterable[str], question: Callable[[str], Answer]) -> dict[str, Answer]:
+    """All at once."""
+    with ThreadPoolExecutor() as pool:
+        asked = {name: pool.submit(question, name) for name in names}
+    answers, problems = {}, ["no two stores answer"]
+    for name, answer in asked.items():
+        try:
+            answers[name] = answer.result()
+        except CallFailed as error:
+            problems.append(str(error))
+    if len(answers) < 2:
+        raise CallFailed("; ".join(problems))
+    return answers
+
+
+def _unlike(old_database: Path | None) -> Callable[[Message], bool]:
+    """An entry never changes. So a copy of the same ledger has every live one that is no newer than its last."""
+    old: dict[int, int] = {}  # the revision of each entry, by its hash
+    if old_database:
+        with contextlib.suppress(database.Unreadable):
+            old = {hash(entry.SerializeToString()): entry.mod_revision for entry in database.entries(old_database)}
+    last = max(old.values(), default=0)
+    return lambda entry: entry.mod_revision <= last and hash(entry.SerializeToString()) not in old
