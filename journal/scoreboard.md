@@ -12,7 +12,7 @@ the switches' policers; all together. [docs/simulator.md](../docs/simulator.md) 
 | column | what it counts | should be |
 | --- | --- | --- |
 | runs, clean | scenarios, and those that passed every check | equal |
-| wrong | scenarios that failed a check other than those for lateness and for too many `partial` switches | 0 |
+| wrong | scenarios that failed a check other than those for lateness and for too many `partial` switches. A due fault that is never alerted is wrong | 0 |
 | due, in time | faults that had to be alerted, one host's port aside; the share alerted by their deadline, as `critical` from 0.1% up | 99.9% |
 | unended | runs that crashed, used up their CPU time or were still running; each is `wrong`, and its due faults are `never` | 0 |
 | late, never | due faults that were alerted after their deadline; and not at all, at the severity that is due | |

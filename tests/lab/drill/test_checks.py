@@ -29,6 +29,7 @@ from hopsight.records import Evidence, Outcome
 
 DURATION_S, PROBES_PER_S, NICS = 80, 3000, 16
 SOUND, FAULTY, SURGING, DARK = "tor-0-0", "tor-0-1", "tor-1-0", "tor-1-1"
+LEAF = "leaf-0-0"
 SWAP = HostsSwapped(kind="hosts_swapped", name="host-0-0-1", other="host-1-0-2")
 CHECKS = {check.__name__: check for check in (*EVERY_CHECK, *findings.CAMPAIGN_CHECKS)}
 SCENARIO = {
@@ -158,6 +159,32 @@ def doubt_all_after(record: Record, kind: str, **fields: object) -> None:
 
 def notify(record: Record, kind: str, switch: str, at: int) -> None:
     change(record.coverage, at, notices=frozenset([(kind, switch)]))
+
+
+def alter(record: Record, **fields: object) -> None:
+    """The first fault."""
+    change(record.episodes, 0, spec=record.episodes[0].spec.model_copy(update=fields))
+
+
+def tell(record: Record, **fields: object) -> None:
+    """What the first alert says."""
+    change(record.alerts, 0, **fields)
+
+
+def fire_from_far_end(record: Record) -> None:
+    alter(record, peer=LEAF)
+    tell(record, peer=LEAF)
+    record.alerts.insert(2, replace(record.alerts[0], switch=LEAF, peer=FAULTY, seen_at=12))
+
+
+def storm(record: Record, moments: range) -> None:
+    record.alerts[2:2] = [replace(record.alerts[0], state="updated", seen_at=at) for at in moments]
+
+
+def hide_behind_port(record: Record, **said: object) -> None:
+    alter(record, peer="host-0-1-3", rate=0.05, direction="up")
+    happen(record, "loss", 6, switch=FAULTY, rate=0.002, direction="down")
+    tell(record, **said)
 
 
 def complaints(record: Record, check: str) -> list[str]:
@@ -303,6 +330,13 @@ BREAKAGES: list[tuple[str, str, Callable[[Record], object]]] = [
         lambda r: [fail(r, "analyzer-0", 30, 40), change(r.coverage, 42, partial=frozenset(r.layout.switches))],
     ),
     ("notices_in_time", "`host_moved` at", lambda r: r.scenario.topology_mistakes.append(SWAP)),
+    ("alert_details_true", "on the way across", lambda r: tell(r, direction="across")),
+    ("no_fault_hidden", "puts it on one link, and so hides", lambda r: hide_behind_port(r, peer="host-0-1-3")),
+    ("link_alerted_once", "is a second alert", fire_from_far_end),
+    ("no_update_storms", "6 updates", lambda r: storm(r, range(10, 16))),
+    ("every_fault_alerted", "never got", lambda r: r.alerts.clear()),
+    ("every_fault_alerted", "never got", lambda r: tell(r, severity="warning")),
+    ("no_unprobed_all_clear", "no probe could meet", lambda r: happen(r, "switch_off", 15, switch=FAULTY)),
 ]
 
 
@@ -407,3 +441,208 @@ def test_only_the_loss_of_the_quorum_excuses_lateness(failed, excused):
     change(record.alerts, 0, seen_at=18)
     assert bool(complaints(record, "outcomes_in_time")) != excused
     assert bool(complaints(record, "alerts_in_time")) != excused
+
+
+@pytest.mark.parametrize(
+    ("fault", "said", "true"),
+    [
+        ({"direction": "down"}, {"direction": "down"}, True),
+        ({"direction": "down"}, {"direction": "any"}, True),
+        ({"direction": "down"}, {"direction": "up"}, False),
+        ({"direction": "across"}, {"direction": "up"}, False),
+        ({}, {"direction": "up"}, True),
+        ({"peer": LEAF}, {"direction": "down"}, True),
+        ({"peer": LEAF}, {"direction": "up"}, False),
+        ({"peer": LEAF, "stage": "egress"}, {"switch": LEAF, "peer": FAULTY, "direction": "up"}, True),
+        ({"peer": "host-0-1-3"}, {"direction": "up"}, True),
+        ({"peer": "host-0-1-3"}, {"direction": "down"}, False),
+        ({"queue": "storage"}, {"traffic_class": "storage"}, True),
+        ({"queue": "storage"}, {}, True),
+        ({"queue": "storage"}, {"traffic_class": "default"}, False),
+        ({}, {"traffic_class": "default"}, False),
+        ({"min_bytes": 1000}, {"large_packets": True}, True),
+        ({"per_bytes": 1500}, {"large_packets": True}, True),
+        ({}, {"large_packets": True}, False),
+        ({"kind": "corruption", "direction": "down"}, {"large_packets": True}, False),
+    ],
+)
+def test_an_alert_gives_only_the_direction_class_and_size_of_its_fault(fault, said, true):
+    record = sound_record()
+    alter(record, **fault)
+    tell(record, **said)
+    assert (not complaints(record, "alert_details_true")) == true
+
+
+@pytest.mark.parametrize(
+    ("said", "true"),
+    [
+        ({}, True),
+        ({"direction": "down"}, True),
+        ({"direction": "across"}, False),
+        ({"peer": "host-0-1-3"}, False),
+        ({"traffic_class": "default"}, False),
+        ({"large_packets": True}, False),
+        ({"kind": "down"}, False),
+    ],
+)
+def test_two_faults_on_one_switch_share_an_alert_that_leaves_out_neither(said, true):
+    record = sound_record()
+    hide_behind_port(record, **said)
+    assert (not complaints(record, "no_fault_hidden")) == true
+
+
+@pytest.mark.parametrize(("updated_at", "true"), [(30, True), (32, False)])
+def test_an_alert_stops_giving_the_direction_of_a_fault_that_another_has_followed(updated_at, true):
+    record = sound_record()
+    alter(record, direction="down")
+    tell(record, direction="down")
+    happen(record, "loss", 21, switch=FAULTY, rate=0.001, direction="up")
+    update(record, updated_at, direction="up")
+    assert (not complaints(record, "no_fault_hidden")) == true
+
+
+def test_both_ends_of_a_link_may_fire_for_a_fault_each_or_one_after_the_other():
+    record = sound_record()
+    fire_from_far_end(record)
+    happen(record, "loss", 11, switch=LEAF, peer=FAULTY, rate=0.01)
+    assert not complaints(record, "link_alerted_once")
+    record = sound_record()
+    fire_from_far_end(record)
+    record.alerts[2:] = [record.alerts[3], replace(record.alerts[2], seen_at=36)]
+    assert not complaints(record, "link_alerted_once")
+
+
+@pytest.mark.parametrize("moments", [range(10, 15), range(15, 25)], ids=["five", "five more once it has ended"])
+def test_a_few_updates_are_no_storm(moments):
+    record = sound_record()
+    storm(record, moments)
+    assert not complaints(record, "no_update_storms")
+
+
+@pytest.mark.parametrize(
+    ("worked_on", "at", "first", "pages"),
+    [
+        (FAULTY, 10, {"severity": "warning"}, True),
+        (FAULTY, 10, {}, False),
+        (FAULTY, 13.5, {"severity": "warning"}, False),
+        (LEAF, 0, {"peer": LEAF}, True),
+        (LEAF, 0, {}, False),
+    ],
+)
+def test_maintenance_holds_back_a_rise_to_critical_and_an_alert_from_the_far_end(worked_on, at, first, pages):
+    record = sound_record()
+    update(record, 14)
+    tell(record, **first)
+    happen(record, "maintenance", at, switch=worked_on)
+    assert bool(complaints(record, "no_false_alerts")) == pages
+
+
+def test_an_alert_that_comes_late_is_not_one_that_never_came():
+    record = sound_record()
+    tell(record, seen_at=18)
+    assert complaints(record, "alerts_in_time") and not complaints(record, "every_fault_alerted")
+    assert "every_fault_alerted" not in findings.LATENESS
+
+
+@pytest.mark.parametrize(
+    ("fault", "true"),
+    [
+        ({"kind": "blackhole"}, True),
+        ({"kind": "loss"}, True),
+        ({"kind": "blackhole", "rate": 0.99}, False),
+        ({"kind": "blackhole", "eats_mirror": False}, False),
+        ({"kind": "blackhole", "direction": "up"}, False),
+        ({"kind": "loss", "queue": "storage"}, False),
+        ({"kind": "loss", "per_bytes": 1500}, False),
+    ],
+)
+def test_a_switch_may_be_called_down_only_if_it_passes_and_copies_nothing(fault, true):
+    record = sound_record()
+    alter(record, **{"rate": 1, "direction": "down", "eats_mirror": True} | fault)
+    tell(record, kind="down")
+    assert (not complaints(record, "alert_kinds_true")) == true
+
+
+SHUT = {"kind": "link_down", "switch": LEAF, "peer": FAULTY}
+NO_DECAP = {"kind": "decap_limit", "switch": FAULTY, "per_second": 0}
+LARGE_UP = {"direction": "up", "stage": "egress", "min_bytes": 1000}
+
+
+@pytest.mark.parametrize(
+    ("fault", "gap", "is_out_of_reach"),
+    [
+        ({"peer": LEAF}, SHUT, True),
+        ({"peer": LEAF}, {"kind": "switch_off", "switch": LEAF}, True),
+        ({"peer": LEAF}, SHUT | {"switch": "leaf-0-1"}, False),
+        ({}, SHUT, False),
+        (LARGE_UP, NO_DECAP, True),
+        (LARGE_UP, NO_DECAP | {"per_second": 1000}, False),
+        (LARGE_UP, NO_DECAP | {"switch": SOUND}, False),
+        ({}, NO_DECAP, False),
+    ],
+)
+def test_an_all_clear_is_due_while_probes_can_meet_the_fault_and_forbidden_while_they_cannot(
+    fault, gap, is_out_of_reach
+):
+    record = sound_record()
+    alter(record, **fault)
+    tell(record, peer=fault.get("peer"))
+    index = happen(record, at=15, **gap)
+    assert bool(complaints(record, "no_unprobed_all_clear")) == is_out_of_reach
+    record = replace(record, alerts=record.alerts[:-1])
+    assert (not complaints(record, "alerts_resolve")) == is_out_of_reach
+    change(record.episodes, index, end=30)
+    assert complaints(record, "alerts_resolve")
+
+
+def test_leaves_without_ip_in_ip_must_be_said_to_leave_east_west_untested():
+    record = sound_record()
+    happen(record, "decap_limit", switch="leaf-*", per_second=0)
+    assert complaints(record, "untested_is_said")
+
+
+@pytest.mark.parametrize(("switch", "at", "excused"), [(FAULTY, 0, True), (SOUND, 0, False), (FAULTY, 40, False)])
+def test_an_early_egress_copy_excuses_only_its_own_tors_last_hop_and_only_meanwhile(switch, at, excused):
+    record = sound_record()
+    alter(record, stage="egress")
+    record.wire.nic[LOST] = 4  # the first of the second rack
+    say(record, LOST, Outcome.host_timeout)
+    happen(record, "early_egress_copy", at, switch=switch)
+    assert (not complaints(record, "outcomes_true")) == excused
+    alter(record, stage="ingress")
+    assert complaints(replace(record), "outcomes_true")
+
+
+@pytest.mark.parametrize(("switch", "excused"), [(SURGING, True), (SOUND, False)])
+def test_an_early_egress_copy_lets_only_its_own_racks_timeouts_be_undecided(switch, excused):
+    record = sound_record()
+    say(record, STALLED, Outcome.insufficient_evidence)
+    happen(record, "early_egress_copy", 20, switch=switch)
+    assert (not complaints(record, "outcomes_decided")) == excused
+
+
+@pytest.mark.parametrize(("rack", "at", "excused"), [(FAULTY, 0, True), (SOUND, 0, False), (FAULTY, 40, False)])
+def test_firewalls_excuse_few_lost_replies_only_from_their_own_racks_and_only_meanwhile(rack, at, excused):
+    record = sound_record()
+    alter(record, direction="up", rate=1)
+    change(record.episodes, 0, matched=len(LOST))
+    happen(record, "host_firewall", at, rack=rack)
+    assert (not complaints(record, "faults_bit")) == excused
+
+
+@pytest.mark.parametrize(
+    ("switch", "share", "excused"), [("*", 0.1, True), ("tor-*", 0.75, True), ("tor-*", 0.1, False)]
+)
+def test_a_small_mtu_excuses_only_the_copies_of_its_own_tiers(switch, share, excused):
+    record = sound_record()
+    record.run.copies_received = int(share * record.run.copies_sent)
+    happen(record, "mirror_mtu", switch=switch)
+    assert (not complaints(record, "copies_taken_in")) == excused
+
+
+@pytest.mark.parametrize(("switch", "at", "excused"), [(SURGING, 25, True), (SOUND, 25, False), (SURGING, 39, False)])
+def test_stalled_hosts_need_not_delay_probes_that_their_dead_tor_keeps_from_them(switch, at, excused):
+    record = sound_record()
+    record.wire.fate[STALLED] = Fate.answered
+    happen(record, "switch_down", at, switch=switch)
+    assert (not complaints(record, "noise_bit")) == excused

@@ -263,11 +263,6 @@ class Record:
         return frozenset(tor for host in hosts for tor in self.layout.racks_of(host))
 
     @cached_property
-    def sees_last_hop(self) -> bool:
-        """Whether a ToR's egress copy shows that a probe left for its host."""
-        return self.scenario.fabric.mirror_egress and not self.of_kind("early_egress_copy")
-
-    @cached_property
     def alertable(self) -> list[Episode[Any]]:
         """What an alert may be about."""
         return self.faults + self.of_kind("congestion")

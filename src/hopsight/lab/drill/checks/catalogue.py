@@ -12,6 +12,7 @@ from hopsight.lab.drill.checks import (
     load,
     ordering,
     outcomes,
+    paging,
     precision,
 )
 from hopsight.lab.drill.record import Record
@@ -45,12 +46,16 @@ PROMISES: dict[str, tuple[Check, ...]] = {
         evidence.alert_evidence,
         precision.alerts_precise,
         precision.every_alert_precise,
+        precision.alert_details_true,
+        precision.no_fault_hidden,
     ),
     "3. host overload raises no switch alert": (hosts.no_host_alerts,),
     "4. loss is alerted in time, and the unwatched is not healthy": (
         detection.alerts_in_time,
+        detection.every_fault_alerted,
         detection.no_false_all_clear,
         detection.alerts_resolve,
+        detection.no_unprobed_all_clear,
         coverage.coverage_read,
         coverage.never_falsely_healthy,
         coverage.overdue_never_healthy,
@@ -61,6 +66,8 @@ PROMISES: dict[str, tuple[Check, ...]] = {
     "5. alerts are ordered, and none is lost": (
         ordering.alerts_ordered,
         ordering.alerts_fire_once,
+        paging.link_alerted_once,
+        paging.no_update_storms,
         ordering.alerts_durable,
         ordering.alerts_acknowledged,
     ),

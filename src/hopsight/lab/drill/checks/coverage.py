@@ -9,6 +9,7 @@ import numpy as np
 from hopsight.lab.drill.checks.downtime import Downtime, Outages
 from hopsight.lab.drill.checks.limits import AFTERMATH_S, NOTICE_S, QUIET_RATE, RESOLVE_S
 from hopsight.lab.drill.checks.load import marked_per_nic, probe_rates
+from hopsight.lab.drill.checks.reach import visited_by_loopbacks
 from hopsight.lab.drill.record import CONDITIONS, SWITCHED_OFF, Episode, Fault, Record
 from hopsight.lab.scenario import HostTrouble, MirrorTrouble, SwitchFault
 
@@ -60,11 +61,12 @@ def never_falsely_healthy(record: Record) -> Iterator[str]:
 
 
 def untested_is_said(record: Record) -> Iterator[str]:
-    """No probe can cross a switch east-west unless one below it ends IP-in-IP. The system has to say so."""
+    """No probe can cross a switch east-west unless a loopback can visit one below it. The system has to say so."""
     downtime, layout = Downtime(record), record.layout
     for limit in (episode for episode in record.of_kind("decap_limit") if episode.spec.per_second == 0):
         above_racks = (switch for switch in layout.switches if layout.tier_of(switch) != "tor")
-        if any(layout.below(switch) <= limit.switches for switch in above_racks):
+        visited = visited_by_loopbacks(layout, limit.switches)
+        if any(visited.isdisjoint(layout.below(switch)) for switch in above_racks):
             overdue = (r for r in record.coverage if downtime.deadline(limit.start, NOTICE_S) < r.seen_at < limit.end)
             watching = (r for r in overdue if len(r.unobserved | r.faulty) < len(layout.switches))
             if times := [r.seen_at for r in watching if not any("east-west" in text for text in r.caveats)]:

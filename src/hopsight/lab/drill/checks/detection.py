@@ -8,7 +8,10 @@ from typing import Any
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.limits import QUIET_RATE, RESOLVE_S
 from hopsight.lab.drill.checks.matching import causes_of, names, tells
-from hopsight.lab.drill.record import Episode, Record
+from hopsight.lab.drill.checks.reach import needs_missing_loopback
+from hopsight.lab.drill.record import Alert, Episode, Fault, Record
+
+TOO_SOON_S = 10  # an all-clear takes 30 s of clean probes; of so few after a fault's end, none can be true
 
 
 def alerts_in_time(record: Record) -> Iterator[str]:
@@ -19,6 +22,13 @@ def alerts_in_time(record: Record) -> Iterator[str]:
             instead = f"; first came {first}" if first and not tells(first, episode) else ""
             when = "never alerted" if math.isinf(seconds) else f"alerted after {seconds:.1f} s"
             yield f"{episode} was {when}{instead}"
+
+
+def every_fault_alerted(record: Record) -> Iterator[str]:
+    """An alert that never comes, or never pages though that is due, is a wrong answer and not a slow one."""
+    for episode, seconds in times_to_alert(record):
+        if math.isinf(seconds):
+            yield f"{episode} never got the alert that is due"
 
 
 def times_to_alert(record: Record) -> list[tuple[Episode[Any], float]]:
@@ -54,12 +64,16 @@ def no_false_all_clear(record: Record) -> Iterator[str]:
 
 
 def alerts_resolve(record: Record) -> Iterator[str]:
-    """Later trouble at the switch excuses it. Congestion does so only if the alert says congestion."""
+    """Later trouble at the switch excuses it. Congestion does so only if the alert says congestion. The time allowed
+    begins afresh when probes can cross the part again."""
     downtime = Downtime(record)
     causes = record.faults + [episode for episode in record.of_kind("congestion") if episode.spec.rate > QUIET_RATE]
     trouble = causes + record.mirror_trouble + record.of_kind("host_down", "switch_off", "maintenance")
     for cause in causes:
         due = downtime.deadline(cause.end, RESOLVE_S)
+        for gap in sorted(_unprobed(record, cause), key=lambda gap: gap.start):
+            if gap.start < due and cause.end < gap.end:
+                due = max(due, downtime.deadline(gap.end, RESOLVE_S))
         if not record.coverage or due > record.coverage[-1].seen_at:
             continue
         for switch in sorted({alert.switch for alert in record.claims if names(alert, cause)}):
@@ -69,3 +83,33 @@ def alerts_resolve(record: Record) -> Iterator[str]:
                 )
                 if not any(other.spec.kind != "congestion" or alert.kind == "congestion" for other in later):
                     yield f"{alert} was still open {due - cause.end:.0f} s after the end of {cause}"
+
+
+def no_unprobed_all_clear(record: Record) -> Iterator[str]:
+    """A part that is taken out of reach while it is faulty, or just afterwards, is not shown sound until it is back."""
+    for fault in record.faults:
+        switched_off = [off for off in record.of_kind("switch_off") if off.switches == fault.switches]
+        for gap in switched_off + _unprobed(record, fault):
+            still_meets_resets = gap.spec.kind == "decap_limit" and fault.spec.per_bytes
+            if fault.start < gap.start <= fault.end + TOO_SOON_S and not still_meets_resets:
+                for before, after in (pair for end in sorted(fault.ends) for pair in pairwise(record.history[end])):
+                    is_meanwhile = after.state == "resolved" and gap.start < after.seen_at < gap.end
+                    if is_meanwhile and names(before, fault) and _is_only_cause(record, fault, before):
+                        yield f"{after} is an all-clear for {fault}, which no probe could meet during {gap}"
+
+
+def _is_only_cause(record: Record, fault: Fault, alert: Alert) -> bool:
+    """And whether it knew of the link, if the fault is on one: a switch's other links can still be shown sound."""
+    is_placed = fault.peer is None or {alert.switch, alert.peer} == fault.ends
+    return is_placed and causes_of(record, alert) == [fault]
+
+
+def _unprobed(record: Record, cause: Episode[Any]) -> list[Episode[Any]]:
+    """The events during which no probe could meet a fault any more, though its switch was on."""
+    if cause not in record.faults:
+        return []
+    gaps = [shut for shut in record.of_kind("link_down") if shut.ends == cause.ends]
+    gaps += [off for off in record.of_kind("switch_off") if cause.peer in off.switches]
+    limits = [limit for limit in record.of_kind("decap_limit") if limit.spec.per_second == 0]
+    gaps += [limit for limit in limits if needs_missing_loopback(record.layout, cause.spec, limit.switches)]
+    return [gap for gap in gaps if gap.start > cause.start]

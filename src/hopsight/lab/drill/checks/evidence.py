@@ -6,9 +6,8 @@ import numpy as np
 
 from hopsight.lab.drill.checks.limits import QUIET_RATE
 from hopsight.lab.drill.checks.matching import causes_of, names
+from hopsight.lab.drill.checks.paging import pages_in_maintenance
 from hopsight.lab.drill.record import CONDITIONS, Alert, Leg, Record, find
-
-MAINTENANCE_SLACK_S = 1
 
 
 def false_alerts(record: Record) -> list[Alert]:
@@ -27,11 +26,7 @@ def no_false_alerts(record: Record) -> Iterator[str]:
         else:
             near = [str(e.index) for e in begun if e.switches & record.layout.around([alert.switch])]
             yield f"{alert} names a sound switch" + f", beside event {', '.join(near)}" * bool(near)
-    for work in record.of_kind("maintenance"):
-        start, end = work.start + MAINTENANCE_SLACK_S, work.end - MAINTENANCE_SLACK_S
-        for alert in record.firing:
-            if alert.switch in work.switches and start <= alert.seen_at <= end:
-                yield f"{alert} fired during {work}"
+    yield from pages_in_maintenance(record)
 
 
 def no_needless_pages(record: Record) -> Iterator[str]:

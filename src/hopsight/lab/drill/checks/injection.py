@@ -96,14 +96,13 @@ def _in_its_place(record: Record, fault: Fault, rows: np.ndarray) -> Iterator[st
 
 def _at_its_rate(record: Record, downtime: Downtime, fault: Fault, harmed: int, sent: float) -> Iterator[str]:
     """A broad fault meets a fair part of its switch's base load at least. The lab's count of matches says more."""
-    spec, tier = fault.spec, record.layout.tier_of(fault.spec.switch)
+    spec = fault.spec
     low, high = 0.0, math.inf
     payloadless = spec.kind == "corruption" and spec.direction == "up"
     may_go_unmet = spec.per_bytes or spec.burst_ms or spec.queue != "any"  # which is then the system's miss
     narrow = spec.direction == "across" or spec.peer or spec.min_bytes or spec.chip is not None
-    few_replies = spec.direction == "up" and _silent_share(record) > 0
-    if not (payloadless or may_go_unmet or narrow or few_replies):
-        nics = record.layout.smallest_rack_nics if tier == "tor" else record.run.nics / len(record.layout.tiers[tier])
+    if not (payloadless or may_go_unmet or narrow):
+        nics = _nics_met(record, fault)
         duty = spec.active / spec.every if spec.every and spec.active else 1
         seconds = duty * downtime.fewer_probes.seconds_clear(fault.start, fault.end)
         low = spec.rate * marked_per_nic(record) * nics * seconds / 4
@@ -117,13 +116,35 @@ def _at_its_rate(record: Record, downtime: Downtime, fault: Fault, harmed: int, 
         yield f"{fault} harmed {harmed} probes, which does not fit its rate"
 
 
+def _nics_met(record: Record, fault: Fault) -> float:
+    """Those whose base load a broad fault meets. No reply need come up from a rack while it has firewalls."""
+    layout, tier = record.layout, record.layout.tier_of(fault.spec.switch)
+    racks = (layout.below(fault.spec.switch) | fault.switches).intersection(layout.tiers["tor"])
+    meanwhile = (wall for wall in record.of_kind("host_firewall") if wall.start < fault.end and fault.start < wall.end)
+    answering = racks.difference(*(wall.switches for wall in meanwhile if fault.spec.direction == "up"))
+    if tier == "tor":
+        return layout.smallest_rack_nics * len(answering)
+    nics = record.run.nics if answering == racks else layout.smallest_rack_nics * len(answering)
+    return nics / len(layout.tiers[tier])
+
+
+def _share_reached(record: Record, trouble: Episode) -> float:
+    """Of the probes for these hosts meanwhile, those that a fault at their own ToR, or its being off, let through."""
+    moments = np.linspace(trouble.start, trouble.end, 100, endpoint=False)
+    passed = {tor: np.ones(len(moments)) for tor in trouble.switches}
+    for cut in record.faults + record.of_kind("switch_off"):
+        if cut.spec.switch in passed and cut.peer is None:
+            passed[cut.spec.switch][(cut.start <= moments) & (moments < cut.end)] *= 1 - getattr(cut.spec, "rate", 1)
+    return float(np.mean(list(passed.values())))
+
+
 def _hosts_suffered(record: Record, downtime: Downtime) -> Iterator[str]:
     wire, scenario = record.wire, record.scenario
     failed = record.wire_sampled & ((wire.fate == Fate.late) | (wire.fate == Fate.host_dropped))
     by_event, rows_per_nic_s = Counter(wire.event[failed].tolist()), marked_per_nic(record) / record.sample
     for episode in record.host_trouble:
         seconds = downtime.fewer_probes.seconds_clear(episode.start, episode.end)
-        rows = rows_per_nic_s * _nics_behind(record, episode) * seconds
+        rows = rows_per_nic_s * _nics_behind(record, episode) * seconds * _share_reached(record, episode)
         if by_event[episode.index] < fewest(rows * _chance_of_timeout(episode) / 4):
             yield f"{episode} delayed or dropped only {by_event[episode.index]} probes"
     busy = scenario.noise.busy_hosts * (1 - _silent_share(record))

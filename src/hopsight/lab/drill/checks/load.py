@@ -121,12 +121,12 @@ class _Copies:
         return max(0, 1 - lost - self._record.scenario.noise.mirror_loss)
 
     def lost_at_worst(self) -> float:
-        """Probes beyond the base load may all have been aimed through the lossiest switch of each tier."""
-        if self._record.of_kind("mirror_mtu"):
-            return 1  # they may all have been large
-        lossy, worst = self._record.of_kind("mirror_loss"), self.lost
+        """Probes beyond the base load may all have been aimed through the lossiest switch of each tier, and may
+        all have been too large for a mirror with a small MTU."""
+        lossy, worst = self._record.of_kind("mirror_loss", "mirror_mtu"), self.lost
         for onset in lossy:
             active = [episode for episode in lossy if episode.start <= onset.start <= episode.end]
-            on_path = sum(e.spec.rate * self._at[tier] for e in active for tier in set(map(self._tier_of, e.switches)))
+            tiers = ((episode, tier) for episode in active for tier in set(map(self._tier_of, episode.switches)))
+            on_path = sum(getattr(episode.spec, "rate", 1) * self._at[tier] for episode, tier in tiers)
             worst = max(worst, on_path / self._per_probe)
         return worst

@@ -7,7 +7,9 @@ import numpy as np
 from hopsight.lab.drill.checks.downtime import Downtime, Spans
 from hopsight.lab.drill.checks.limits import OUTCOME_S, most
 from hopsight.lab.drill.record import NULL, SWITCHED_OFF, Fate, Leg, Record, find
+from hopsight.lab.network.clos import topology_of
 from hopsight.records import Outcome
+from hopsight.topology.load import build_fabric
 
 CLOCK_SLACK_S = 0.1
 
@@ -91,12 +93,25 @@ def _looks_like_the_host(record: Record) -> np.ndarray:
         event, [fault.index for fault in record.faults if fault.spec.eats_mirror or fault.spec.kind == "switch_down"]
     )
     last_hop = (event == NULL) | (reply & no_copy) | record.caused_by("host_off")[rows]
-    if not record.sees_last_hop:
-        last_hop |= ~reply & ~no_copy
+    # An early egress copy is still made after whatever is lost on the way in.
+    on_way_in = np.isin(event, [fault.index for fault in record.faults if fault.spec.stage == "ingress"])
+    is_unseen = _misses_last_hop(record, rows) & ~(on_way_in & record.scenario.fabric.mirror_egress)
+    last_hop |= is_unseen & ~reply & ~no_copy
     already_late = reply & Spans.of(record.of_kind("host_stall")).near(wire.sent_at[rows], after_s=0)
     found = np.zeros(len(wire.probe_id), bool)
     found[rows] = (at_tor & last_hop) | already_late
     return found
+
+
+def _misses_last_hop(record: Record, rows: np.ndarray) -> np.ndarray:
+    """Whether each of these probes went to a rack whose ToR did not then show, by an egress copy, that it had left."""
+    wire, missed = record.wire, np.full(len(rows), not record.scenario.fabric.mirror_egress)
+    if designs := record.of_kind("early_egress_copy"):
+        fabric, nic = build_fabric(topology_of(record.scenario)), wire.nic[rows]
+        for design in designs:
+            in_rack = np.isin(fabric.nic_switch[nic], [fabric.number[switch] for switch in design.switches])
+            missed |= (nic != NULL) & in_rack & Spans.of([design]).near(wire.sent_at[rows], 1, 1)
+    return missed
 
 
 def outcomes_decided(record: Record) -> Iterator[str]:
@@ -111,7 +126,10 @@ def outcomes_decided(record: Record) -> Iterator[str]:
         return
     few_copies = Spans.of(record.mirror_trouble + record.of_kind("switch_down", "mirror_limit", "mirror_mtu"))
     lost = (wire.fate == Fate.switch_dropped) | (wire.fate == Fate.corrupted_dropped)
-    lost = lost | (wire.fate == Fate.host_dropped) if record.sees_last_hop else lost & ~_looks_like_the_host(record)
+    lost |= wire.fate == Fate.host_dropped
+    rows = np.flatnonzero(lost)
+    may_be_host = (wire.fate[rows] == Fate.host_dropped) | _looks_like_the_host(record)[rows]
+    lost[rows[may_be_host & _misses_last_hop(record, rows)]] = False
     in_view = calm & wire.marked & lost & ~record.caused_by(*SWITCHED_OFF)
     in_view &= ~few_copies.near(wire.sent_at, before_s=OUTCOME_S)
     allowed = most(np.count_nonzero(in_view) / 2)

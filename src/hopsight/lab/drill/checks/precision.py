@@ -2,10 +2,12 @@
 
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.limits import NARROW_S, RECOVERY_S
 from hopsight.lab.drill.checks.matching import names, tells
+from hopsight.lab.drill.checks.reach import way_over_link
 from hopsight.lab.drill.record import Alert, Fault, Record
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.scenario import SwitchFault
@@ -29,14 +31,41 @@ def every_alert_precise(record: Record) -> Iterator[str]:
     settled = {fault.index for fault, _ in _settled(record)}
     for fault, alerts in judged_for_precision(record):
         for alert in alerts if fault.index not in settled else ():
-            wrong_kind = "has the wrong kind" if alert.kind not in {"loss", *_kinds(record, fault.spec)} else None
+            wrong_kind = _wrong_kind(record, alert, fault.spec)
             if mistake := wrong_part(record, alert, fault.spec) or _wrong_rate(alert, fault.spec) or wrong_kind:
                 yield f"{alert} {mistake}, for {fault}"
 
 
+def alert_details_true(record: Record) -> Iterator[str]:
+    """An alert need not give a direction, a class or a size. One that it gives must be the fault's."""
+    for fault, alerts in judged_for_precision(record):
+        for alert in alerts:
+            mistakes = (wrong(record, alert, fault.spec) for wrong in (_wrong_direction, _wrong_class, _wrong_size))
+            yield from (f"{alert} {mistake}, for {fault}" for mistake in mistakes if mistake)
+
+
+def no_fault_hidden(record: Record) -> Iterator[str]:
+    """For two faults on one switch or link, which may have to share an alert. Its part and its class must leave out
+    neither, and all else that it says must be true of one. It may take 10 s to forget a fault that has ended."""
+    alone = {fault.index for fault, _ in judged_for_precision(record)}
+    for fault in filter(record.must_alert, record.faults):
+        if fault.index in alone or (at := narrowed_by(record, fault)) > fault.end:
+            continue
+        forgotten_at = Downtime(record).deadline
+        lately = [f.spec for f in record.faults if f.ends & fault.ends and f.start < at < forgotten_at(f.end, NARROW_S)]
+        alerts = alerts_for(record, fault, at)
+        mistakes = [_leaves_out(record, alert, fault.spec, is_shared=len(lately) > 1) for alert in alerts]
+        if alerts and all(mistakes):
+            yield f"{alerts[0]} {mistakes[0]}, and so hides {fault}"
+        for alert in alerts:
+            for wrong in (_wrong_kind, _wrong_direction, _wrong_size):
+                if all(mistakes := [wrong(record, alert, spec) for spec in (fault.spec, *lately)]):
+                    yield f"{alert} {mistakes[0]}, for {fault} and any other fault there"
+
+
 def judged_for_precision(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:
     """Every due fault that was named, with what its alerts said 10 s later, or last said if they had resolved by
-    then. A switch has one alert, so two faults on one switch or link are left out."""
+    then. A switch has one alert, so two faults on one switch or link are left to `no_fault_hidden`."""
     for fault in filter(record.must_alert, record.faults):
         if math.isinf(at := narrowed_by(record, fault)):
             continue
@@ -100,6 +129,39 @@ def _outweighs(fault: SwitchFault, other: object) -> bool:
     return all(spec.kind == "loss" and spec.peer is None and spec.chip is None for spec in (fault, other))
 
 
+def _leaves_out(record: Record, alert: Alert, fault: SwitchFault, is_shared: bool) -> str | None:
+    """An alert that is shared may name the whole switch, or the chip, for a fault on one of its links."""
+    if is_shared and fault.peer and (alert.switch, alert.peer) == (fault.switch, None):
+        alert = replace(alert, peer=fault.peer)
+    return wrong_part(record, alert, fault) or _wrong_class(record, alert, fault)
+
+
+def _wrong_kind(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
+    return None if alert.kind in {"loss", *_kinds(record, fault)} else "has the wrong kind"
+
+
+def _wrong_direction(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
+    """Loss both ways is truly loss on the way down, but `across` says that both were spared. Over a link, packets go
+    the same way whichever end is named."""
+    if fault.peer:
+        true = {fault.direction, way_over_link(record.layout, fault)}
+    else:
+        true = {"down", "up"} if fault.direction == "any" else {fault.direction}
+    return None if alert.direction in {"any", *true} else f"says that the loss is on the way {alert.direction}"
+
+
+def _wrong_class(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
+    is_true = alert.traffic_class in (None, fault.queue)
+    return None if is_true else f"says that the loss is in the class {alert.traffic_class} alone"
+
+
+def _wrong_size(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
+    """Corruption spares the resets, which are small and go up."""
+    spares_resets = fault.kind == "corruption" and fault.direction in ("any", "up")
+    spares_small = fault.min_bytes or fault.per_bytes or spares_resets
+    return "says that the loss is mainly of large packets" if alert.large_packets and not spares_small else None
+
+
 def _wrong_rate(alert: Alert, fault: SwitchFault) -> str | None:
     uneven = fault.every or fault.per_bytes or fault.burst_ms or fault.min_bytes or fault.chip is not None
     if fault.kind != "loss" or uneven or fault.rate / RATE_FACTOR <= (alert.loss or 0) <= fault.rate * RATE_FACTOR:
@@ -113,11 +175,14 @@ def _chip_of_link(record: Record, alert: Alert) -> int:
 
 
 def _kinds(record: Record, fault: SwitchFault) -> set[str]:
-    if fault.kind != "loss":
+    """A black hole for every flow drops just the packets that 100% loss does."""
+    if fault.kind != "loss" and (fault.kind, fault.rate) != ("blackhole", 1):
         return {fault.kind.removeprefix("switch_")}
-    every_packet = fault.rate == 1 and fault.peer is None and fault.chip is None and not fault.min_bytes
+    every_class = fault.queue == "any" or set(record.scenario.classes) == {fault.queue}
+    every_size = not (fault.min_bytes or fault.per_bytes)
+    every_packet = fault.rate == 1 and fault.peer is None and fault.chip is None and every_size and every_class
     every_way_in = fault.direction == "any" or (record.layout.tier_of(fault.switch), fault.direction) == ("tor", "down")
     shows_nothing = every_packet and every_way_in and fault.eats_mirror
-    is_true = {"loss": True, "blackhole": fault.rate >= NEARLY_ALL, "down": shows_nothing}
+    is_true = {"loss": fault.kind == "loss", "blackhole": fault.rate >= NEARLY_ALL, "down": shows_nothing}
     is_true["corruption"] = bool(fault.per_bytes and record.of_kind("cut_through"))  # later copies show the damage
     return {kind for kind, true in is_true.items() if true}

@@ -7,6 +7,7 @@ import math
 
 from hopsight.lab.drill.checks.injection import FRAMES
 from hopsight.lab.drill.checks.limits import CRITICAL_RATE
+from hopsight.lab.drill.checks.reach import needs_payload
 from hopsight.lab.drill.layout import tier_of
 from hopsight.lab.scenario import Shape, SwitchFault
 
@@ -45,11 +46,6 @@ def may_need_loopback(fault: SwitchFault, shape: Shape) -> bool:
     """Whether probes to hosts may fail to meet a ToR's fault, or to tell it from the hosts. Such a fault is not
     drawn at a ToR that does not end IP-in-IP."""
     return needs_payload(fault) or fault.eats_mirror or drops_everything(fault) or not shape.mirror_egress
-
-
-def needs_payload(fault: SwitchFault) -> bool:
-    """Whether it spares resets, or nearly."""
-    return bool(fault.kind == "corruption" or fault.min_bytes or fault.per_bytes)
 
 
 def from_hosts(fault: SwitchFault) -> bool:

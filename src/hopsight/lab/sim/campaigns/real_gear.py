@@ -7,6 +7,7 @@ it, or nothing in the packets could tell it from the hosts' doing or show its pl
 from random import Random
 from typing import Literal
 
+from hopsight.lab.drill.checks.reach import needs_missing_loopback
 from hopsight.lab.scenario import SwitchFault
 from hopsight.lab.sim.campaigns import due, routine
 from hopsight.lab.sim.campaigns.draft import Draft
@@ -78,7 +79,7 @@ def expectation(draft: Draft, fault: SwitchFault) -> Literal["alert", "either", 
     shape = draft.shape
     if fault.switch in _with(draft, "early_egress_copy"):
         shape = shape.model_copy(update={"mirror_egress": False})
-    if due.meets_no_probe(fault, shape) or _needs_missing_loopback(draft, fault):
+    if due.meets_no_probe(fault, shape) or needs_missing_loopback(draft.layout, fault, _with(draft, "decap_limit")):
         return "either"
     if due.looks_like_the_hosts(fault, shape) or _is_behind_firewalls(draft, fault) or _has_no_copies(draft, fault):
         return "either" if fault.peer else "not_healthy"
@@ -87,23 +88,6 @@ def expectation(draft: Draft, fault: SwitchFault) -> Literal["alert", "either", 
 
 def _with(draft: Draft, kind: str) -> frozenset[str]:
     return frozenset[str]().union(*map(draft.layout.place_of, draft.of_kind(kind)))
-
-
-def _needs_missing_loopback(draft: Draft, fault: SwitchFault) -> bool:
-    """Only a probe that is turned round below a switch crosses it east-west, or upwards with a payload. The system
-    must say that this is untested, which `untested_is_said` checks."""
-    layout = draft.layout
-    if due.at_host_ports(fault):
-        return False
-    if fault.peer:
-        goes_up = (layout.number[fault.peer] > layout.number[fault.switch]) == (fault.stage == "ingress")
-    else:
-        goes_up = fault.direction == "up"
-    turning_points = layout.below(fault.switch) | ({fault.switch} if goes_up and fault.stage == "egress" else set())
-    if fault.peer and goes_up and fault.stage == "ingress":
-        turning_points = layout.below(fault.peer) | {fault.peer}
-    needs_one = fault.direction == "across" or (goes_up and due.needs_payload(fault))
-    return needs_one and turning_points <= _with(draft, "decap_limit")
 
 
 def _is_behind_firewalls(draft: Draft, fault: SwitchFault) -> bool:
