@@ -5,6 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from hopsight.lab.stores import trial
+from hopsight.lab.stores.clients import Clients
+from hopsight.ledger.transport import CallFailed
 
 pytestmark = pytest.mark.cluster
 
@@ -33,3 +35,15 @@ def test_nothing_is_lost_and_the_stores_recover(results, name):
     result = results[name].result()
     assert (result.verdict, result.moments_missed) == ("ok", 0), "\n".join([result.detail, *result.log])
     assert result.needed_operator == (PLANS[name].count("empty") > 1)
+
+
+def test_a_last_read_that_meets_an_election_does_not_cost_the_verdict(monkeypatch):
+    lost_from, failures = Clients.lost_from, [CallFailed("no leader")]
+
+    def fail_once(clients: Clients, name: str) -> set[bytes]:
+        if failures:
+            raise failures.pop()
+        return lost_from(clients, name)
+
+    monkeypatch.setattr(Clients, "lost_from", fail_once)
+    assert trial.run("empty:F").verdict == "ok"

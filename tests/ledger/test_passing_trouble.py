@@ -13,6 +13,7 @@ from hopsight.ledger.archive import SECONDS_PER_DAY, Archive
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.etcd import MAX_TXN_OPS, Member, get_under, put, rpc
 from hopsight.ledger.store import contents
+from hopsight.ledger.store.node import find_program
 from hopsight.ledger.store.reports import ask
 
 pytestmark = pytest.mark.cluster
@@ -31,6 +32,19 @@ def test_stores_on_which_etcd_could_not_start_try_again(stores):
         time.sleep(3)
     stores.await_serving()
     assert stores.feed()[0] == confirmed
+
+
+def test_a_store_with_no_room_for_two_copies_rejoins(start_stores, tmp_path, monkeypatch):
+    """Every disk here counts as short, and this etcd fails beside an old copy, as it would for lack of space."""
+    stores, etcd = start_stores(min_free_mb=2**40), tmp_path / "etcd"
+    assert stores.ledger.append_alert(stores.alert("tor", 1))
+    aside = stores.config.state_dir / "store-2/aside"
+    etcd.write_text(f'#!/bin/sh\ntest -e {aside} || exec {find_program("etcd")} "$@"\n')
+    etcd.chmod(0o755)
+    monkeypatch.setenv("HOPSIGHT_ETCD", str(etcd))
+    stores.supervisor.restart("store-2")
+    stores.await_serving()
+    assert len(stores.eventually(lambda: stores.connect("store-2").alerts_after(0))) == 1
 
 
 def test_a_full_archive_drops_the_files_that_are_past_their_retention(start_stores, monkeypatch):

@@ -1,5 +1,6 @@
 """A restore that meets another restore, or stores that have come back meanwhile."""
 
+import itertools
 import shutil
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from hopsight.inputs import BadInput
 from hopsight.ledger.store import backup
 from hopsight.ledger.store.reports import ask
+from hopsight.ledger.store.rules import Report
 
 pytestmark = pytest.mark.cluster
 
@@ -77,3 +79,33 @@ def test_a_second_restore_takes_the_place_of_the_first_under_a_waiting_guard(sto
     stores.supervisor.start(*stores.names)
     stores.await_serving()
     assert stores.feed()[0] == confirmed
+
+
+@pytest.mark.parametrize("witness", ["its own disk", "the guards", "the backup"])
+def test_a_restore_is_used_although_its_machines_clock_is_behind(stores, tmp_path, monkeypatch, witness):
+    backup.back_up(stores.config, tmp_path / "backup")
+    assert stores.ledger.append_alert(stores.alert("tor", 1))
+    stores.supervisor.kill()
+    if witness != "its own disk":
+        stores.replace_disk("store-0", None)
+    if witness != "the backup":  # as if a restore had come after it
+        for copy in stores.config.state_dir.glob("*/etcd"):
+            (copy / f"generation.{2 * backup.new_generation()}").touch()
+    if witness == "the guards":
+        stores.supervisor.start("store-1")
+        stores.eventually(lambda: stores.state("store-1") == "waiting")
+    monkeypatch.setattr(backup, "new_generation", lambda: 1)
+    backup.restore(stores.config, "store-0", tmp_path / "backup")
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    assert stores.eventually(lambda: [stores.ledger.alerts_after(0)]) == [[]]
+
+
+def test_a_restore_waits_for_a_store_that_is_trying_a_damaged_disk_again(start_stores, tmp_path, monkeypatch):
+    stores = start_stores(how_many=1)
+    backup.back_up(stores.config, tmp_path / "backup")
+    stores.supervisor.kill()
+    states = itertools.cycle(["starting", "starting", "waiting"])
+    monkeypatch.setattr(backup, "ask", lambda *_: Report(state=next(states)))
+    backup.restore(stores.config, "store-0", tmp_path / "backup")
+    assert (stores.config.state_dir / "store-0/restored").exists()

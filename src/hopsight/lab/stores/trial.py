@@ -11,6 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TypeVar
 
 from hopsight.lab.stores.clients import Clients
 from hopsight.lab.stores.cluster import NAMES, Cluster
@@ -26,6 +27,7 @@ RESUME_S = 10.0  # the promise: from the end of the last failure to a confirmed 
 OPERATOR_S = 5.0
 LOG_LINES = 60
 LONG_LOG = 10_500  # entries; etcd keeps the last 5,000 after a snapshot, and makes one each 5,000
+Answer = TypeVar("Answer")
 
 
 @dataclass
@@ -64,6 +66,16 @@ def _until(condition: Callable[[], object], what: str) -> None:
         if time.monotonic() > give_up_at:
             raise TimeoutError(what)
         time.sleep(POLL_S)
+
+
+def _patiently(read: Callable[[], Answer]) -> Answer:
+    """A read that meets an election says nothing of what the stores hold."""
+    give_up_at = time.monotonic() + RESUME_S
+    while time.monotonic() < give_up_at:
+        with contextlib.suppress(CallFailed, LedgerUnavailable):
+            return read()
+        time.sleep(POLL_S)
+    return read()
 
 
 class _Trial:
@@ -197,9 +209,9 @@ class _Trial:
         if not recovered:
             result.verdict = "degraded" if max(clients.confirmed_at, default=0) > ended_at - 5 else "stuck"
             return
-        clients.rollbacks.check()
+        _patiently(clients.rollbacks.check)
         result.loss_said = clients.rollbacks.loss is not None
-        if lost := set().union(*map(clients.lost_from, NAMES)) - clients.beyond_saving:
+        if lost := _patiently(lambda: set().union(*map(clients.lost_from, NAMES))) - clients.beyond_saving:
             result.verdict, result.detail = "lost", f"{len(lost)} confirmed writes"
         elif clients.stale_reads:
             result.verdict, result.detail = "stale", clients.stale_reads[0]

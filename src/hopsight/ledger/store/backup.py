@@ -16,10 +16,11 @@ from hopsight.ledger.disk import sync
 from hopsight.ledger.etcd import LedgerUnavailable, Member, rpc
 from hopsight.ledger.rollback import note_loss
 from hopsight.ledger.store import comparison, contents, database
-from hopsight.ledger.store.disks import Copy, new_generation
+from hopsight.ledger.store.disks import Copy, Disks, new_generation
 from hopsight.ledger.store.founding import disks_of
 from hopsight.ledger.store.node import Node, find_program, initial_cluster, peer_url, unused_port_beside
 from hopsight.ledger.store.reports import ask
+from hopsight.ledger.store.rules import Report, heard
 from hopsight.ledger.transport import CallFailed, credentials
 from hopsight.records import LostWrites, epoch_of
 from hopsight.security import tls
@@ -29,6 +30,8 @@ READ_S, SNAPSHOT_S, START_S, POLL_S = 2.0, 600.0, 60.0, 0.05
 # the calendar faster than probers are restarted, and then some. At this rate the 18 bits of an epoch last to 2070.
 EPOCHS_PER_DAY, FIRST_DAY = 16, 20_454  # 1 January 2026
 RESTORE_SKIPS_EPOCHS = 1024
+FAILED_START_S = 15.0
+UNSEEN_GENERATIONS = 1000  # a ledger goes on to the next at each loss
 NEWEST_FILES = 4  # of the archive: each has a batch of every prober that was running
 RESTORED = "the ledger was restored from a backup, without what was written after that"
 RESTORES_FILE = "hopsight-restores"  # beside the backups: the last epoch that each restore skipped
@@ -87,11 +90,11 @@ def last_archived_probe(config: Config) -> int | None:
 def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
     """Gives this machine's store a copy, from which its guard starts a ledger. Returns that ledger's first epoch."""
     disks = disks_of(config, name)
-    _refuse_if_running(config)
+    reports = _refuse_if_running(config)
     work, restores = disks.folder / "restoring", file.with_name(RESTORES_FILE)
     shutil.rmtree(work, ignore_errors=True)
     work.mkdir(parents=True)
-    generation, local = new_generation(), _with_majority_here(config, name)
+    generation, local = _next_generation(reports, disks, file), _with_majority_here(config, name)
     nodes = {store: Node(local, store, work / store) for store in _majority(config, name)}
     for member, node in nodes.items():
         _unpack(local, member, file, node.data_dir, generation)
@@ -118,11 +121,26 @@ def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
     return last + 1
 
 
-def _refuse_if_running(config: Config) -> None:
-    context = tls.calling(config.security.tls)
-    for name, store in config.stores.items():
-        if (report := ask(store.guard.reach, context)) and report.state != "waiting":
-            raise BadInput(f"{name} is running a ledger, and a restore would lose what came after the backup")
+def _refuse_if_running(config: Config) -> list[Report]:
+    """Waits for a store that is starting: on a damaged disk it tries now and then, and soon stops again."""
+    context, give_up_at = tls.calling(config.security.tls), time.monotonic() + FAILED_START_S
+    while True:
+        reports = heard({name: ask(store.guard.reach, context) for name, store in config.stores.items()})
+        running = [name for name, report in reports.items() if report.state != "waiting"]
+        if not running:
+            return list(reports.values())
+        if time.monotonic() > give_up_at or any(report.state == "serving" for report in reports.values()):
+            raise BadInput(f"{running[0]} is running a ledger, and a restore would lose what came after the backup")
+        time.sleep(POLL_S)
+
+
+def _next_generation(reports: list[Report], disks: Disks, file: Path) -> int:
+    """Later than any that we can learn of, since this machine's clock may be behind."""
+    known = [max(report.generation, report.committed[0]) for report in reports]
+    known += [Copy(path).generation for path in (disks.in_use, disks.aside, disks.restored)]
+    with contextlib.suppress(database.Unreadable):  # etcdctl will say what is wrong with it
+        known += [contents.generation_in(entry) for entry in database.entries(file) if entry.key == keys.RECOVERED]
+    return max(new_generation(), max(known) + UNSEEN_GENERATIONS)
 
 
 def _majority(config: Config, name: str) -> list[str]:

@@ -4,7 +4,7 @@ etcd's database has no checksums, so a flipped bit there shows only as a differe
 """
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from hopsight.ledger import codec, keys
 from hopsight.ledger.etcd import Member, Message, put, rpc
@@ -19,6 +19,16 @@ def call_comparison(member: Member, key: bytes, occasion: str) -> None:
     """Marks the present revision as the one to compare, unless another store has done so for this occasion."""
     is_called = rpc.Compare(key=key, target=rpc.Compare.VALUE, value=occasion.encode())
     member.call("KV/Txn", rpc.TxnRequest(compare=[is_called], failure=[put(key, occasion.encode())]), CALL_S)
+
+
+def mark_recovery(member: Member, generation: int, stops: Iterable[str]) -> None:
+    """With the generation, so that a backup tells it."""
+    call_comparison(member, keys.RECOVERED, f"{''.join(stops)}/{generation}")
+
+
+def generation_in(recovery: Message) -> int:
+    generation = recovery.value.partition(b"/")[2]
+    return int(generation) if generation.isdigit() else 0
 
 
 def last_comparison(member: Member, key: bytes) -> tuple[str, int]:

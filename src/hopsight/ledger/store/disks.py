@@ -1,7 +1,7 @@
-"""The copies of the ledger in one store's folder. None is deleted before a quorum has given the store a newer one.
+"""The copies of the ledger in one store's folder. None is deleted unless a quorum holds a newer one.
 
     etcd/       the one that etcd runs on
-    aside/      the one that it ran on before, until the store has caught up on a new copy
+    aside/      the one that it ran on before, until the store has caught up on a new copy, if there is room for both
     restored/   made from a backup, until the store starts on it
     former-*/   of an earlier generation of the ledger; the operator deletes these
 
@@ -74,6 +74,10 @@ class Copy:
         return bool(names) and all(name.endswith(".snap") for name in names)
 
     @property
+    def disk_bytes(self) -> int:
+        return sum(path.stat().st_blocks * 512 for path in self.path.rglob("*"))
+
+    @property
     def database(self) -> Path:
         return self.path / "member/snap/db"
 
@@ -142,6 +146,9 @@ class Disks:
         """The copy in use has caught up."""
         Copy(self.in_use).mark_served()
         self._retire_unless(Copy(self.aside), Copy(self.in_use).generation)
+        self._delete(self.aside)
+
+    def delete_aside(self) -> None:
         self._delete(self.aside)
 
     def retire_restored(self) -> None:

@@ -8,6 +8,7 @@ import contextlib
 import math
 import secrets
 import shutil
+import threading
 import time
 from pathlib import Path
 
@@ -15,9 +16,9 @@ import structlog
 
 from hopsight.config import Config
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import LedgerUnavailable, Message
+from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
 from hopsight.ledger.rollback import note_loss
-from hopsight.ledger.store import advice, comparison, contents, gone, rules, upkeep
+from hopsight.ledger.store import advice, comparison, contents, gone, rules, stutter, upkeep
 from hopsight.ledger.store.disks import Copy, Disks
 from hopsight.ledger.store.node import Node
 from hopsight.ledger.store.quorum import Others
@@ -31,6 +32,7 @@ NO_ANSWER_S = 15.0  # longer than etcd takes to load a usual ledger, or to annou
 UPKEEP_S = 5.0
 COMPLAIN_AFTER_S = 3.0
 LONGEST_REST_S = 30.0  # between joins that fail, since each makes the others change their leader
+LOG_BYTES = 2 * 64_000_000  # etcd reserves a log file and its successor
 FAILED_STARTS = 3  # in a row, after which the disk is taken to be damaged
 TRY_AGAIN_S = 10.0  # after etcd has exited, since a full disk or a port that is taken does that too, and may pass
 
@@ -56,6 +58,8 @@ class Guard:
     def run(self) -> None:
         address = str(self._config.stores[self._name].guard.listen)
         serve_reports(address, tls.answering(self._config.security.tls), self._current_report)
+        own = Member(self._config.stores[self._name].client.local, self._node.member.tls)
+        threading.Thread(target=stutter.watch, args=(own, self._others.members), name="stutter", daemon=True).start()
         while True:
             try:
                 if self._start_when_safe():
@@ -175,7 +179,17 @@ class Guard:
         self._in_use.mark_generation(self._report.generation)
         self._disks.forbid_first_start()
         self._forget_damage()
+        self._free_disk_if_short()
         return self._node.start()
+
+    def _free_disk_if_short(self) -> None:
+        """The copy that was set aside is only a spare by now: a majority holds all of it."""
+        needed, spare = self._others.database_bytes + LOG_BYTES, Copy(self._disks.aside)
+        free = shutil.disk_usage(self._disks.folder).free
+        is_short = free < needed + (self._config.archive.min_free_mb << 20)
+        if is_short and spare.generation == self._report.generation and free + spare.disk_bytes >= needed:
+            log.warning("this disk has no room for two copies, so the old one is deleted first")
+            self._disks.delete_aside()
 
     def _still_stands(self, decided: Round) -> bool:
         """Says that we start, and then looks again. So of two guards that decide differently, one sees the other."""
@@ -238,7 +252,7 @@ class Guard:
             log.error(decided.loss.text)
             with self._node.client() as etcd:
                 note_loss(etcd, decided.loss)
-        contents.call_comparison(member, keys.RECOVERED, "".join(decided.stops.values()))
+        contents.mark_recovery(member, decided.generation, decided.stops.values())
         _, revision = contents.last_comparison(member, keys.RECOVERED)
         digest = contents.digest(member, revision)
         if self._in_use.generation != decided.generation:

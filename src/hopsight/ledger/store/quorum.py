@@ -17,6 +17,7 @@ class Others:
         context = credentials(config.security.tls)
         others = {other: store for other, store in config.stores.items() if other != name}
         self.members = {other: Member(store.client.reach, context) for other, store in others.items()}
+        self.database_bytes = 0  # of the one that we will copy
 
     def find_quorum(self) -> str | None:
         """Another store that a majority stands behind at this moment."""
@@ -39,6 +40,7 @@ class Others:
         if not leader or not followers:
             raise CallFailed("the leader and a follower do not both answer")
         heir = max(followers, key=lambda name: (name in sound, statuses[name].raftIndex))
+        self.database_bytes = statuses[heir].dbSize
         move = rpc.MoveLeaderRequest(targetID=statuses[heir].header.member_id)
         self.members[leader].call("Maintenance/MoveLeader", move, MOVE_S)
         if self._committed_term(through) <= before:

@@ -1,0 +1,15 @@
+# O8: A store leader that stutters blinds the cluster
+
+- **State:** fixed
+- **Kind:** late or missed
+- **Test:** `tests/ledger/test_stutter.py`
+
+**How it showed.** The leader was paused for 0.4 s of every 0.5. The cluster was blind for 9 to 10 s, and outcomes took up to 11.6 s.
+
+**Cause.** Each pause is shorter than an election timeout, so the store went on leading, and every call waited for it.
+
+**Fix.** Twice a second each guard times a read. If that is slow, it times every store for a second. If the leader stalls for over a third
+of that, and three times as much as this store and a majority with it, the guard has the lead moved to its own store (`store/stutter.py`). A
+guard that stutters itself finds all alike, and does nothing.
+
+**Cost.** Two more reads a second on each store.
