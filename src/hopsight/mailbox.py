@@ -17,8 +17,10 @@ from hopsight.liveness import LIVE_S, Header, Liveness
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, aged
 from hopsight.security.curve import Curve
 
-QUEUE_LETTERS, MAX_LETTER_BYTES = 1000, 64 << 20
-HANDSHAKE_MS = 2000
+QUEUE_LETTERS, HANDSHAKE_MS = 1000, 2000
+# ZeroMQ takes in a whole frame before it knows who is calling, so a long message goes in many short ones.
+PART_BYTES = 64 << 10
+MAX_FRAME_BYTES = PART_BYTES + 64  # CURVE adds 33
 
 
 def configured_mailboxes(config: Config) -> dict[str, Service]:
@@ -26,6 +28,15 @@ def configured_mailboxes(config: Config) -> dict[str, Service]:
     for name, analyzer in config.analyzers.items():
         found |= {f"{ANALYZER}/{name}": analyzer.mailbox, f"{LOCALIZER}/{name}": analyzer.localizer}
     return found
+
+
+def _send_in_parts(socket: zmq.Socket, message: bytes) -> None:
+    """ZeroMQ delivers all of the parts, or none."""
+    if len(message) <= PART_BYTES:
+        socket.send(message, zmq.NOBLOCK)
+    else:
+        whole = memoryview(message)
+        socket.send_multipart([whole[at : at + PART_BYTES] for at in range(0, len(whole), PART_BYTES)], zmq.NOBLOCK)
 
 
 @dataclass
@@ -48,8 +59,8 @@ class Mailbox:
         services = configured_mailboxes(config)
         self.address = services[self.label].reach
         self.inbox = self._context.socket(zmq.PULL)
-        self.inbox.setsockopt(zmq.MAXMSGSIZE, MAX_LETTER_BYTES)
-        self.inbox.setsockopt(zmq.HANDSHAKE_IVL, HANDSHAKE_MS)  # until then a stranger can hold a letter's memory
+        self.inbox.setsockopt(zmq.MAXMSGSIZE, MAX_FRAME_BYTES)
+        self.inbox.setsockopt(zmq.HANDSHAKE_IVL, HANDSHAKE_MS)  # until then a stranger can hold a frame's memory
         self._curve = Curve(self._context, config.secret())
         self._curve.protect_inbox(self.inbox, self.label)
         self.inbox.bind(f"tcp://{services[self.label].listen}")
@@ -99,7 +110,7 @@ class Mailbox:
     def _write(self, label: str, body: bytes = b"") -> None:
         header = msgpack.packb([self._topology, *self._liveness.header_for(label, time.monotonic())])
         try:
-            self._peers[label].socket.send(b"".join((bytes([len(header)]), header, body)), zmq.NOBLOCK)
+            _send_in_parts(self._peers[label].socket, b"".join((bytes([len(header)]), header, body)))
             self._liveness.note_sent(label, accepted=True)
         except zmq.Again:
             self.counters["letters_dropped"] += bool(body)
@@ -110,7 +121,7 @@ class Mailbox:
         letters = [self._own.popleft() for _ in range(len(self._own))]
         while len(letters) < QUEUE_LETTERS and self.inbox.getsockopt(zmq.EVENTS):
             try:
-                if letter := self._open(self.inbox.recv()):
+                if letter := self._open(b"".join(self.inbox.recv_multipart())):
                     letters.append(letter)
             except MALFORMED:
                 self.counters["letters_malformed"] += 1

@@ -3,7 +3,7 @@
 import json
 import socket
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import httpx
 import psutil
@@ -51,6 +51,53 @@ def growth_mb(desk, head: bytes, megabyte: bytes) -> float:
 def test_trailers_without_end_take_no_memory(desk, guarded):
     head = b"POST /alerts/x/ack HTTP/1.1\r\nhost: localhost\r\ntransfer-encoding: chunked\r\n\r\n0\r\n"
     assert growth_mb(desk, head, b"ab: cd\r\n" * (1 << 17)) < FLOOD_MB / 2
+
+
+def test_no_connection_is_kept_for_a_stranger(guarded):
+    """Each says its first words at once, and the others again and again."""
+    callers = {
+        "silent": (b"", b""),
+        "blank lines": (b"\r\n", b"\r\n"),
+        "slow head": (b"GET /status HTTP/1.1\r\nx: ", b"y"),
+        "slow body": (b"GET / HTTP/1.1\r\nhost: localhost\r\ncontent-length: 900\r\n\r\n", b" "),
+        "refused": (b"", b"GET /status HTTP/1.1\r\nhost: localhost\r\n\r\n"),
+        "public": (b"", b"GET / HTTP/1.1\r\nhost: localhost\r\n\r\n"),
+    }
+    assert still_open(guarded, callers) == []
+
+
+def test_an_unfinished_request_is_given_up_though_it_was_answered_and_a_long_poll_is_not(desk, client):
+    poll = f"GET /feeds/alerts?cursor={client.alerts().cursor}&wait_s=10 HTTP/1.1\r\nhost: localhost\r\n\r\n"
+    callers = {
+        "late body": (b"GET / HTTP/1.1\r\nhost: localhost\r\ncontent-length: 3\r\n\r\n", b"\n"),
+        "second request": (b"GET / HTTP/1.1\r\nhost: localhost\r\n\r\nGET /", b"x"),
+        "long poll": (poll.encode(), b""),
+    }
+    assert still_open(desk.addresses[0], callers, staying=1) == ["long poll"]
+
+
+def still_open(address: str, callers: dict[str, tuple[bytes, bytes]], staying: int = 0) -> list[str]:
+    """After 25 s, or once no more are left than should stay."""
+    with ExitStack() as stack:
+        lines = {name: stack.enter_context(socket.create_connection(split_address(address))) for name in callers}
+        for name, line in lines.items():
+            line.sendall(callers[name][0])
+        give_up_at = time.monotonic() + 25
+        while len(lines) > staying and time.monotonic() < give_up_at:
+            time.sleep(1)
+            lines = {name: line for name, line in lines.items() if is_open(line, callers[name][1])}
+        time.sleep(2 * staying)
+        return [name for name, line in lines.items() if is_open(line, b"")]
+
+
+def is_open(line: socket.socket, words: bytes) -> bool:
+    try:
+        line.sendall(words)
+        while line.recv(1 << 16, socket.MSG_DONTWAIT):
+            continue
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 def test_a_body_without_end_takes_no_memory(desk):

@@ -1,5 +1,6 @@
 """Two real mailboxes, with a tap on the wire between them."""
 
+import os
 import socket
 import threading
 import time
@@ -92,6 +93,13 @@ def test_a_message_cannot_be_read_or_changed_on_the_way(pair: Pair):
     pair.tap.tamper = True
     assert pair.exchange() == []
     assert pair.exchange() == [LETTER]
+
+
+def test_a_long_message_arrives_whole_and_in_its_turn(pair: Pair):
+    letters = [LETTER._replace(plan=os.urandom(size)) for size in (mailbox.PART_BYTES, 10, 5 * mailbox.PART_BYTES)]
+    for letter in letters:
+        pair.analyzer.send(PROBER, "p", letter)
+    assert pair.run(1.0) == letters
 
 
 def assert_the_prober_stays_live(pair: Pair, attack: Callable[[], None]) -> None:

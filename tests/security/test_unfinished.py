@@ -2,38 +2,53 @@
 
 import socket
 import struct
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from pathlib import Path
+
+import pytest
 
 from hopsight.config import Config, split_address
 from hopsight.lab.ports import Ports
-from hopsight.mailbox import MAX_LETTER_BYTES, Mailbox
+from hopsight.mailbox import MAX_FRAME_BYTES, Mailbox
 from hopsight.security.tokens import Holder, Role, Roster, grant, revoke
 
 GREETING = b"\xff" + bytes(8) + b"\x7f\x03\x01" + b"CURVE".ljust(20, b"\0") + bytes(32)
 LONG_COMMAND = b"\x06"
 
 
-def test_a_mailbox_soon_lets_go_of_what_a_stranger_has_sent(tmp_path):
-    """ZeroMQ holds a frame as long as a letter for each caller, before it knows who that is."""
+@pytest.fixture
+def stranger(tmp_path: Path) -> Iterator[socket.socket]:
+    """Connected to a mailbox."""
     (tmp_path / "secret").write_text("sixteen bytes, or a few more")
     with closing(Ports()) as ports:
         settings = {
             "topology": "unused",
             "secret_file": tmp_path / "secret",
             "probers": {"p": {"mailbox": ports.take(), "replies": 1, "gateway": 1}},
-            "analyzers": {"a": {"mailbox": ports.take(), "localizer": ports.take(), "capture": 1, "health": 1}},
+            "analyzers": {"a": {"mailbox": ports.take(), "localizer": ports.take(), "capture": 2, "health": 3}},
             "etcd": [1],
             "apis": {"api": {"http": 1}},
         }
         with (
             closing(Mailbox(Config.model_validate(settings), "prober", "p")) as mailbox,
-            socket.create_connection(split_address(mailbox.address), timeout=5) as stranger,
-            suppress(ConnectionError),
+            socket.create_connection(split_address(mailbox.address), timeout=5) as line,
         ):
-            stranger.sendall(GREETING + LONG_COMMAND + struct.pack("!Q", MAX_LETTER_BYTES) + bytes(1 << 20))
-            while stranger.recv(4096):
-                continue
+            yield line
+
+
+def test_a_mailbox_soon_lets_go_of_what_a_stranger_has_sent(stranger):
+    """ZeroMQ holds a frame for each caller, before it knows who that is."""
+    with suppress(ConnectionError):
+        stranger.sendall(GREETING + LONG_COMMAND + struct.pack("!Q", MAX_FRAME_BYTES) + bytes(MAX_FRAME_BYTES // 2))
+        while stranger.recv(4096):
+            continue
+
+
+def test_a_mailbox_does_not_take_in_megabytes_from_a_stranger(stranger):
+    with pytest.raises(ConnectionError):
+        stranger.sendall(GREETING + LONG_COMMAND + struct.pack("!Q", 64 << 20) + bytes(48 << 20))
 
 
 def test_a_revocation_is_not_undone_by_a_grant_that_is_made_beside_it(tmp_path):

@@ -12,7 +12,7 @@ from fastapi import Depends, Request
 from fastapi.responses import JSONResponse
 from fastapi.security import HTTPBearer
 from starlette.datastructures import Headers
-from starlette.types import ASGIApp, Receive, Scope, Send
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from hopsight.security.tokens import Holder, Role, Roster
 
@@ -32,7 +32,7 @@ class Gate:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         refusal = None if scope["type"] == "lifespan" else self._refusal(scope)
-        await (refusal or self._app)(scope, receive, send)
+        await (refusal or self._app)(scope, receive, send if "user" in scope else _then_closing(send))
 
     def _refusal(self, scope: Scope) -> JSONResponse | None:
         reads = scope.get("method") in READS
@@ -46,6 +46,17 @@ class Gate:
             return JSONResponse({"detail": f"{holder.name} is a {holder.role}, and this needs an operator"}, 403)
         scope["user"] = holder
         return None
+
+
+def _then_closing(send: Send) -> Send:
+    """Or a stranger could keep any number of connections, with a request on each now and then."""
+
+    async def send_last(message: Message) -> None:
+        if message["type"] == "http.response.start":
+            message = {**message, "headers": [*message.get("headers", ()), (b"connection", b"close")]}
+        await send(message)
+
+    return send_last
 
 
 class LocalGate:

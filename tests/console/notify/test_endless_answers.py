@@ -1,4 +1,4 @@
-"""A receiver that answers 200, and never ends the body, as a proxy that keeps a line alive may."""
+"""A receiver that answers 200, and never ends the body or the headers, as a proxy that keeps a line alive may."""
 
 import threading
 import time
@@ -8,7 +8,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from hopsight.console.client import Client
 from hopsight.console.notify.courier import REQUEST_S
+from hopsight.console.schema import Status
 from hopsight.ledger.deliveries import Deliveries
 
 pytestmark = pytest.mark.cluster
@@ -18,7 +20,11 @@ class Endless(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         self.rfile.read(int(self.headers.get("content-length", 0)))
         self.send_response(200)
-        self.end_headers()
+        if self.path.startswith("/headers"):
+            self.flush_headers()
+            self.wfile.write(b"x-padding:")
+        else:
+            self.end_headers()
         with suppress(OSError):
             for _ in range(60):
                 self.wfile.write(b" ")
@@ -39,6 +45,11 @@ def url() -> Iterator[str]:
         server.shutdown()
 
 
+def status_of(address: str) -> Status:
+    with Client([address]) as client:
+        return client.status()
+
+
 def test_a_webhook_that_has_said_200_is_sent_the_next_event(desk, notify, url):
     (desk.config_file.parent / "hook.secret").write_text("whsec_" + "A" * 32)
     notify(webhooks={"endless": {"url": url, "secret_file": "hook.secret"}})
@@ -52,3 +63,16 @@ def test_a_webhook_that_has_said_200_is_sent_the_next_event(desk, notify, url):
 def test_an_alertmanager_whose_list_never_ends_is_said_to_be_failing(desk, client, notify, url):
     notify(alertmanagers={"endless": {"url": url}})
     desk.until(lambda: "endless is not getting alerts" in " ".join(client.status().troubles), 3 * REQUEST_S)
+
+
+def test_receivers_whose_headers_never_end_are_said_to_be_failing(desk, notify, url):
+    (desk.config_file.parent / "hook.secret").write_text("whsec_" + "A" * 32)
+    receiver = {"url": f"{url}/headers"}
+    notify(webhooks={"slow": receiver | {"secret_file": "hook.secret"}}, alertmanagers={"slower": receiver})
+    desk.until(lambda: "slow" in Deliveries(desk.ledger.etcd).backlogs())
+    desk.append("tor-0-0")
+
+    def troubles() -> str:
+        return " ".join(trouble for node in desk.addresses for trouble in status_of(node).troubles)
+
+    desk.until(lambda: all(f"{name} is not getting" in troubles() for name in ("slow", "slower")), 5 * REQUEST_S)

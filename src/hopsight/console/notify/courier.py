@@ -1,12 +1,12 @@
 """What every kind of delivery shares: a thread for each receiver, so that one that is down delays no other."""
 
+import socket
 import ssl
 import threading
-import time
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, suppress
+from typing import Any
 
 import httpx
 import structlog
@@ -17,6 +17,7 @@ from hopsight.ledger.client import LedgerUnavailable
 
 REQUEST_S = 5.0
 FIRST_RETRY_S = 0.25
+TOO_SLOW = f"its answer takes over {REQUEST_S:g} s"
 
 log = structlog.get_logger()
 
@@ -27,6 +28,25 @@ class Undelivered(Exception):
     def __init__(self, why: str, status: int | None = None) -> None:
         super().__init__(why)
         self.status = status  # of its answer, if it gave one
+
+
+class _Deadline(ExitStack):
+    """Hangs up REQUEST_S after connecting. The client's own timeout is for each read, so it never ends a trickle."""
+
+    has_passed = False
+
+    def trace(self, event: str, details: dict[str, Any]) -> None:
+        if event.endswith("connect_tcp.complete"):
+            line = details["return_value"].get_extra_info("socket").dup()  # TLS will take the original over
+            timer = threading.Timer(REQUEST_S, self._hang_up, [self.enter_context(line)])
+            timer.start()
+            self.callback(timer.join)
+            self.callback(timer.cancel)
+
+    def _hang_up(self, line: socket.socket) -> None:
+        self.has_passed = True
+        with suppress(OSError):
+            line.shutdown(socket.SHUT_RDWR)
 
 
 class Courier(ABC):
@@ -42,7 +62,8 @@ class Courier(ABC):
             trust = ssl.create_default_context(cafile=receiver.ca_file)
         except OSError as error:
             raise BadInput(f"{receiver.ca_file}: ca_file: {error.strerror}") from error
-        self._http = httpx.Client(timeout=REQUEST_S, verify=trust, headers={"user-agent": "hopsight"})
+        unshared = httpx.Limits(max_keepalive_connections=0)  # each call's deadline begins with its connection
+        self._http = httpx.Client(timeout=REQUEST_S, verify=trust, limits=unshared, headers={"user-agent": "hopsight"})
 
     def start(self) -> None:
         threading.Thread(target=self._run, name=f"{self.kind}-{self.name}", daemon=True).start()
@@ -54,29 +75,29 @@ class Courier(ABC):
     def _step(self) -> None:
         """Waits for something to deliver, though not for ever, and tries once."""
 
-    @contextmanager
-    def _call(self, method: str, url: str, headers: dict[str, str], body: bytes | None) -> Iterator[httpx.Response]:
-        """The answer's body is left unread: the client's timeout is for each piece, so it never ends a trickle."""
-        try:
-            with self._http.stream(method, url, headers=headers, content=body) as reply:
-                if not reply.is_success:
-                    raise Undelivered(f"it answers {reply.status_code} {reply.reason_phrase}", reply.status_code)
-                yield reply
-        except httpx.HTTPError as error:
-            raise Undelivered(str(error) or type(error).__name__) from error
+    def _call(self, method: str, url: str, headers: dict[str, str], body: bytes | None) -> httpx.Response:
+        """Only the answer to a GET is read to its end."""
+        with _Deadline() as deadline:
+            try:
+                traced = {"trace": deadline.trace}
+                with self._http.stream(method, url, headers=headers, content=body, extensions=traced) as reply:
+                    if not reply.is_success:
+                        raise Undelivered(f"it answers {reply.status_code} {reply.reason_phrase}", reply.status_code)
+                    if method == "GET":
+                        reply.read()
+            except httpx.HTTPError as error:
+                raise Undelivered(TOO_SLOW if deadline.has_passed else str(error) or type(error).__name__) from error
+        if method == "GET" and deadline.has_passed:  # a body of no stated length seems to end where we hung up
+            raise Undelivered(TOO_SLOW)
+        return reply
 
     def _get(self, url: str, headers: dict[str, str]) -> tuple[httpx.Headers, bytes]:
-        with self._call("GET", url, headers, None) as reply:
-            give_up_at, pieces = time.monotonic() + REQUEST_S, []
-            for piece in reply.iter_bytes():
-                if time.monotonic() > give_up_at:
-                    raise Undelivered(f"its answer takes over {REQUEST_S:g} s")
-                pieces.append(piece)
-        return reply.headers, b"".join(pieces)
+        reply = self._call("GET", url, headers, None)
+        return reply.headers, reply.content
 
     def _post(self, url: str, headers: dict[str, str], body: bytes) -> None:
-        with self._call("POST", url, headers | {"content-type": "application/json"}, body):
-            self.counters["delivered"] += 1
+        self._call("POST", url, headers | {"content-type": "application/json"}, body)
+        self.counters["delivered"] += 1
         self._clear_trouble()
 
     def _clear_trouble(self) -> None:

@@ -1,15 +1,29 @@
-"""Uvicorn's quicker HTTP parser, with the limits that it lacks: it would keep all that a stranger cares to send."""
+"""Uvicorn's quicker HTTP parser, with the limits that it lacks: it would keep all that a stranger cares to send,
+and wait for the rest for ever."""
+
+import asyncio
 
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 MOST_REQUEST_BYTES = 64 << 10  # with its body and its trailers. The longest note takes 24,000 as JSON
 MOST_PIPELINED = 16
+ARRIVAL_S = 10.0  # for a whole request, from its first byte; or for the first one, from the connection
 
 
 class BoundedProtocol(HttpToolsProtocol):
     _request_bytes = 0  # of the request that is arriving
+    _deadline: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        self._start_waiting()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._stop_waiting()
+        super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
+        self._start_waiting()
         self._request_bytes += len(data)
         super().data_received(data)
         if self._request_bytes > MOST_REQUEST_BYTES:
@@ -22,4 +36,15 @@ class BoundedProtocol(HttpToolsProtocol):
 
     def on_message_complete(self) -> None:
         self._request_bytes = 0
+        # Uvicorn times an idle connection from the end of an answer, and stops if more of the request comes after it.
+        if self.cycle and not self.cycle.response_complete:
+            self._stop_waiting()
         super().on_message_complete()
+
+    def _start_waiting(self) -> None:
+        self._deadline = self._deadline or self.loop.call_later(ARRIVAL_S, self.transport.abort)
+
+    def _stop_waiting(self) -> None:
+        if self._deadline:
+            self._deadline.cancel()
+        self._deadline = None
