@@ -1,6 +1,7 @@
 """The one configuration file. Every machine of a cluster reads the same one."""
 
 import ipaddress
+import re
 from pathlib import Path
 from typing import Annotated, Self
 from urllib.parse import urlsplit
@@ -11,11 +12,14 @@ from hopsight.inputs import BadInput, Strict, read_model
 
 LOOPBACK = "127.0.0.1"
 NODES = "probers", "analyzers", "stores", "apis"
+HOST = re.compile(r"[\w.:*\[\]-]*", re.ASCII)
+NODE_NAME = re.compile(r"[^./,=\0][^/,=\0]{0,49}")  # it names a folder, heads each message, and is in etcd's options
+MOST_RATE = 20_000_000  # derived: twice what a prober's batches can hold. It sets memory aside for 5 s of `max_rate`
 
 
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
-    if not port.isdigit() or not 0 < int(port) < 65536:
+    if not (HOST.fullmatch(host) and port.isdigit() and 0 < int(port) < 65536):
         raise ValueError("expected HOST:PORT, or a port alone for loopback")
     return host or LOOPBACK, int(port)
 
@@ -64,17 +68,17 @@ class Service(Strict):
 class Promise(Strict):
     """One-way `loss` is alerted within `seconds`, but for `miss_chance`. Probe rates follow from it."""
 
-    loss: float = Field(0.001, gt=0, lt=1)
-    seconds: float = Field(10, ge=4, allow_inf_nan=False)
-    miss_chance: float = Field(1e-4, gt=0, lt=1)
+    loss: float = Field(0.001, ge=1e-6, lt=1)  # that is three million probes a second through each switch
+    seconds: float = Field(10, ge=4, le=3600)
+    miss_chance: float = Field(1e-4, ge=1e-12, le=0.5)
 
 
 class Alerting(Strict):
     """Loss from `critical` up pages. Loss under `warning` is a switch's ordinary background, and raises no alert."""
 
-    critical: float = Field(0.001, gt=0, lt=1)
-    warning: float = Field(0.0001, gt=0, lt=1)
-    congestion: float = Field(0.001, gt=0, lt=1, description="a switch's mean loss to full queues that is a warning")
+    critical: float = Field(0.001, ge=1e-9, lt=1)
+    warning: float = Field(0.0001, ge=1e-9, lt=1)
+    congestion: float = Field(0.001, ge=1e-9, lt=1, description="a switch's mean loss to full queues that warns")
 
 
 class TrafficClass(Strict):
@@ -88,13 +92,24 @@ class Probing(Strict):
     classes: dict[str, TrafficClass] = Field(
         {"default": TrafficClass(dscp=0, mark=1)}, min_length=1, max_length=4, description="each is held to the promise"
     )
-    nic_cap: int = Field(2000, gt=0, description="cap on the probes that any one NIC gets in any second")
+    nic_cap: int = Field(2000, gt=0, le=MOST_RATE, description="cap on the probes that any one NIC gets in any second")
     port: int = Field(47011, gt=0, lt=65536, description="a TCP port that is closed on every host")
-    headroom: float = Field(2.5, ge=1, allow_inf_nan=False, description="probe so many times faster than is needed")
-    census: float = Field(3, gt=0, description="marked probes a second for each NIC")
-    budget: float | None = Field(None, gt=0, description="cap on probes a second for each NIC, fleet average")
-    max_gbit: float = Field(50, gt=0, description="one prober's large probes; with less, they are fewer than needed")
-    max_rate: int = Field(5_000_000, gt=0, description="hard cap on one prober's probes a second")
+    headroom: float = Field(2.5, ge=1, le=1000, description="probe so many times faster than is needed")
+    census: float = Field(3, ge=0.001, le=MOST_RATE, description="marked probes a second for each NIC")
+    budget: float | None = Field(None, ge=0.001, description="cap on probes a second for each NIC, fleet average")
+    max_gbit: float = Field(50, gt=0, le=10_000, description="cap on one prober's large probes")
+    max_rate: int = Field(5_000_000, gt=0, le=MOST_RATE, description="hard cap on one prober's probes a second")
+
+    @field_validator("classes")
+    @classmethod
+    def _marks_stand_out(cls, classes: dict[str, TrafficClass]) -> dict[str, TrafficClass]:
+        """Switches would mirror every unmarked probe, or put two classes' marked ones in one queue."""
+        taken = {traffic.dscp: f"the dscp of {name}" for name, traffic in classes.items()}
+        for name, traffic in classes.items():
+            if traffic.mark in taken:
+                raise ValueError(f"the mark of {name} is also {taken[traffic.mark]}, and must be a value of its own")
+            taken[traffic.mark] = f"the mark of {name}"
+        return classes
 
     @property
     def marks(self) -> list[int]:
@@ -143,7 +158,7 @@ class Archive(Strict):
     path: Path = Path("archive")
     url: str | None = Field(None, description="an S3-compatible store instead: s3://BUCKET/FOLDER?endpoint_override=…")
     retention_days: float = Field(7, gt=0)
-    file_seconds: float = Field(30, gt=0, description="outcomes move from the ledger to the archive this often")
+    file_seconds: float = Field(30, gt=0, le=3600, description="outcomes move to the archive this often")
     # At most half of the stores' quota, at which etcd refuses every write for good.
     backlog_mb: int = Field(1024, gt=0, le=4096, description="probing stops while the ledger holds this much")
     backlog_seals: int = Field(100_000, gt=0, description="or while this many batches wait to be archived")
@@ -244,6 +259,8 @@ class Config(Strict):
         section_of: dict[str, str] = {}
         for section in NODES:
             for name in getattr(self, section):
+                if not NODE_NAME.fullmatch(name):
+                    raise ValueError(f"{section}.{name}: give 1 to 50 characters, with no / , or =, and no dot first")
                 if section_of.setdefault(name, section) != section:
                     raise ValueError(f"{section}.{name}: one of the {section_of[name]} has that name too")
         return self

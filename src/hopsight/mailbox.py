@@ -12,6 +12,7 @@ import msgpack
 import zmq
 
 from hopsight.config import Config, Service
+from hopsight.inputs import BadInput
 from hopsight.letters import MALFORMED, decode, encode
 from hopsight.liveness import LIVE_S, Header, Liveness
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, aged
@@ -63,7 +64,11 @@ class Mailbox:
         self.inbox.setsockopt(zmq.HANDSHAKE_IVL, HANDSHAKE_MS)  # until then a stranger can hold a frame's memory
         self._curve = Curve(self._context, config.secret())
         self._curve.protect_inbox(self.inbox, self.label)
-        self.inbox.bind(f"tcp://{services[self.label].listen}")
+        try:
+            self.inbox.bind(f"tcp://{services[self.label].listen}")
+        except zmq.ZMQError as error:
+            self.close()
+            raise BadInput(f"{self.label}: cannot listen: {error.strerror}") from error
         self._configured = {label: service.reach for label, service in services.items()}
         self._collected_at = time.monotonic()
         self._foreign_at: dict[str, float] = {}  # by role: when one with another topology was last heard

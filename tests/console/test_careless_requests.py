@@ -3,6 +3,8 @@ import sys
 
 import pytest
 
+from hopsight.console.client import Refused
+
 pytestmark = pytest.mark.cluster
 
 
@@ -23,3 +25,9 @@ def test_an_option_that_the_api_would_refuse_gets_one_line(desk, words):
     command = [sys.executable, "-m", "hopsight", *words, "--config", str(desk.config_file)]
     finished = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert (finished.returncode, len(finished.stderr.splitlines())) == (2, 1)
+
+
+@pytest.mark.parametrize("name", ["..", ".", "tor-0-1/.."])
+def test_a_name_of_dots_leads_to_no_other_route(client, name):
+    with pytest.raises(Refused, match="the topology has no switch"):
+        client.switch(name)

@@ -22,7 +22,8 @@ ECHOES_AT_ONCE, HEALTH_BUFFER_BYTES, ECHO_BYTES = 2048, 2 << 20, 64
 def open_capture(config: Config, name: str) -> Tap | TrainReceiver:
     own = config.analyzers[name]
     if not own.interface:
-        return TrainReceiver(str(own.capture), BUFFER_BYTES, TRAINS_AT_ONCE)
+        with blaming(f"analyzers.{name}.capture"):
+            return TrainReceiver(str(own.capture), BUFFER_BYTES, TRAINS_AT_ONCE)
     with blaming(f"analyzers.{name}.interface"):
         group = config.probing.port + socket.if_nametoindex(own.interface)  # the same for all that share the interface
         return Tap(own.interface, ONLY_GRE, group, BUFFER_BYTES)
@@ -43,7 +44,8 @@ def run(config: Config, name: str) -> None:
     node, copies = Node(config, ANALYZER, name), open_capture(config, name)
     health = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     health.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, HEALTH_BUFFER_BYTES)
-    health.bind(split_address(str(own.health)))
+    with blaming(f"analyzers.{name}.health"):
+        health.bind(split_address(str(own.health)))
     analyzer = Analyzer(node.site, copies.receive, node.mailbox, node.clerk(), copies.overflows)
     echo_at = 0.0
 

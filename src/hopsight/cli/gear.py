@@ -68,7 +68,9 @@ def import_containerlab(
 @app.command(rich_help_panel=PANEL)
 def decode(
     file: Annotated[Path, typer.Argument(help="A pcap or pcapng, as `tcpdump -w FILE proto gre` writes.")],
-    port: Annotated[int | None, typer.Option(help="The closed port, instead of the configuration's.")] = None,
+    port: Annotated[
+        int | None, typer.Option(min=1, max=65535, help="The closed port, instead of the configuration's.")
+    ] = None,
     config_file: ConfigFile = None,
     topology: TopologyPath = None,
     as_json: AsJson = False,

@@ -32,7 +32,7 @@ def import_netbox(
     loopback: Annotated[str, typer.Option(help="The interface with a switch's own address.")] = "Loopback0",
     erspan: Annotated[int, typer.Option(min=1, max=3, help="The type of the switches' copies.")] = 3,
     egress: Annotated[Egress, typer.Option(help="Which leaving packets they copy.")] = Egress.none,
-    every: Annotated[float | None, typer.Option(min=1, help="Keep in step, with this many seconds between.")] = None,
+    every: Annotated[float | None, typer.Option(min=1, max=10**7, help="Keep in step, so many seconds apart.")] = None,
     allow_removals: Annotated[bool, typer.Option("--allow-removals", help="Even over a tenth of the fleet.")] = False,
 ) -> None:
     """Write a topology from NetBox's devices, cables and addresses. A file that would be invalid is never written."""

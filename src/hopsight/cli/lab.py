@@ -39,7 +39,7 @@ def _field(text: str) -> tuple[str, object]:
         raise BadInput(f"{text}: expected FIELD=VALUE")
     try:
         return name, yaml.safe_load(value)
-    except yaml.YAMLError:
+    except (yaml.YAMLError, ValueError, LookupError, AttributeError):
         return name, value  # a glob, say
 
 

@@ -58,3 +58,9 @@ def main() -> None:
     except BadInput as error:
         print(error, file=sys.stderr)
         sys.exit(2)
+    except OSError as error:
+        # A file that a person named. What befalls a running node is no mistake of theirs, and keeps its traceback.
+        if error.filename is None or sys.argv[1] in roles.ROLES:
+            raise
+        print(f"{error.filename2 or error.filename}: {error.strerror}", file=sys.stderr)
+        sys.exit(2)

@@ -154,7 +154,9 @@ def problems(*codes: int) -> dict[int | str, dict[str, Any]]:
 
 def number_of(switch: str, fabric: Fabric) -> int:
     if switch in fabric.left_out:
-        raise HTTPException(404, f"{switch} is unobserved: it leads to no rack with a host, so it is not probed")
+        raise HTTPException(
+            404, f"{switch} is unobserved: it leads to no host at the racks' level, so it is not probed"
+        )
     if switch not in fabric.number:
         raise HTTPException(404, f"the topology has no switch {switch}")
     return fabric.number[switch]

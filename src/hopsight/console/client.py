@@ -12,6 +12,7 @@ from urllib.parse import quote
 
 import httpx
 import pyarrow as pa
+from pydantic import HttpUrl
 
 from hopsight.config import Config, is_loopback_host
 from hopsight.console import arrow
@@ -26,6 +27,7 @@ from hopsight.console.schema import (
     SwitchCoverage,
     SwitchReport,
 )
+from hopsight.inputs import BadInput
 from hopsight.ledger.outcomes import Selection
 from hopsight.records import MAINTENANCE_S, AlertEvent, Maintenance
 from hopsight.security import tls
@@ -38,6 +40,7 @@ RETRY_PAUSE_S = 0.1
 NO_ALERT_SEQ = 2**62  # which leaves it to the API to say why nothing can be acknowledged
 # Seals never stop coming, so a follower that did not rest would cost the API a request for each.
 OUTCOME_REST_S = 0.4
+MEDIA_TYPES = "application/json", arrow.MEDIA_TYPE
 
 
 class ApiUnavailable(Exception):
@@ -104,7 +107,7 @@ class Client:
         return [SwitchCoverage.model_validate(row) for row in rows]
 
     def switch(self, name: str) -> SwitchReport:
-        return SwitchReport.model_validate(self._freshest(f"/switches/{quote(name, safe='')}"))
+        return SwitchReport.model_validate(self._freshest(f"/switches/{_in_path(name)}"))
 
     def probe(self, probe_id: int) -> ProbeReport:
         return ProbeReport.model_validate(self._ask("GET", f"/probes/{probe_id}", MAX_PATIENCE_S).json())
@@ -118,7 +121,7 @@ class Client:
         if seq is None:  # or a paused node would acknowledge whichever alert is open when it wakes
             seq = max((event.seq for event in self.alerts().events if event.switch == switch), default=NO_ALERT_SEQ)
         body = Acknowledgement(by=by, note=note, seq=seq).model_dump()
-        path = f"/alerts/{quote(switch, safe='')}/ack"
+        path = f"/alerts/{_in_path(switch)}/ack"
         return AlertEvent.model_validate(self._ask("POST", path, BULK_PATIENCE_S, json=body).json())
 
     def maintenance(self) -> list[Maintenance]:
@@ -134,7 +137,7 @@ class Client:
     def _change_maintenance(self, method: str, switch: str, **request: Any) -> httpx.Response:
         """A paused node carries out our request when it wakes, so the request says what it must not undo."""
         as_of = self._ask("GET", "/maintenance", BULK_PATIENCE_S).headers[AS_OF_HEADER]
-        path = f"/maintenance/{quote(switch, safe='')}"
+        path = f"/maintenance/{_in_path(switch)}"
         return self._ask(method, path, BULK_PATIENCE_S, params={"as_of": as_of}, **request)
 
     def alert_page(self, cursor: str = "", wait_s: float = 0) -> AlertPage:
@@ -238,6 +241,8 @@ class Client:
                 problems.append(f"{self._urls[node]}: {_detail(reply)}")
             elif reply.is_client_error:
                 raise _refusal(reply)
+            elif reply.status_code != 204 and reply.headers.get("content-type") not in MEDIA_TYPES:
+                problems.append(f"{self._urls[node]}: its answer is not an API node's")  # a proxy's login page, say
             elif good(reply):
                 self._preferred = node
                 return reply
@@ -252,23 +257,31 @@ class Client:
 
 def _url_of(address: str, token: str | None, authority: Path | None) -> str:
     """Without a scheme it means HTTPS if there is an authority, or if a token would leave this machine."""
-    if "://" in address:
-        return address.rstrip("/")
     is_secure = authority or (token and not is_loopback_host(address.partition(":")[0]))
-    return f"{'https' if is_secure else 'http'}://{address}"
+    url = address.rstrip("/") if "://" in address else f"{'https' if is_secure else 'http'}://{address}"
+    try:
+        HttpUrl(url)
+    except ValueError as error:
+        raise BadInput(f"{address}: expected an API node's HOST:PORT, or its URL") from error
+    return url
+
+
+def _in_path(name: str) -> str:
+    """Left as they are, `.` and `..` would lead to another route."""
+    return quote(name, safe="", errors="replace").replace(".", "%2E")
 
 
 def _refusal(reply: httpx.Response) -> Refused:
     try:
         return Lost(_detail(reply), HoleReport.model_validate(reply.json()["hole"]))
-    except (ValueError, KeyError):
+    except (ValueError, KeyError, TypeError):
         return Refused(_detail(reply))
 
 
 def _detail(reply: httpx.Response) -> str:
     try:
         return str(reply.json()["detail"])
-    except (ValueError, KeyError):
+    except (ValueError, KeyError, TypeError):
         return reply.reason_phrase
 
 

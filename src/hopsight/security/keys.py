@@ -7,11 +7,12 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from hopsight.config import LOOPBACK, Config, split_address
+from hopsight.config import LOOPBACK, Config, read_secret, split_address
 from hopsight.inputs import BadInput
 from hopsight.security.files import PRIVATE, PUBLIC, write_whole
 
@@ -29,7 +30,11 @@ def make_keys(config: Config, folder: Path) -> list[Path]:
     if missing and any(folder.glob(f"*/{KEY}")):
         cure = "Put it back, since the machines' keys here rest on it; or give a new folder"
         raise BadInput(f"{folder / missing[0]}: is missing. {cure}")
-    if not (folder / SECRET).exists():
+    if (folder / AUTHORITY).exists():
+        _read_authority(folder)
+    if (folder / SECRET).exists():
+        read_secret(folder / SECRET, "the secret")  # or one that was cut short would replace each machine's
+    else:
         write_whole(folder / SECRET, secrets.token_hex(32).encode(), PRIVATE)
     if not (folder / AUTHORITY).exists():
         _found_authority(folder)
@@ -62,11 +67,25 @@ def _found_authority(folder: Path) -> None:
     write_whole(folder / AUTHORITY, draft.sign(key, hashes.SHA256()).public_bytes(PEM), PUBLIC)
 
 
+def _read_authority(folder: Path) -> tuple[x509.Certificate, ec.EllipticCurvePrivateKey]:
+    cure = "Put it back from a copy; or give a new folder, and every machine new keys"
+    try:
+        authority = x509.load_pem_x509_certificate((folder / AUTHORITY).read_bytes())
+    except ValueError as error:
+        raise BadInput(f"{folder / AUTHORITY}: is not a certificate. {cure}") from error
+    try:
+        signer = serialization.load_pem_private_key((folder / AUTHORITY_KEY).read_bytes(), None)
+    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
+        raise BadInput(f"{folder / AUTHORITY_KEY}: is damaged, or under a password. {cure}") from error
+    # Another's key would sign certificates that no node accepts, in the place of ones that they do.
+    if not isinstance(signer, ec.EllipticCurvePrivateKey) or signer.public_key() != authority.public_key():
+        raise BadInput(f"{folder / AUTHORITY_KEY}: is not the key of {AUTHORITY}. {cure}")
+    return authority, signer
+
+
 def certify(authority_folder: Path, folder: Path, hosts: set[str]) -> None:
     """A new key, with a certificate that lets it serve as those hosts and call others."""
-    authority = x509.load_pem_x509_certificate((authority_folder / AUTHORITY).read_bytes())
-    signer = serialization.load_pem_private_key((authority_folder / AUTHORITY_KEY).read_bytes(), None)
-    assert isinstance(signer, ec.EllipticCurvePrivateKey)
+    authority, signer = _read_authority(authority_folder)
     key = ec.generate_private_key(ec.SECP256R1())
     draft = _draft(_name("hopsight machine"), authority.subject, key, MACHINE_DAYS)
     for extension in (

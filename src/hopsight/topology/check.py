@@ -6,9 +6,9 @@ from typing import Any, get_type_hints
 
 from pydantic import TypeAdapter, ValidationError
 
-from hopsight.config import Config, load_config
+from hopsight.config import NODES, Analyzer, Api, Config, Prober, Service, Store, load_config, split_address
 from hopsight.inputs import BadInput, read_data
-from hopsight.mistakes import Mistake, Source, did_you_mean, schema_mistakes
+from hopsight.mistakes import Mistake, Place, Source, did_you_mean, schema_mistakes
 from hopsight.topology.rules import mistakes_in
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.watchable import watchable
@@ -27,6 +27,7 @@ def check_files(topology: Path | None, config_file: Path | None) -> tuple[Path, 
             if not topology and isinstance(data, dict) and isinstance(data.get("topology"), str):
                 topology = config_file.resolve().parent / data["topology"]
             config = None if lines else load_config(config_file)
+            lines += Source(config_file).report(_shared_ports(config) if config else ())
         except BadInput as error:
             lines.append(str(error))
     if topology is None:
@@ -79,6 +80,29 @@ def _salvage_switch(fields: dict[str, Any]) -> Switch:
             continue
     needed = {"name": sound["name"], "ports": sound["ports"], "address": "", "mac": "", "mirror": None}
     return Switch.model_construct(**needed | sound)
+
+
+def _shared_ports(config: Config) -> Iterator[Mistake]:
+    owners: dict[tuple[str, str, str], Place] = {}
+    for section in NODES:
+        for name, node in getattr(config, section).items():
+            for field, protocol, machine, address in _ports_of(node):
+                place = section, name, field
+                if (owner := owners.setdefault((protocol, machine, address), place)) != place:
+                    problem = f"{protocol} port {address} is taken by {'.'.join(map(str, owner))}"
+                    yield Mistake(place, problem, "Give each its own")
+
+
+def _ports_of(node: Prober | Analyzer | Store | Api) -> Iterator[tuple[str, str, str, str]]:
+    """A machine is known by the address at which it is reached, since many may listen on 0.0.0.0 or an anycast one."""
+    if isinstance(node, Api) and node.http.advertise:  # that may be a load balancer's
+        return
+    services = {field: value for field, value in node if isinstance(value, Service)}
+    for field, service in services.items():
+        yield field, "TCP", split_address(service.reach)[0], service.reach
+    for field in ("replies", "capture", "health"):
+        if address := getattr(node, field, None):
+            yield field, "UDP", split_address(services["mailbox"].reach)[0], address
 
 
 def _misfits(config: Config, described: TopologyFile) -> Iterator[Mistake]:

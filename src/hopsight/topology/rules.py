@@ -1,5 +1,6 @@
 """What a topology must be for hopsight to watch it. Each rule yields every mistake that it finds, with a cure."""
 
+import re
 import socket
 from collections import Counter
 from collections.abc import Iterator
@@ -9,6 +10,7 @@ from hopsight.topology.fabric import MAX_LEVELS
 from hopsight.topology.schema import Switch, TopologyFile
 
 MOST_CHIPS = 64
+NO_MACHINE = re.compile(r"(0|127|22[4-9]|23[0-9])\.|255\.255\.255\.255")  # unspecified, loopback, multicast, broadcast
 GUESSES = 20  # each search for a like name goes through the whole fleet
 
 
@@ -70,6 +72,8 @@ def _addresses(described: TopologyFile) -> Iterator[Mistake]:
             else:
                 cure = "Leave out the prefix length" if _is_address(socket.AF_INET, bare) else "Write it as 10.1.0.1"
                 yield Mistake(place, f"not an IPv4 address: {address}", cure)
+        elif NO_MACHINE.match(address):
+            yield Mistake(place, f"{address} is no address that a switch routes to one machine", "Give its own")
         elif address in owners:
             yield Mistake(place, f"{address} is used 2 times: {owners[address]} has it too", "Give each its own")
         else:

@@ -17,13 +17,18 @@ NAMES_SHOWN = 8
 class Watchable:
     clos: TopologyFile
     left_out: list[str] = field(default_factory=list)  # switches that lead to no rack with a host
+    off_level: list[str] = field(default_factory=list)  # those of them that have hosts, but not at the racks' level
     with_unprobed_hosts: list[str] = field(default_factory=list)  # switches above the racks
     peer_links: list[str] = field(default_factory=list)
 
     @property
     def untested(self) -> list[str]:
+        off_level = set(self.off_level)
         gaps = {
-            "switches that lead to no rack with a host, and their links": self.left_out,
+            "switches that lead to no rack with a host, and their links": [
+                name for name in self.left_out if name not in off_level
+            ],
+            "switches whose hosts are at another level than most racks', with those hosts": self.off_level,
             "the ports of hosts that are above the racks, on": self.with_unprobed_hosts,
             "links between switches of one level": self.peer_links,
         }
@@ -54,6 +59,7 @@ def watchable(described: TopologyFile) -> Watchable:
                 found.peer_links.append(f"{switch.name} to {peer}")
         if not is_kept:
             found.left_out.append(switch.name)
+            found.off_level += [switch.name] * (not described.hosts.keys().isdisjoint(switch.ports))
             continue
         if own != lowest and not described.hosts.keys().isdisjoint(switch.ports):
             found.with_unprobed_hosts.append(switch.name)

@@ -15,6 +15,7 @@ from pathlib import Path
 import structlog
 
 from hopsight.config import Config
+from hopsight.inputs import blaming
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
 from hopsight.ledger.rollback import note_loss
@@ -48,7 +49,8 @@ class Guard:
     def __init__(self, config: Config, name: str) -> None:
         self._config, self._name = config, name
         self._node, self._disks = Node(config, name), Disks(config.state_dir / name)
-        self._disks.folder.mkdir(parents=True, exist_ok=True)
+        with blaming(f"state_dir: {self._disks.folder}"):
+            self._disks.folder.mkdir(parents=True, exist_ok=True)
         self._tls, self._others = tls.calling(config.security.tls), Others(config, name)
         self._report, self._comparisons = Report(state="starting"), upkeep.Comparisons(name, self._others.members)
         self._committed, self._joins, self._join_at, self._patience_s = (0, 0), 0, 0.0, NO_ANSWER_S
@@ -57,7 +59,8 @@ class Guard:
 
     def run(self) -> None:
         address = str(self._config.stores[self._name].guard.listen)
-        serve_reports(address, tls.answering(self._config.security.tls), self._current_report)
+        with blaming(f"stores.{self._name}.guard"):
+            serve_reports(address, tls.answering(self._config.security.tls), self._current_report)
         own = Member(self._config.stores[self._name].client.local, self._node.member.tls)
         threading.Thread(target=stutter.watch, args=(own, self._others.members), name="stutter", daemon=True).start()
         while True:
