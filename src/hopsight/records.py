@@ -239,6 +239,8 @@ class Coverage:
     clean_s: dict[str, float] = field(default_factory=dict)  # for each open alert, how long it has been seen clean
     suspects: list[Suspect] = field(default_factory=list)
     untested: list[str] = field(default_factory=list)  # what `healthy` says nothing about, in sentences
+    # For the next localizer: whether each switch's mirror worked for as long as it was seen to pass probes.
+    mirrored: np.ndarray = field(default_factory=lambda: np.zeros(0, bool))
 
 
 class Publication(NamedTuple):

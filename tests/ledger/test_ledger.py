@@ -123,6 +123,11 @@ def test_members_and_coverage_read_back(stores):
     assert (read.reasons.tolist(), read.floors.tolist(), read.notices, read.nodes) == ([1], [0.5], notices, nodes)
 
 
+def test_a_view_keeps_which_mirrors_were_working(stores):
+    stores.ledger.publish_coverage(Coverage(np.zeros(2), np.ones(2), mirrored=np.array([False, True])))
+    assert stores.ledger.read_coverage()[0].view.mirrored.tolist() == [False, True]
+
+
 def test_a_view_that_was_held_up_replaces_no_later_one(stores):
     def view(reason, after_revision):
         return Coverage(np.array([reason], np.uint8), np.ones(1), after_revision=after_revision, after_s=0.5)

@@ -77,15 +77,13 @@ def encode_coverage(coverage: Coverage) -> bytes:
     notices = [notice.model_dump() for notice in coverage.notices]
     tallies, date = (coverage.rechecks, coverage.peers), (coverage.after_revision, coverage.after_s)
     doubts = [suspect.model_dump() for suspect in coverage.suspects], coverage.untested
-    return _pack(
-        reasons, floors, notices, coverage.nodes, *tallies, coverage.topology, *date, coverage.clean_s, *doubts
-    )
+    rest = coverage.topology, *date, coverage.clean_s, *doubts, coverage.mirrored.tobytes()
+    return _pack(reasons, floors, notices, coverage.nodes, *tallies, *rest)
 
 
 def decode_coverage(data: bytes) -> Coverage:
-    reasons, floors, notices, nodes, rechecks, peers, topology, revision, after_s, clean_s, suspects, untested = (
-        _unpack(data)
-    )
+    reasons, floors, notices, nodes, rechecks, peers, topology, revision, after_s, *rest = _unpack(data)
+    clean_s, suspects, untested, *mirrored = rest  # an older version's view lacks the last
     return Coverage(
         np.frombuffer(reasons, np.uint8),
         np.frombuffer(floors, "<f4"),
@@ -99,4 +97,5 @@ def decode_coverage(data: bytes) -> Coverage:
         clean_s,
         [Suspect(**suspect) for suspect in suspects],
         untested,
+        np.frombuffer(b"".join(mirrored), bool),
     )

@@ -54,9 +54,11 @@ class Surveyor:
 
     def take_over(self, view: Coverage, now: float) -> None:
         """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
-        that had not been located keeps its notice until there has been time to see it again."""
+        that had not been located keeps its notice until there has been time to see it again. A switch that died
+        meanwhile will never show this localizer that its mirror worked."""
         if view.topology != self._site.fabric.fingerprint:
             return
+        self._evidence.mirrors.take_over(view.mirrored, self._started_at)
         number, is_new = self._site.fabric.number, now - self._started_at < SILENT_S
         if is_new:
             self._inherited = [(n.kind, number[n.switch], n.text) for n in view.notices if n.kind in DOUBTS]
@@ -97,6 +99,7 @@ class Surveyor:
                 Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()
             ],
             untested=self._untested(),
+            mirrored=self._evidence.would_show_death()[: len(site.fabric)],
         )
 
     def _with_chips_beside(self, switches: Iterable[int]) -> list[int]:

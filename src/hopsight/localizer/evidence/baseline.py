@@ -87,8 +87,11 @@ class Baselines:
         hosts = self.hosts[tor - self._tors.start]
         return bool(hosts[ANSWERED] < self.passing * MUTE_SHARE * hosts[SENT] - 1)
 
+    def has_late_replies(self) -> np.ndarray:
+        return self.hosts[:, ANSWERED_SLOWLY] > SLOW_SHARE * self.hosts[:, SENT]
+
     def is_slow(self) -> np.ndarray:
-        return self.is_short_of_replies() | (self.hosts[:, ANSWERED_SLOWLY] > SLOW_SHARE * self.hosts[:, SENT])
+        return self.is_short_of_replies() | self.has_late_replies()
 
     def is_overloaded(self) -> np.ndarray:
         """A fault near the probers leaves every rack short of replies, and then one busy host is not enough."""

@@ -36,6 +36,7 @@ class Evidence:
         self.dying = np.zeros(site.fabric.levels)  # for each level, the share of routed probes that dead switches take
         self.unreachable: list[int] = []  # switches whose links from above are all shut
         self.refusing: list[int] = []  # switches that loopbacks reach, and never leave upwards
+        self._has_vanished = np.zeros(site.nodes, bool)
 
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
         """Returns its rows. Those that may be evidence against a switch are also logged."""
@@ -44,7 +45,7 @@ class Evidence:
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         rows = observe(site.graph, site.fabric.egress, self.mirrors.shares, look.losses, now, sent_at + look.seconds)
         self.links.note_racks(look.tallies, sent_at)
-        self.links.add(look.looped, rows, sent_at)
+        self.links.add(look.looped, rows, sent_at, self._has_vanished)
         if len(rows):
             self.policers.add(rows)
             explain(self.known, rows)
@@ -82,6 +83,20 @@ class Evidence:
         faults = self.known.faults
         return ~self.mirrors.is_heard(now) & (faults["rate"] > 1 / FEW) & (faults["port"] == NONE)
 
+    def would_show_death(self) -> np.ndarray:
+        """For each node: whether it could be named, were it to fall silent. Where no loopback returns from a ToR and
+        its hosts do not answer, a mirror that stops would look just the same."""
+        has_replied = self.links.has_replied(self.mirrors.copied_at - SILENT_S / 2)
+        return self.mirrors.were_working() & (self.can_loop | has_replied)
+
+    def _vanished(self, now: float) -> np.ndarray:
+        """For each node: whether its copies, the probes through it and even its hosts' late replies all stopped at
+        once. If loopbacks used to die in it, they now die before it, and that is more than a missing copy."""
+        mirrors, fabric = self.mirrors, self.site.fabric
+        is_so = (mirrors.passed_at < mirrors.working_at) & (mirrors.working_at < now - SILENT_S)
+        is_so[fabric.first_tor : len(fabric)] &= ~self.baselines.has_late_replies()
+        return is_so & self.would_show_death()
+
     def take_background(self, seconds: float) -> list[float]:
         """The losses and crossings of the last ten or so calls, each that long after the one before."""
         self._background = 0.9 * self._background + (0, seconds * self.baselines.rates[: len(self.site.fabric)].sum())
@@ -94,6 +109,7 @@ class Evidence:
             levels, minlength=self.site.fabric.levels
         ).clip(1)
         self.baselines.passing = float(np.prod(1 - self.dying) ** 2)
+        self._has_vanished = self._vanished(now)
         self.links.review(self.mirrors.tallies, now)
         self.unreachable = self.links.cut_off(LOWER)
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]

@@ -70,10 +70,17 @@ class Links:
     def note_racks(self, tallies: np.ndarray, sent_at: float) -> None:
         _note_racks(tallies, self._replied_at, self._reached_at, self._reached_since, sent_at)
 
-    def add(self, looped: np.ndarray, rows: np.ndarray, sent_at: float) -> None:
+    def has_replied(self, since: np.ndarray) -> np.ndarray:
+        """For each node: whether its hosts have answered since then. It is so for one that has no hosts."""
+        is_tor = self._site.graph.level[: self._site.nodes] == self._site.fabric.levels - 1
+        return ~is_tor | (self._replied_at > since)
+
+    def add(self, looped: np.ndarray, rows: np.ndarray, sent_at: float, has_vanished: np.ndarray) -> None:
+        """`has_vanished` is for each node: see `Evidence._vanished`."""
         _note_passed(self.table, looped, sent_at)
         hits = np.zeros(len(rows) * rows["path"].shape[1] + 1, np.int32)
-        found = _note_deaths(self._site.graph, self.table, self._lost, self.ancestors, rows, sent_at, hits)
+        graph = self._site.graph
+        found = _note_deaths(graph, self.table, self._lost, self.ancestors, has_vanished, rows, sent_at, hits)
         self._fresh.update(hits[:found].tolist())
 
     def having(self, *states: State) -> np.ndarray:
@@ -251,7 +258,7 @@ def _note_dying(graph, links, ancestors, row):
 
 
 @hot
-def _note_deaths(graph, links, lost, ancestors, rows, sent_at, hits):
+def _note_deaths(graph, links, lost, ancestors, has_vanished, rows, sent_at, hits):
     found = 0
     for row in rows:
         loss, last = row["loss"], row["path"][row["seen_at"]]
@@ -265,7 +272,8 @@ def _note_deaths(graph, links, lost, ancestors, rows, sent_at, hits):
             link = links[port]
             if not _may_end_on_link(row, at) or link["passed_at"] >= sent_at:
                 continue
-            if not link["deaths"] and onward != port and links[onward]["state"] == State.shut:
+            is_doomed = onward != port and links[onward]["state"] == State.shut
+            if not link["deaths"] and is_doomed and not has_vanished[graph.owner[onward]]:
                 continue  # it would have died there, and only a copy is missing
             link["died_at"] = link["died_at"] if link["deaths"] else row["sent_by"]
             link["deaths"] += max(loss["runs"], 1)

@@ -10,6 +10,7 @@ from hopsight.messages import (
     DUE,
     ENDINGS,
     FOR_LARGE,
+    HEALTH_S,
     MISSED,
     SLOW_HOST,
     STRAYED,
@@ -24,6 +25,7 @@ from hopsight.site import Site
 # gap can have taken, likewise; and of runs, those whose last copies are missing.
 ANY_COPY, LONE_COPY, RUN_END = range(3)
 RATIOS = ((DUE, MISSED), (VOUCHED, STRAYED), (ENDINGS, CUT))
+DARK_SHARE = 0.98  # chosen: a mirror that misses so many of its copies gives no coverage
 
 
 class Mirrors:
@@ -35,6 +37,7 @@ class Mirrors:
         self.in_view = np.ones((site.nodes, 2))  # by size: the share of probes that no policer leaves uncopied
         self.tallies = np.zeros((site.nodes, TALLIES))  # since whoever reads a column last cleared it
         self.copied_at, self.passed_at = np.full((2, site.nodes), -np.inf)  # the latter when a probe was sent that did
+        self.working_at = self.copied_at.copy()  # like `copied_at`, but a gap of hopsight's own does not age it
 
     def add(self, tallies: np.ndarray, sent_at: float) -> None:
         nodes = tallies["key"] // TALLIES
@@ -42,7 +45,20 @@ class Mirrors:
         _add(tallies, self.tallies, self._sums, self.shares, self.in_view)
 
     def hear(self, copies: np.ndarray, now: float) -> None:
-        self.copied_at[: len(copies)][copies > 0] = now
+        """While no copy came from any switch, none can be said to have stopped its mirror."""
+        last_at = self.copied_at.max()
+        if copies.any() and HEALTH_S < now - last_at < np.inf:
+            self.working_at[self.working_at > last_at - 1.5 * HEALTH_S] += now - last_at - HEALTH_S
+        self.copied_at[: len(copies)][copies > 0] = self.working_at[: len(copies)][copies > 0] = now
+
+    def take_over(self, were_working: np.ndarray, since: float) -> None:
+        """From another localizer, for the switches that have sent no copy `since` this one began."""
+        self.working_at[: len(were_working)][were_working & np.isinf(self.copied_at[: len(were_working)])] = since
+
+    def were_working(self) -> np.ndarray:
+        """For each switch: whether its mirror worked for as long as it was seen to pass probes."""
+        passed_at = np.minimum(self.passed_at, self.copied_at.max())
+        return (self.working_at > passed_at - SILENT_S / 2) & (self.shares[:, 0, ANY_COPY] < DARK_SHARE)
 
     def is_heard(self, now: float) -> np.ndarray:
         return now - self.copied_at < SILENT_S

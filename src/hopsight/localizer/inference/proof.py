@@ -17,7 +17,7 @@ import numpy as np
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
-from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear, lost_at_hosts
@@ -308,8 +308,8 @@ def _is_covered(evidence: Evidence, node: int, now: float) -> bool:
     not covered. Loopbacks may have been going round it, so the first of them to die can be seconds late."""
     links, mirrors = evidence.links, evidence.mirrors
     into = links.having(State.dead)[evidence.site.graph.peer[links.having(State.dead)] == node]
-    since = links.table["died_at"][into].min(initial=now)
+    since, worked_at = links.table["died_at"][into].min(initial=now), mirrors.copied_at[node]
     if len(into):
         looped_at = links.table["passed_at"][ports_of(evidence.site.graph, node)].max()
-        since = min(since, max(looped_at, mirrors.passed_at[node]))
-    return bool(mirrors.copied_at[node] > since - SILENT_S / 2 and mirrors.shares[node, 0, ANY_COPY] < 0.98)
+        since, worked_at = min(since, max(looped_at, mirrors.passed_at[node])), mirrors.working_at[node]
+    return bool(worked_at > since - SILENT_S / 2 and mirrors.shares[node, 0, ANY_COPY] < DARK_SHARE)
