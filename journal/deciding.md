@@ -73,8 +73,8 @@ losing them, it gets marked ones.
   where the first comparison is in doubt and all causes are quiet. Doing the latter always let a 10% error in the model decide, and failed three
   hand-built cases. These changes were made for two of the old localizer's test cases, and one of those passes with little to spare.
 - **I did not measure the cost at size until the end.** The wider search was cheap on 100 switches. In the audit, on 1,200 with 50 faults, it took
-  the localizer's whole core, which then went blind for half of the run. A pass now weighs for 60 ms at most, and in a large fleet a suspect is
-  weighed among two losses of each kind from each neighbour. The simulator has no such time limit, so it is kinder than a real machine.
+  the localizer's whole core, which then went blind for half of the run. Weighing is now limited by counted work ([X1](bugs/X1.md)), and in a large fleet a suspect is
+  weighed among two losses of each kind from each neighbour.
 - **A black hole by repeats at one switch** mistook random loss for one.
 - **Learned limits that grew without bound** met their policers again and again. They now grow only a little past what
   has been seen to pass.

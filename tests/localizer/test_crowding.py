@@ -176,6 +176,7 @@ def test_a_fit_is_given_up_only_if_it_would_have_lost(seed):
         np.full(causes, 8.0),
         10 ** random.uniform(-1, 1, rows),
         10 ** random.uniform(-7, -3, rows),
+        np.ones(1),
     )
     used, rates = np.arange(causes), np.zeros(rows)
     score = settle(mixture, np.ones(causes), used, rates, -np.inf)

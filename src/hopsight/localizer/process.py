@@ -40,7 +40,7 @@ def run(config: Config, name: str) -> None:
 
 
 def _serve(node: Node, clerks: tuple[ThreadClerk, ThreadClerk], errors: int) -> None:
-    localizer = Localizer(node.site, node.mailbox, clerks[0], clerks[1], time.monotonic)
+    localizer = Localizer(node.site, node.mailbox, clerks[0], clerks[1])
     localizer.counters["inference_errors"] = errors
 
     def tick(letters: list[tuple[str, tuple]]) -> float:

@@ -8,7 +8,7 @@ from hopsight.localizer.coverage.survey import Surveyor
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.search.orders import Dispatcher
 from hopsight.localizer.search.screen import Screen
-from hopsight.localizer.search.trials import Clock, Trials
+from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import RECENT_S, WINDOW_S
 from hopsight.site import Site
 from hopsight.topology.graph import WAYS
@@ -39,14 +39,14 @@ class Watch:
             case messages.Baseline() if sender in fabric.prober_names:
                 evidence.baselines.hear(sender, message, now)
 
-    def advance(self, now: float, clock: Clock = float) -> None:
+    def advance(self, now: float) -> None:
         if self._period != int(now / RECENT_S):
             self._period = int(now / RECENT_S)
             self._sum_up(now)
         if is_review := now - self._reviewed_at >= REVIEW_S:
             self._reviewed_at = now
             self.evidence.review(now)
-        self.trials.advance(now, is_review, clock)
+        self.trials.advance(now, is_review)
 
     def _sum_up(self, now: float) -> None:
         site, baselines, by_way = self._site, self.evidence.baselines, self.evidence.places.by_way

@@ -39,7 +39,7 @@ from hopsight.messages import (
     UNMARKED,
 )
 from hopsight.site import Site
-from hopsight.topology.graph import UP
+from hopsight.topology.graph import BOUNCE, UP
 
 # What is policed: the loopbacks through a switch, its copies, and the replies of a ToR's hosts.
 LOOPBACKS, COPIES, REPLIES = range(3)
@@ -144,5 +144,7 @@ def _count(lost, shares, rows):
         is_told = True  # or a mirror's policer may have cut its copies short, before it was lost elsewhere
         for hop in row["path"][row["seen_at"] + 1 : row["hops"] - 1 if loss["nic"] < 0 else 0]:
             is_told &= hop["node"] == last["node"] or shares[hop["node"], 0, RUN_END] < 1 / FEW**2
-        counts[TAILS] += loss["flags"] & TAIL != 0 and is_told
+        # Those above are overrun for as long as there are trials, and its own limit would never be learned. Where a
+        # loopback turns for home a limit does good anyway: whichever switch polices it gets fewer.
+        counts[TAILS] += loss["flags"] & TAIL != 0 and (is_told or last["way"] == BOUNCE)
         counts[OTHERS] += loss["flags"] & SCATTERED != 0

@@ -7,8 +7,10 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.jit import hot, inner, kernel
+from hopsight.localizer.inference.work import PER_GAIN, PER_STEP
 
 MOST_CAUSES, MOST_STEPS, FIRST_TRIES = 24, 80, 3
+MANY_ENTRIES = 10_000  # measured: ten times what a lone fault gives
 SETTLED = 0.005  # about what one more step would add to the log likelihood
 
 
@@ -22,6 +24,7 @@ class Mixture(NamedTuple):
     costs: np.ndarray
     weights: np.ndarray  # how many losses each row is
     floors: np.ndarray  # each row's rate with none of these causes
+    work: np.ndarray  # what is left; see work.py. Once it is spent no more causes are tried
 
 
 @inner
@@ -60,8 +63,10 @@ def settle(mixture, counts, used, rates, to_beat):
     for step in range(MOST_STEPS + 1):
         for row in range(len(rates)):
             rates[row] = mixture.floors[row]
+        mixture.work[0] -= 2 * PER_STEP * len(rates)
         for cause in used:
             count = counts[cause]
+            mixture.work[0] -= PER_STEP * (mixture.starts[cause + 1] - mixture.starts[cause])
             for at in _entries(mixture, cause):
                 rates[_row(mixture, at)] += count * mixture.chances[at]
         if step == MOST_STEPS or moved < SETTLED:
@@ -89,6 +94,7 @@ def settle(mixture, counts, used, rates, to_beat):
 def gain_of(mixture, cause, rates):
     """What adding it would gain if no other cause gave way, and its count then."""
     count = 1e6
+    mixture.work[0] -= PER_GAIN * (mixture.starts[cause + 1] - mixture.starts[cause])
     for _ in range(4):
         owned = 0.0
         for at in _entries(mixture, cause):
@@ -110,7 +116,7 @@ def prune(mixture, counts):
     for cause in used[np.argsort(counts[used])]:
         fewer, without_it = counts.copy(), used[used != cause]
         fewer[cause] = 0
-        other = -np.inf if cause == 0 else settle(mixture, fewer, without_it, spare, score)
+        other = -np.inf if cause == 0 or mixture.work[0] <= 0 else settle(mixture, fewer, without_it, spare, score)
         if other > score:
             score, counts[:], rates[:], used = other, fewer, spare, without_it
     return score, rates
@@ -122,6 +128,8 @@ def grow(mixture, counts, most):
     rates, spare, failures = np.zeros(len(mixture.floors)), np.zeros(len(mixture.floors)), 0
     used = np.flatnonzero(counts)
     score = settle(mixture, counts, used, rates, -np.inf)
+    if mixture.work[0] <= 0:
+        return score
     # A gain only falls as others are added, so the last one worked out is a bound. It is fresh until the next is added.
     bounds, guesses, added = [(0.0, 0, 0)][:0], np.zeros(len(counts)), 0
     for cause in range(1, len(counts)):
@@ -129,7 +137,7 @@ def grow(mixture, counts, most):
             gain, guesses[cause] = gain_of(mixture, cause, rates)
             bounds.append((mixture.costs[cause] - gain, cause, added))
     heapq.heapify(bounds)
-    while bounds and failures < 3 and len(used) < most:
+    while bounds and failures < 3 and len(used) < most and mixture.work[0] > 0:
         shortfall, cause, worked_out_at = heapq.heappop(bounds)
         if shortfall > min(mixture.costs[cause], 100.0) / 2:
             break
@@ -208,12 +216,14 @@ def _take_over(mixture, counts):
 @kernel
 def compare(mixture, is_hurried):
     """By how much the best explanation with cause 0 beats the best without it; the counts of the two; and each row's
-    rate in the first. Each is a start for the other, so that they differ only where cause 0 matters."""
+    rate in the first. Each is a start for the other, so that they differ only where cause 0 matters. If the work
+    runs out, a better explanation without it may have been missed, so it beats none."""
     with_it, own = np.zeros(len(mixture.costs)), gain_of(mixture, 0, mixture.floors)[1] + 1e-9
     best_without, without = grow(mixture, with_it, MOST_CAUSES), with_it.copy()
     with_it[0] = own
     best_with, rates = prune(mixture, with_it)
-    if is_hurried and with_it[0] < FIRST_TRIES:  # too few losses are left to it for any proof
+    is_left_few = with_it[0] < FIRST_TRIES  # too few losses for any proof
+    if mixture.work[0] <= 0 or (is_left_few and (is_hurried or len(mixture.rows) > MANY_ENTRIES)):
         return min(best_with - best_without, 0.0), with_it, without, rates
     best_with = grow(mixture, with_it, MOST_CAUSES)
     for _ in range(1 if is_hurried else FIRST_TRIES):
@@ -230,6 +240,8 @@ def compare(mixture, is_hurried):
         score = grow(mixture, counts, MOST_CAUSES)
         if score > best_with:
             best_with, with_it = score, counts
-        if best_with + best_without < before + 1 or not -3 * FIRST_TRIES < best_with - best_without < 20:
+        is_settled = best_with + best_without < before + 1 or not -3 * FIRST_TRIES < best_with - best_without < 20
+        if is_settled or mixture.work[0] <= 0:
             break
-    return best_with - best_without, with_it, without, prune(mixture, with_it)[1]
+    margin = min(best_with - best_without, np.inf if mixture.work[0] > 0 else 0.0)
+    return margin, with_it, without, prune(mixture, with_it)[1]

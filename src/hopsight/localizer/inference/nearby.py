@@ -3,6 +3,8 @@
 What a loud fault that is already known could have lost says nothing of any other.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from hopsight.jit import inner, kernel, signed
@@ -10,18 +12,39 @@ from hopsight.localizer.evidence.known import Known, known_rate
 from hopsight.localizer.evidence.links import State, may_be_shut_out, worst_link
 from hopsight.localizer.evidence.losses import heaviest, layer_ahead, near_hops, place_at, take, weight_of
 from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
+from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, LARGE_FLEET, LOUD, STRAY_SHAPE
 from hopsight.messages import SCATTERED
 from hopsight.topology.graph import NONE
 
+FEWER_OF_A_KIND = 20, 10, 5, 2, 1
+
 
 def rows_near(known: Known, node: int, logged: np.ndarray) -> np.ndarray:
     """At most ENOUGH of each kind from each switch; each then stands for several."""
-    numbers, stands_for = _sample(*_pick(known, node, logged), 2 if len(known.faults) > LARGE_FLEET else ENOUGH)
-    rows = take(logged, numbers)
-    for field in ("probes", "runs", "events"):
-        rows["loss"][field] *= stands_for
-    return rows
+    return [*samples_near(known, node, logged)][-1]
+
+
+def samples_near(known: Known, node: int, logged: np.ndarray) -> Iterator[np.ndarray]:
+    """Where mirrors miss copies, every loss in the fabric may be anybody's. A small sample then comes first, which is
+    enough to see that they are others'. It is too lumpy to rule those out, so a proof must rest on the last."""
+    picked, kinds, is_beside = _pick(known, node, logged)
+    # In a large fleet dozens of switches bear on one, and a few losses of each kind must do for those.
+    most = np.where(kinds & 2, ENOUGH, 2 if len(known.faults) > LARGE_FLEET else ENOUGH)
+    sample = _sample(picked, kinds, most)
+    for limit in (FIRST_ROWS, MOST_ROWS) if len(sample[0]) > FIRST_ROWS else (MOST_ROWS,):
+        numbers, stands_for = sample
+        for each in FEWER_OF_A_KIND:
+            if len(numbers) >= limit:  # those next to the switch are thinned last
+                fewer = most.clip(max=each * FEW**is_beside)
+                numbers, stands_for = _sample(picked, 2 * kinds + is_beside, fewer)
+        if len(numbers) > MOST_ROWS:
+            kept = np.linspace(0, len(numbers) - 1, MOST_ROWS).astype(int)
+            numbers, stands_for = numbers[kept], stands_for[kept] * len(numbers) / MOST_ROWS
+        rows = take(logged, numbers)
+        for field in ("probes", "runs", "events"):
+            rows["loss"][field] *= stands_for
+        yield rows
 
 
 @inner
@@ -48,7 +71,7 @@ def _widest(places, row, at):
 
 @kernel
 def _pick(known, node, rows):
-    places, near, numbers, kinds = known.places, {signed(NONE)}, [0][:0], [0][:0]
+    places, near, numbers, kinds, is_beside = known.places, {signed(NONE)}, [0][:0], [0][:0], [0][:0]
     for row in rows:
         for at in near_hops(row) if may_be_at(row, node) else range(0):
             near.update(_widest(places, row, at))
@@ -69,21 +92,22 @@ def _pick(known, node, rows):
         if not row["is_deniable"] or worst_link(known.links, row):
             kind = (loss["flags"] & ~SCATTERED) * 8 + (loss["last"] & 1) * 4 + (loss["limit"] < 2 * loss["hops"]) * 2
             numbers.append(number)
+            is_beside.append(int(node in (last["node"], row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"])))
             kinds.append(
                 (signed(last["node"]) * 4 + last["way"]) * 32768
                 + 2 * (kind + may_be_at(row, node))
                 + row["is_deniable"]
             )
-    return np.array(numbers), np.array(kinds)
+    return np.array(numbers), np.array(kinds), np.array(is_beside)
 
 
 @kernel
-def _sample(numbers, kinds, most_elsewhere):
-    """In a large fleet dozens of switches bear on one, and a few losses of each kind must do for those."""
+def _sample(numbers, kinds, most):
+    """`most` is, for each row, how many of its kind to keep."""
     order, stands_for, start = np.argsort(kinds, kind="mergesort"), np.zeros(len(numbers)), 0
     for stop in range(1, len(order) + 1):
         if stop == len(order) or kinds[order[stop]] != kinds[order[start]]:
-            kept = min(stop - start, ENOUGH if kinds[order[start]] & 2 else most_elsewhere)
+            kept = min(stop - start, most[order[start]])
             for turn in range(kept):
                 stands_for[order[stop - 1 - turn * (stop - start) // kept]] = (stop - start) / kept
             start = stop

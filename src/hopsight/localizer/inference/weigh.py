@@ -22,7 +22,8 @@ from hopsight.localizer.evidence.places import (
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
-from hopsight.localizer.inference.rivals import DECAP_POLICER, KINDS, is_on_link, list_rivals, probed_at
+from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS, is_on_link, list_rivals, probed_at
+from hopsight.localizer.inference.work import MOST_ROWS, PER_ENTRY, PER_ROW, PER_WEIGHING, allowance
 from hopsight.localizer.tuning import (
     BACKGROUND,
     ENOUGH,
@@ -53,35 +54,42 @@ class Weighing(NamedTuple):
     hops: np.ndarray  # at which it would have
     shares: np.ndarray  # the chance that each is its own
     others: np.ndarray  # each one's rate by other causes, on the fault's own scale
+    is_queueing: bool  # whether its switch's full queues are part of either explanation
 
 
 def best_weighing(
-    known: Known, node: int, rows: np.ndarray, is_congestion: bool = False, least: float = 0
+    known: Known,
+    node: int,
+    rows: np.ndarray,
+    is_congestion: bool = False,
+    least: float = 0,
+    work: np.ndarray | None = None,
 ) -> Weighing | None:
     """Of the fault that fits best, once other causes have had their share. `rows` are from `nearby.rows_near`.
-    `least` is the rate of the likeliest fault, where congestion is supposed instead."""
+    `least` is the rate of the likeliest fault, where congestion is supposed instead. `work` is counted down."""
+    work = allowance() if work is None else work
     others, first, weighing = _floors(known, node, rows), None, None
     for _ in range(MOST_TRIES):
         [supposed] = best_fault(known.places, node, rows, others, is_congestion)
         if supposed["odds"] == -np.inf or (weighing and supposed["events"] < weighing.fault["events"] + 1):
             break
         supposed["rate"] = max(supposed["rate"], least)
-        if not (found := weigh(known, supposed, rows)):
+        if not (found := weigh(known, supposed, rows, work)):
             break
         first = first or found
         weighing = found if not weighing or found.fault["events"] > weighing.fault["events"] else weighing
-        if found.fault["events"] > 0.75 * supposed["events"]:
+        if found.fault["events"] > 0.75 * supposed["events"] or work[0] <= 0:
             break
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
-    if not (first and weighing) or weighing.margin >= RIVAL_ODDS or is_congestion:
+    if not (first and weighing) or weighing.margin >= RIVAL_ODDS or is_congestion or work[0] <= 0:
         return weighing
     if link := _worst_link(known, weighing):
-        found = weigh(known, link[0], rows)
+        found = weigh(known, link[0], rows, work)
         return found if found and found.margin > RIVAL_ODDS else weighing
     # A lone link's far end takes all its losses, and then the later tries fit only scraps. The link is the better lead
     # even before it is proved, or the trial would be cleared without the probes that could prove it.
     link = _only_link(known, first) or _only_link(known, weighing)
-    found = weigh(known, link[0], rows) if link else None
+    found = weigh(known, link[0], rows, work) if link else None
     if found and (found.margin > RIVAL_ODDS or found.fault["events"] > weighing.fault["events"]):
         return found
     return weighing
@@ -134,9 +142,11 @@ def _is_on_every_link(known: Known, fault: np.void, hops: np.ndarray) -> bool:
     return bool(np.isin(side, ports[counts > counts.max() / FEW]).all())
 
 
-def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
+def weigh(known: Known, supposed: np.void, rows: np.ndarray, work: np.ndarray | None = None) -> Weighing | None:
     """None if it could have lost none of the rows."""
-    fault = np.array([supposed])[0]
+    fault, work = np.array([supposed])[0], allowance() if work is None else work
+    work -= PER_WEIGHING + PER_ROW * len(rows)
+    most_margin = np.inf if len(rows) < MOST_ROWS else 0.0
     numbers = np.flatnonzero((rows["loss"]["nic"] < 0) | (fault["sort"] < PINNED))
     rows = take(rows, numbers) if len(numbers) < len(rows) else rows
     hops, chances = _read_runs(known.places, fault, rows)
@@ -147,14 +157,15 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
         chances[few, ANYTHING] = chances[few, ANY_FAULT]
     if fault["pattern"] == RANDOM and fault["rate"] > 1 / FEW:  # then chance takes the ends of runs, and whole runs
         chances[own, ANYTHING] = chances[own, RANDOM]
-    mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances))
+    mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances), work)
+    work -= PER_ENTRY * len(mixture.rows)
     margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
     own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
     # Where all the causes are quiet, an error in one's rate is small beside another, and more losses may count.
     is_quiet = fault["pattern"] == RANDOM and fault["rate"] < LOUD and with_it.sum() < FEW**2 * with_it[0]
     is_quiet = is_quiet and not _is_on_every_link(known, fault, rows["path"][own, hops[own]])
     more = min(own_events, ENOUGH * (FEW if is_quiet else 1)) / max(with_it[0], FEW)
-    if -RIVAL_ODDS < margin < RIVAL_ODDS and with_it[0] > FEW and more > KNOWN_MARGIN:
+    if -RIVAL_ODDS < margin < RIVAL_ODDS and with_it[0] > FEW and more > KNOWN_MARGIN and work[0] > 0:
         mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
         margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
     own_rates = with_it[0] * mixture.chances[: len(own)]
@@ -166,7 +177,7 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
     return Weighing(
         fault,
         float(supposed["rate"]),
-        margin,
+        min(margin, most_margin),
         int(rival["node"]),
         is_policer,
         _spares_loopbacks(known.places, fault, rows),
@@ -175,6 +186,7 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray) -> Weighing | None:
         hops[own],
         shares,
         others,
+        bool((with_it + without)[1:][(causes["node"] == fault["node"]) & (causes["key"] % KINDS == FULL_QUEUE)].any()),
     )
 
 
@@ -285,7 +297,7 @@ def _unnamed_rate_of(places, fault, row):
 
 
 @kernel
-def _mix(known, fault, rows, hops, chances, entries):
+def _mix(known, fault, rows, hops, chances, entries, work):
     """The fault is cause 0. Also returns an entry of each other cause."""
     own, weights, floors = np.flatnonzero(hops != NONE), np.zeros(len(rows)), np.zeros(len(rows))
     for number, row in enumerate(rows):
@@ -323,6 +335,7 @@ def _mix(known, fault, rows, hops, chances, entries):
         np.concatenate((np.full(1, FAULT_COST), entries["cost"][starts])),
         scale * weights,
         floors,
+        work,
     )
     return mixture, entries[starts]
 

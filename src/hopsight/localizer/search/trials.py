@@ -2,7 +2,6 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
 
 import numpy as np
 import structlog
@@ -14,10 +13,11 @@ from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.inference.controls import lost_at_hosts
 from hopsight.localizer.inference.fit import probed_by
-from hopsight.localizer.inference.nearby import rows_near
+from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, Wait, check, odds_against
 from hopsight.localizer.inference.weigh import Weighing, best_weighing
+from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.search.doubt import is_explained
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
 from hopsight.localizer.search.trial import Aim, Stage, Trial
@@ -45,9 +45,6 @@ from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of, 
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 
-MOST_PASS_S = 0.06  # chosen: of weighing, before the evidence that has come meanwhile is read
-Clock = Callable[[], float]  # the machine's; one that stands still sets no limit
-
 log = structlog.get_logger()
 
 
@@ -63,17 +60,19 @@ class Trials(dict[int, Trial]):
         self._cleared_at = np.full((self._site.nodes, len(SOUGHT)), -np.inf)
         self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
         self._blocked = 0  # links
-        self._was_late = False
+        self._was_late = self._is_short = False  # of work: in this pass so far, and in the one before
+        self._work_left, self._passed_at = PASS_WORK, -math.inf
         self.area_of, self.is_crowded = _areas(evidence), len(self._site.fabric) > LARGE_FLEET
         self.changes = 0  # of what is known
 
-    def advance(self, now: float, is_review: bool, clock: Clock) -> None:
-        """Once a pass has run out of time, the next begins with those that have waited longest for what they cost."""
-        is_crowded, until, by_news = self.is_crowded, clock() + MOST_PASS_S, self._evidence.news
+    def advance(self, now: float, is_review: bool) -> None:
+        """Once a pass has run out of work, the next begins with those that have waited longest for what they cost."""
+        self._work_left, self._passed_at = min(self._work_left + WORK_SHARE * (now - self._passed_at), PASS_WORK), now
+        is_crowded, by_news = self.is_crowded, self._evidence.news
         order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
         if self._was_late:
-            order.sort(key=lambda trial: (trial.weighed_at - now) / (trial.cost_s + MOST_PASS_S / ENOUGH))
-        self._was_late = False
+            order.sort(key=lambda trial: (trial.weighed_at - now) / (trial.cost_s + PASS_WORK / ENOUGH))
+        self._is_short, self._was_late = self._was_late, False
         for trial in order:
             if self.get(trial.node) is not trial:
                 continue
@@ -90,11 +89,14 @@ class Trials(dict[int, Trial]):
             if is_due and (
                 news > MORE_NEWS * trial.weighed or is_waiting or (news > trial.weighed and now - trial.weighed_at > 1)
             ):
-                if (began := clock()) > until:
+                if self._work_left <= 0:
                     self._was_late = True
                     continue
-                self._weigh(trial, now)
-                trial.cost_s = (clock() - began) * (1 if is_urgent and trial.fault is None else FEW)
+                self._weigh(trial, now, work := allowance())
+                self._work_left -= (spent := MOST_WORK - float(work[0]))
+                # The culprit's weighing is the dearest, and must not be put last for that.
+                trial.cost_s = min(spent, PASS_WORK / FEW) * (1 if is_urgent and trial.fault is None else FEW)
+                trial.cost_s /= FEW if trial.is_promising and not trial.is_congested else 1
             if is_due:
                 self._follow(trial, now) if trial.fault is not None else self._clear(trial, now)
         if self._blocked < (blocked := len(self._evidence.links.having(State.blocked, State.shut, State.dead))):
@@ -180,20 +182,14 @@ class Trials(dict[int, Trial]):
 
     # Weighing
 
-    def _weigh(self, trial: Trial, now: float) -> None:
+    def _weigh(self, trial: Trial, now: float, work: np.ndarray) -> None:
         evidence, node = self._evidence, trial.node
         trial.weighed, trial.weighed_at, trial.wait = evidence.news[node], now, Wait.losses
-        rows = rows_near(evidence.known, node, evidence.log.since(trial.first_row))
-        weighing = best_weighing(evidence.known, node, rows) if len(rows) else None
-        may_be_congested = trial.fault is None or trial.fault["pattern"] == QUEUE
-        if weighing and may_be_congested and weighing.margin < 0 and (rows["loss"]["together"] > 1).any():
-            queue = best_weighing(
-                evidence.known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW)
-            )
-            is_heavy = (
-                queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
-            )
-            weighing = queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
+        work -= PER_WEIGHING + PER_LOGGED * len(logged := evidence.log.since(trial.first_row))
+        for rows in samples_near(evidence.known, node, logged):
+            weighing = self._fault_or_congestion(trial, rows, work)
+            if not weighing or weighing.margin <= 0:
+                break
         if weighing and weighing.is_policer and weighing.margin < 0 and weighing.fault["events"] > ENOUGH / 2:
             evidence.policers.note_policing(weighing.rival)
         trial.lead = weighing.fault if weighing else None
@@ -220,6 +216,17 @@ class Trials(dict[int, Trial]):
                 trial.wait = wait
             case Proof() as proof:
                 self._accept(trial, proof, _aim_at(weighing), now)
+
+    def _fault_or_congestion(self, trial: Trial, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
+        known, node = self._evidence.known, trial.node
+        weighing = best_weighing(known, node, rows, work=work) if len(rows) else None
+        if not weighing or weighing.margin >= 0 or work[0] <= 0 or (self._is_short and not weighing.is_queueing):
+            return weighing
+        if (trial.fault is not None and trial.fault["pattern"] != QUEUE) or not (rows["loss"]["together"] > 1).any():
+            return weighing
+        queue = best_weighing(known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW), work)
+        is_heavy = queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
+        return queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
 
     def _accept(self, trial: Trial, proof: Proof, aim: Aim, now: float) -> None:
         """It waits a little for the rest, so that one alert says it all."""

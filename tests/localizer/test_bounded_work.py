@@ -1,0 +1,66 @@
+"""No evidence makes a weighing or a pass unbounded, and one that is cut short proves nothing. See conftest.py."""
+
+import numpy as np
+
+from hopsight.localizer.evidence.mirrors import RUN_END
+from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference import weigh
+from hopsight.localizer.inference.explain import compare
+from hopsight.localizer.inference.nearby import samples_near
+from hopsight.localizer.inference.proof import Proof, check
+from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS, MOST_WORK, allowance
+from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.topology.graph import DOWN
+
+SPINE, TOR = "spine-0-0", "tor-1-1"
+
+
+def overrun(bench) -> None:
+    """Every ToR's policer cuts runs short, and so many copies are missing that any switch may have."""
+    bench.missing["*"] = 0.5
+    for shape in ("tail", "whole"):
+        bench.drop("tor-*", 0.3, shape=shape)
+
+
+def test_however_early_the_work_runs_out_nothing_is_proved(bench):
+    bench.drop(SPINE, 0.01)
+    bench.probe(bench.to_hosts("spine-0-*") + bench.loopbacks("spine-0-*"))
+    known, node, rows = bench.evidence.known, bench.number[SPINE], bench.rows_near(SPINE)
+
+    def is_proved(work: np.ndarray) -> bool:
+        return isinstance(check(bench.evidence, weigh.best_weighing(known, node, rows, work=work), bench.now), Proof)
+
+    assert is_proved(left := allowance())
+    assert not any(is_proved(share * (MOST_WORK - left)) for share in np.linspace(0, 0.999, 40))
+
+
+def test_a_flood_of_losses_is_weighed_by_a_sample_that_stands_for_them_all(new_bench):
+    bench = new_bench(tors_per_pod=10)
+    overrun(bench)
+    bench.probe(bench.loopbacks(), seconds=4, rate=200_000)
+    first, last = samples_near(bench.evidence.known, bench.number[SPINE], logged := bench.evidence.log.since(0))
+    assert len(first) < 2 * FIRST_ROWS < len(last) < MOST_ROWS < len(logged) / 2
+    assert 0.8 < first["loss"]["probes"].sum() / last["loss"]["probes"].sum() < 1.25
+
+
+def test_when_every_switch_is_a_suspect_the_work_is_limited_and_each_has_its_turn(new_bench, monkeypatch):
+    bench, entries = new_bench(searching=True), []
+    monkeypatch.setattr(
+        weigh, "compare", lambda mixture, *how: entries.append(len(mixture.rows)) or compare(mixture, *how)
+    )
+    trials = [Trial(node, Stage.suspect, Aim(DOWN, 0), bench.now) for node in bench.number.values()]
+    for trial in trials:
+        bench.watch.trials.count_afresh(trial, bench.now)
+    overrun(bench)
+    bench.probe(bench.loopbacks(), seconds=4, rate=100_000)
+    assert sum(entries) < 4 * 5e6, "to list so many takes half a core"
+    assert all(trial.weighed_at > 0 and trial.fault is None for trial in trials)
+
+
+def test_a_tors_limit_on_loopbacks_is_learned_though_the_mirrors_above_it_are_overrun(bench):
+    bench.drop(TOR, 0.3, shape="tail")
+    for _ in bench.rounds(1):
+        bench.evidence.mirrors.shares[: bench.site.fabric.first_tor, :, RUN_END] = 0.5
+        bench.evidence.mirrors.add = lambda *_: None
+        bench.send(bench.loopbacks(TOR), 100)
+    assert np.flatnonzero(np.isfinite(bench.evidence.policers.limits[LOOPBACKS])).tolist() == [bench.number[TOR]]
