@@ -1,9 +1,11 @@
+import time
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import psutil
 import pytest
 
 from hopsight.config import Probing, Promise
@@ -31,6 +33,25 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     for item in items:
         if item.nodeid in reasons:
             item.add_marker(pytest.mark.xfail(reason=f"known bug: {reasons[item.nodeid]}", strict=True))
+
+
+@pytest.fixture(scope="session")
+def still_running() -> Callable[[list[psutil.Process], float], list[psutil.Process]]:
+    """Those that have not ended after so many seconds. `psutil.wait_procs` raises if one is being reaped just then."""
+
+    def runs(process: psutil.Process) -> bool:
+        try:
+            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return False
+
+    def still_running(processes: list[psutil.Process], seconds: float) -> list[psutil.Process]:
+        deadline = time.monotonic() + seconds
+        while (processes := list(filter(runs, processes))) and time.monotonic() < deadline:
+            time.sleep(0.02)
+        return processes
+
+    return still_running
 
 
 @pytest.fixture(scope="session")

@@ -14,7 +14,7 @@ import hopsight
 
 
 @pytest.mark.cluster
-def test_the_demo_names_the_switch_traces_its_evidence_and_ctrl_c_leaves_nothing(tmp_path):
+def test_the_demo_names_the_switch_traces_its_evidence_and_ctrl_c_leaves_nothing(tmp_path, still_running):
     command = [sys.executable, "-m", "hopsight"]
     there = {"cwd": tmp_path, "text": True, "env": os.environ | {"PYTHONPATH": str(Path(hopsight.__file__).parents[1])}}
     with subprocess.Popen([*command, "demo"], stdout=subprocess.PIPE, **there) as demo:
@@ -29,5 +29,4 @@ def test_the_demo_names_the_switch_traces_its_evidence_and_ctrl_c_leaves_nothing
         finally:
             demo.send_signal(signal.SIGINT)
     assert demo.returncode == 0
-    _, alive = psutil.wait_procs(started, timeout=5)
-    assert [process for process in alive if process.status() != psutil.STATUS_ZOMBIE] == []
+    assert still_running(started, 5) == []

@@ -1,6 +1,5 @@
 """The lab as real processes, with this test in the place of the probers and analyzers."""
 
-import contextlib
 import select
 import socket
 import subprocess
@@ -169,7 +168,7 @@ def test_an_idle_lab_sleeps_and_a_stopped_one_is_gone(lab):
         lab.counters()
 
 
-def test_the_lab_dies_with_its_parent(rig, outside, tmp_path):
+def test_the_lab_dies_with_its_parent(rig, outside, tmp_path, still_running):
     script = (
         "import pathlib, sys, time; from hopsight.config import Config; from hopsight.lab.scenario import Scenario;"
         "from hopsight.lab.network.control import Lab; scenario, config, folder = sys.argv[1:];"
@@ -182,6 +181,4 @@ def test_the_lab_dies_with_its_parent(rig, outside, tmp_path):
         processes = [psutil.Process(int(pid)) for pid in parent.stdout.readline().split()]
         parent.kill()
     assert len(processes) == 3
-    for process in psutil.wait_procs(processes, timeout=5)[1]:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            assert process.status() == psutil.STATUS_ZOMBIE
+    assert still_running(processes, 5) == []
