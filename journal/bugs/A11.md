@@ -10,4 +10,4 @@
 
 **Fix.** An analyzer seals a dead prober's batches before it changes topology. (Commit d98b253.)
 
-**Cost.** By reading, the live probers have no analyzer meanwhile, so nothing is probed for up to 6 s longer (R10).
+**Cost.** With a single analyzer, nothing is probed for up to 6 s longer: see [R10](R10.md).

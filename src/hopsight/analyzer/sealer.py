@@ -40,6 +40,11 @@ class Sealer:
         if len(self._in_reserve) > MOST_WAITING:
             del self._in_reserve[next(iter(self._in_reserve))]
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether it holds no seal that would be lost with it."""
+        return not (self._waiting or self._in_reserve or self._reading or self._writing)
+
     def has_open_from(self, moment: float) -> bool:
         """Whether a batch that was listed by then is still open. After a restart its wait would begin afresh."""
         return any(listed_at <= moment for listed_at in self._open_since.values())
