@@ -27,6 +27,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The api node at {{ $labels.instance }} cannot reach the ledger, though another can."
+      - alert: HopsightApiStale
+        expr: hopsight_stale == 1 and hopsight_ledger_up == 1 and on () min(hopsight_stale) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The api node at {{ $labels.instance }} can use no analysis, though it has the ledger and another can."
+      - alert: HopsightLocalizerErrors
+        expr: max by (node) (hopsight_localizer_inference_errors_total) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The localizer on {{ $labels.node }} has dropped its evidence after an error."
       - alert: HopsightNodeDown
         expr: max by (role, node) (hopsight_node_up) == 0
         for: 1m

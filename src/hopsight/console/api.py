@@ -19,6 +19,7 @@ from starlette.types import ASGIApp
 
 from hopsight.config import Config
 from hopsight.console import arrow, metrics
+from hopsight.console.coverage import WHY_LEFT_OUT
 from hopsight.console.gate import DOCUMENTED, Caller, Gate, LocalGate
 from hopsight.console.late_requests import LateRequests
 from hopsight.console.notify.courier import Courier
@@ -154,9 +155,7 @@ def problems(*codes: int) -> dict[int | str, dict[str, Any]]:
 
 def number_of(switch: str, fabric: Fabric) -> int:
     if switch in fabric.left_out:
-        raise HTTPException(
-            404, f"{switch} is unobserved: it leads to no host at the racks' level, so it is not probed"
-        )
+        raise HTTPException(404, f"{switch} is unobserved: {WHY_LEFT_OUT}")
     if switch not in fabric.number:
         raise HTTPException(404, f"the topology has no switch {switch}")
     return fabric.number[switch]
@@ -187,16 +186,16 @@ async def coverage(node: Node) -> CoverageReport:
 @router.get("/switches", dependencies=PAGES.for_route)
 def switches(node: Node) -> list[SwitchCoverage]:
     """Each switch's coverage, with its reason and floor."""
-    picture = node.tracker.picture()
-    return [picture.switch(number) for number in range(len(node.fabric))]
+    return node.tracker.picture().switches()
 
 
 @router.get("/switches/{switch:path}", responses=problems(404), dependencies=FROM_MEMORY.for_route)
 async def one_switch(node: Node, switch: str) -> SwitchReport:
     """One switch's coverage, notices and last alert; or if probes are being lost near it, why it has none yet."""
     picture, alert = node.tracker.picture(), node.tracker.alerts.last.get(switch)
+    is_left_out = switch in node.fabric.left_out
     return SwitchReport(
-        **picture.switch(number_of(switch, node.fabric)).model_dump(),
+        **(picture.left_out(switch) if is_left_out else picture.switch(number_of(switch, node.fabric))).model_dump(),
         alerts=list(alert.events) if alert else [],
         notices=picture.notices_on(switch),
         suspect=picture.suspect(switch),

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from typing import cast, get_args
 
 import numpy as np
@@ -16,6 +16,7 @@ READS_KEPT = 16
 NO_FRESH_VIEW = "hopsight cannot reach its ledger or has no fresh analysis"
 # A view's floor is what the probes could have shown. Under any other reason, they may have shown more loss than that.
 WITHOUT_LOSS = Reason.watched, Reason.hosts_not_probed, Reason.too_few_probes
+LEFT_OUT, WHY_LEFT_OUT = "left_out", "it leads to no host at the racks' level, so it is not probed"  # no view has it
 STATES: tuple[State, ...] = get_args(State)
 _STATE_OF_REASON = np.array([STATES.index(cast(State, reason.coverage)) for reason in Reason])
 
@@ -27,6 +28,7 @@ class Reading:
     coverage: Coverage | None = None
     made_after: float = -math.inf
     reads: tuple[tuple[float, int], ...] = ()  # when each of the last ones was asked for, and the revision then
+    counters: dict[str, dict[str, float]] = field(default_factory=dict)  # each node's newest, in any view so far
 
     def followed_by(self, found: Publication, asked_at: float) -> "Reading":
         """A view may land long after it was made, so it is dated by the revision that its writer had seen.
@@ -35,7 +37,15 @@ class Reading:
         if view:
             earlier = (at for at, revision in self.reads if revision < view.after_revision)
             made_after = min(max(earlier, default=-math.inf) + view.after_s, asked_at)
-        return Reading(view, made_after, (*self.reads, (asked_at, found.revision))[-READS_KEPT:])
+            view = replace(view, nodes={node: self._newest(node, told) for node, told in view.nodes.items()})
+        counters = self.counters | {node: told for node, told in (view.nodes if view else {}).items() if told}
+        return Reading(view, made_after, (*self.reads, (asked_at, found.revision))[-READS_KEPT:], counters)
+
+    def _newest(self, node: str, told: dict[str, float]) -> dict[str, float]:
+        """A localizer that takes over learns the counters from the last view, which lacks any node that seemed dead."""
+        known = self.counters.get(node, {})
+        is_same_run = known.get("started_at") == told.get("started_at")
+        return known if is_same_run and told.get("wakeups", 0) < known.get("wakeups", 0) else told
 
 
 def _blindness(view: Coverage, probers: Collection[str]) -> list[str]:
@@ -69,7 +79,7 @@ class Picture:
         self.blindness = [NO_FRESH_VIEW, *filter(None, [advice])] if self.stale else _blindness(view, probers)
         self.blind = bool(self.blindness)
         self.notices, self.suspects, self.untested = view.notices, view.suspects, view.untested + fabric.untested
-        self._fabric, self._view = fabric, view
+        self._fabric, self._view, self.left_out_count = fabric, view, len(fabric.left_out)
         self.reasons = view.reasons.copy()
         for number in map(fabric.number.__getitem__, fabric.with_unprobed_hosts):
             if self.reasons[number] == Reason.watched:
@@ -105,6 +115,13 @@ class Picture:
             floor=float(f"{self._view.floors[number]:.3g}") if reason in WITHOUT_LOSS and not self.blind else 1,
             stale=self.stale,
         )
+
+    def left_out(self, switch: str) -> SwitchCoverage:
+        said = {"coverage": "unobserved", "reason": LEFT_OUT, "why": WHY_LEFT_OUT, "floor": 1, "stale": self.stale}
+        return SwitchCoverage.model_validate({"switch": switch, "tier": "", "pod": ""} | said)
+
+    def switches(self) -> list[SwitchCoverage]:
+        return [*map(self.switch, range(len(self._fabric))), *map(self.left_out, self._fabric.left_out)]
 
     def notices_on(self, switch: str) -> list[Notice]:
         return [notice for notice in self.notices if notice.switch == switch]

@@ -15,7 +15,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 
 from hopsight.config import Config
 from hopsight.console.counters import COUNTERS, GAUGES
-from hopsight.console.coverage import Picture
+from hopsight.console.coverage import LEFT_OUT, Picture
 from hopsight.console.notify.courier import Courier
 from hopsight.console.schema import Status
 from hopsight.ledger.alert_state import AlertState
@@ -55,6 +55,7 @@ class Scrape:
         yield _gauge("blind", "Whether this api node is stale, or no probe, reply or copy is seen.", self.status.blind)
         yield _gauge("stale", "Whether this api node has no quorum or no fresh analysis.", self.status.stale)
         reasons = {(reason.coverage, reason.name): count for reason, count in self.picture.reason_counts().items()}
+        reasons["unobserved", LEFT_OUT] = self.picture.left_out_count
         yield _gauges("switches", "Switches by coverage and its reason.", ("coverage", "reason"), reasons)
         if self.status.stale:
             return

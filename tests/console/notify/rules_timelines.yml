@@ -39,6 +39,32 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: 2 files of the archive are missing or damaged.}
 
+  - name: one api node is stale though it has the ledger, and then both are, which is blindness
+    interval: 1m
+    input_series:
+      - {series: 'hopsight_stale{instance="a"}', values: 0 1 1 1 1}
+      - {series: 'hopsight_stale{instance="b"}', values: 0 0 0 0 1}
+      - {series: 'hopsight_ledger_up{instance="a"}', values: 1 1 1 1 1}
+      - {series: 'hopsight_ledger_up{instance="b"}', values: 1 1 1 1 1}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: HopsightApiStale
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The api node at a can use no analysis, though it has the ledger and another can."}
+      - {eval_time: 4m, alertname: HopsightApiStale, exp_alerts: []}
+
+  - name: a localizer's error is told though its count first appears at 1
+    interval: 1m
+    input_series:
+      - {series: 'hopsight_localizer_inference_errors_total{instance="a", node="analyzer-1"}', values: _ 1 1}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: HopsightLocalizerErrors
+        exp_alerts:
+          - exp_labels: {severity: warning, node: analyzer-1}
+            exp_annotations: {summary: The localizer on analyzer-1 has dropped its evidence after an error.}
+
   - name: silence is an alert
     alert_rule_test:
       - eval_time: 1m

@@ -17,7 +17,8 @@ MOST_MATCHES = 20
 class Atlas:
     def __init__(self, fabric: Fabric) -> None:
         self.fabric = fabric
-        self.version = hashlib.sha256(repr((fabric.names, fabric.tiers, fabric.pods)).encode()).hexdigest()[:12]
+        shown = fabric.names, fabric.tiers, fabric.pods, fabric.left_out
+        self.version = hashlib.sha256(repr(shown).encode()).hexdigest()[:12]
         self._hosts = {host: number for number, host in enumerate(dict.fromkeys(fabric.nic_host))}
         self._nic_host = np.array([self._hosts[host] for host in fabric.nic_host], np.int32)
         # Each as one string, so that a search of 200,000 names is no loop in Python.

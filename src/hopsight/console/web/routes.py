@@ -9,6 +9,7 @@ from fastapi.responses import FileResponse
 from fastapi.staticfiles import StaticFiles
 
 from hopsight.console.api import Node, number_of, problems, status
+from hopsight.console.coverage import WHY_LEFT_OUT
 from hopsight.console.readers.turns import FROM_MEMORY, LOOKUPS
 from hopsight.console.web.atlas import Atlas
 from hopsight.console.web.schema import AlertView, HostView, Injection, Layout, Match, Overview, SwitchView
@@ -71,7 +72,14 @@ async def layout(node: Node, views: Moment) -> Layout:
     apis, lab = node.config.api_urls, node.config.lab is not None
     atlas = views.atlas
     return Layout(
-        version=atlas.version, names=atlas.fabric.names, pods=atlas.pods, meanings=MEANINGS, apis=apis, lab=lab
+        version=atlas.version,
+        names=atlas.fabric.names,
+        left_out=atlas.fabric.left_out,
+        why_left_out=WHY_LEFT_OUT,
+        pods=atlas.pods,
+        meanings=MEANINGS,
+        apis=apis,
+        lab=lab,
     )
 
 

@@ -29,6 +29,8 @@ class Layout(BaseModel):
 
     version: str
     names: list[str]
+    left_out: list[str] = Field(description="the switches that are never probed, and are not drawn")
+    why_left_out: str
     pods: list[Pod]
     meanings: dict[str, Meaning] = Field(description="of each letter in an overview's `reasons`")
     apis: list[str] = Field(description="every API node's address")

@@ -58,6 +58,7 @@ export class World {
       if (!groups.has(meaning)) groups.set(meaning, { ...meaning, names: [] });
       groups.get(meaning).names.push(name);
     });
-    return [...groups.values()];
+    const leftOut = { coverage: "unobserved", why: layout.why_left_out, names: layout.left_out };
+    return [...groups.values(), leftOut].filter((group) => group.names.length);
   }
 }

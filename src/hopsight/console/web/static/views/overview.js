@@ -21,7 +21,7 @@ function headline(world, groups) {
     h("h1", title),
     quiet(
       alerts.length > 0 && (waiting ? `${waiting} not yet acknowledged. ` : "All acknowledged. "),
-      world.sighted ? `${healthy.toLocaleString("en")} of ${count(world.layout.names.length, "switch", "switches")} watched and healthy` : "Nothing is known to be healthy",
+      world.sighted ? `${healthy.toLocaleString("en")} of ${count(world.layout.names.length + world.layout.left_out.length, "switch", "switches")} watched and healthy` : "Nothing is known to be healthy",
       world.sighted && unsure > 0 && `; ${unsure.toLocaleString("en")} not fully seen`, "."),
   ];
 }
