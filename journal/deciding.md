@@ -41,7 +41,8 @@ a switch, one way through it, one side, one chip or one port. Probes are counted
      neither missing copies nor the switches alongside account for them;
    - a ToR's losses count only if they are twice what its hosts' own would look like with a copy missing;
    - losses between two switches count against a whole switch only if they lie on several of its links;
-   - losses that a policer could have had count only if other loopbacks through the switch are spared.
+   - losses that a policer could have had count only if other loopbacks through the switch are spared;
+   - losses that one loud neighbour could have had, at four times what it loses apart from the accused, do not count (`inference/neighbours.py`).
 
 ## The check before `healthy`
 

@@ -65,6 +65,8 @@ class Bench:
         self.drops: list[Drop] = []
         self.missing: dict[str, float] = {}  # the share of each switch's copies that never arrive
         self.counters: dict[str, float] = {}  # the analyzer's
+        self.waits_s = 0.0  # for slow hosts: a round that is sent meanwhile is told of so much later
+        self._waiting: list[tuple[float, messages.Evidence]] = []
         if not searching:
             self.evidence.places.is_tried[:], self.watch.trials.advance = True, lambda *_: None
 
@@ -101,6 +103,8 @@ class Bench:
         for _ in range(round(seconds / ROUND_S)):
             self.now += ROUND_S
             yield
+            while self._waiting and self._waiting[0][0] <= self.now:
+                self.watch.read("analyzer-0", self._waiting.pop(0)[1], self.now)
             fabric = self.site.fabric
             copies = np.array([self._missing_at(name) < 1 for name in fabric.names], np.uint32) * (fabric.erspan > 0)
             self.watch.read("analyzer-0", messages.MirrorHealth(copies, [], dict(self.counters)), self.now)
@@ -120,10 +124,15 @@ class Bench:
             Plan(0, Plan.of(0, rows).segments, round(ROUND_S / STEP_S)),
             np.concatenate(traces).view(TRACE),
         )
-        states = np.where(np.concatenate(lost), messages.LOST, messages.PROMPT).astype(np.uint8)
-        heard, self._next_id = messages.Heard(self._next_id, states, ROUND_S, False), self._next_id + len(states)
+        unanswered = messages.OVERDUE if self.waits_s else messages.LOST
+        states = np.where(np.concatenate(lost), unanswered, messages.PROMPT).astype(np.uint8)
+        heard = messages.Heard(self._next_id, states, ROUND_S + self.waits_s, False)
+        self._next_id += len(states)
         evidence = self._summarizer.evidence(plan, all_traces, all_traces["seen"].copy(), heard)
-        self.watch.read("analyzer-0", evidence, self.now)
+        if self.waits_s:
+            self._waiting.append((self.now + self.waits_s, evidence))
+        else:
+            self.watch.read("analyzer-0", evidence, self.now)
 
     def lose_unmarked(self, routes: list[list[str]], probes: int, **kind: object) -> None:
         """All that the localizer hears of one is its marked repeat, which gets through."""

@@ -9,7 +9,7 @@ from hopsight.localizer.evidence.flows import Flows
 from hopsight.localizer.evidence.known import Known, explain
 from hopsight.localizer.evidence.links import Links, State, worst_link
 from hopsight.localizer.evidence.losses import HOST, LossLog, near_hops, observe, take, weight_of
-from hopsight.localizer.evidence.mirrors import Mirrors
+from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
 from hopsight.localizer.evidence.places import add_crossings, build_places
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
@@ -43,7 +43,9 @@ class Evidence:
         site, sent_at = self.site, now - look.age_s
         self.mirrors.add(look.tallies, sent_at)
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
-        rows = observe(site.graph, site.fabric.egress, self.mirrors.shares, look.losses, now, sent_at + look.seconds)
+        shares, sent_by = self.mirrors.shares, sent_at + look.seconds
+        then = self.mirrors.shares_when(sent_at, sent_by) if len(look.losses) and now - sent_by > SPAN_S else shares
+        rows = observe(site.graph, site.fabric.egress, shares, then, look.losses, now, sent_by)
         self.links.note_racks(look.tallies, sent_at)
         self.links.add(look.looped, rows, sent_at, self._has_vanished)
         if len(rows):
@@ -110,7 +112,7 @@ class Evidence:
         ).clip(1)
         self.baselines.passing = float(np.prod(1 - self.dying) ** 2)
         self._has_vanished = self._vanished(now)
-        self.links.review(self.mirrors.tallies, now)
+        self.links.review(self.mirrors.tallies, self.baselines.has_late_replies(), now)
         self.unreachable = self.links.cut_off(LOWER)
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
         self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)

@@ -86,8 +86,8 @@ class Links:
     def having(self, *states: State) -> np.ndarray:
         return self.troubled[np.isin(self.table["state"][self.troubled], states)]
 
-    def review(self, tallies: np.ndarray, now: float) -> None:
-        """It clears the columns of `tallies` that it reads."""
+    def review(self, tallies: np.ndarray, has_late_replies: np.ndarray, now: float) -> None:
+        """It clears the columns of `tallies` that it reads. `has_late_replies` is for each rack."""
         ports = np.union1d(self.troubled, np.array([*self._fresh], np.int64))
         links, fade = self.table[ports], math.exp((self._reviewed_at - now) / RECENT_S)
         links["deaths"] *= (links["deaths"] >= FEW) | (now - links["died_at"] < ACTIVE_S)
@@ -99,7 +99,7 @@ class Links:
         is_quiet |= (links["odds"] <= 0) & (self.table["state"][self._site.graph.far_port[ports]] == State.shut)
         is_shut = (is_quiet & (now - links["died_at"] > SILENT_S / 2)) | (was_shut & (links["odds"] < DEAD_ODDS))
         is_dead = (links["odds"] >= DEAD_ODDS * (1 + was_shut)) | (was_dead & (links["odds"] > 0))
-        is_dead |= self._stopped_with_replies(ports, links, is_blocked, now)
+        is_dead |= self._stopped_with_replies(ports, links, is_blocked, has_late_replies, now)
         links["state"] = np.select(
             [links["deaths"] == 0, is_dead & (links["deaths"] >= FEW), ~is_blocked, is_shut],
             [State.passing, State.dead, State.doubted, State.shut],
@@ -113,10 +113,10 @@ class Links:
         tallies[:, [ROUTED, REPLIED]] = 0
 
     def _stopped_with_replies(
-        self, ports: np.ndarray, links: np.ndarray, is_blocked: np.ndarray, now: float
+        self, ports: np.ndarray, links: np.ndarray, is_blocked: np.ndarray, has_late_replies: np.ndarray, now: float
     ) -> np.ndarray:
         """Probes still reach the ToR, so its links are not all shut. Sound gear would need two causes to begin at
-        once: that it ends no more IP-in-IP, and that its hosts fall silent."""
+        once: that it ends no more IP-in-IP, and that its hosts fall silent. Late replies cross those links too."""
         graph, died_at = self._site.graph, links["died_at"]
         upward = np.where(ports >= graph.sides[2 * graph.owner[ports] + 1], graph.far_port[ports], ports)
         tors = graph.owner[upward]
@@ -125,6 +125,7 @@ class Links:
         stopped_at = np.maximum(died_at, self._replied_at[tors])
         is_so &= self._reached_at[tors] > np.maximum(stopped_at + SHUT_S, now - SILENT_S)
         for tor in {*tors[is_so].tolist()}:
+            is_so[tors == tor] &= not has_late_replies[tor - self._site.fabric.first_tor]
             is_so[tors == tor] &= np.isin(ports_of(graph, tor, UPPER), upward[is_blocked]).all()
         return is_so
 

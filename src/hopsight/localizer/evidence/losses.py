@@ -6,7 +6,7 @@ from hopsight import messages
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.mirrors import chance_missing
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, SLOTS, place_of
-from hopsight.messages import CORRUPTED, DEAD_FLOW, LARGE, SLOW_HOST, TAIL, UNMARKED, cell_of
+from hopsight.messages import CORRUPTED, DEAD_FLOW, LARGE, SILENT_HOST, SLOW_HOST, TAIL, UNMARKED, cell_of
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, port_towards
 from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop
@@ -97,7 +97,7 @@ def is_placed(row):
 
 
 @inner
-def _weigh_hops(egress, shares, row):
+def _weigh_hops(egress, shares, shares_then, row):
     """Some chips make their egress copy before the drop, so that copy clears only a ToR, where a host comes next."""
     loss, chance = row["loss"], 1.0
     hops, outward, last, limit = signed(loss["hops"]), signed(loss["outward_hops"]), loss["last"], loss["limit"]
@@ -105,7 +105,8 @@ def _weigh_hops(egress, shares, row):
     row["path"][0]["weights"][SHOWN] = last < 0 and is_whole
     for h in range(max(last >> 1, 0), hops):
         hop, is_last_hop = row["path"][h + 1], loss["nic"] >= 0 and h == outward - 1
-        weights, own = hop["weights"], shares[hop["node"], hop["cell"] & LARGE]
+        has_waited = is_last_hop and not loss["flags"] & SILENT_HOST
+        weights, own = hop["weights"], (shares_then if has_waited else shares)[hop["node"], hop["cell"] & LARGE]
         is_named = hop["node"] != NONE and is_whole  # a damaged probe may have been copied with its damage unseen
         if last < 2 * h <= limit:
             is_from_host = loss["nic"] >= 0 and h == outward  # that would look just like the host's own loss
@@ -137,8 +138,8 @@ def _fill_in_path(graph, loss):
 
 
 @kernel
-def observe(graph, egress, shares, losses, at, sent_by):
-    """A row for each loss. `shares` are the mirrors'."""
+def observe(graph, egress, shares, shares_then, losses, at, sent_by):
+    """A row for each loss. `shares` are the mirrors'; `shares_then` are as when these probes were sent."""
     rows = np.zeros(len(losses), ROW)
     for number, row in enumerate(rows):
         row["loss"], loss = losses[number], row["loss"]
@@ -153,7 +154,7 @@ def observe(graph, egress, shares, losses, at, sent_by):
             hop["cell"] = cell_of(signed(loss["traffic"]), nic < 0, loss["large"] != 0 and (h < outward or nic < 0))
             ports = ports_of_hop(graph, loss["path"], outward, hops, h, node, way, prober, nic)
             hop["ports"][ENTERING], hop["ports"][LEAVING] = ports
-        _weigh_hops(egress, shares, row)
+        _weigh_hops(egress, shares, shares_then, row)
         for hop in row["path"][row["seen_at"] + NEAR_HOPS : row["hops"]]:
             row["beyond"] = max(row["beyond"], weight_of(hop))
     return rows

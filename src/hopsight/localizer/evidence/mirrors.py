@@ -3,7 +3,7 @@
 import numpy as np
 
 from hopsight.jit import hot, inner, signed
-from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, SILENT_S
+from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, RECENT_S, SILENT_S
 from hopsight.messages import (
     CUT,
     DELIVERED,
@@ -25,6 +25,7 @@ from hopsight.site import Site
 # gap can have taken, likewise; and of runs, those whose last copies are missing.
 ANY_COPY, LONE_COPY, RUN_END = range(3)
 RATIOS = ((DUE, MISSED), (VOUCHED, STRAYED), (ENDINGS, CUT))
+SPAN_S = RECENT_S / 2  # the first two are also kept by when the probes were sent, for SILENT_S
 DARK_SHARE = 0.98  # chosen: a mirror that misses so many of its copies gives no coverage
 
 
@@ -38,11 +39,27 @@ class Mirrors:
         self.tallies = np.zeros((site.nodes, TALLIES))  # since whoever reads a column last cleared it
         self.copied_at, self.passed_at = np.full((2, site.nodes), -np.inf)  # the latter when a probe was sent that did
         self.working_at = self.copied_at.copy()  # like `copied_at`, but a gap of hopsight's own does not age it
+        self._spans = np.full(round(SILENT_S / SPAN_S), -1)
+        self._by_span = np.zeros((len(self._spans), site.nodes, RUN_END, 2), np.float32)
 
     def add(self, tallies: np.ndarray, sent_at: float) -> None:
         nodes = tallies["key"] // TALLIES
         self.passed_at[nodes[tallies["key"] % TALLIES < DELIVERED]] = sent_at
         _add(tallies, self.tallies, self._sums, self.shares, self.in_view)
+        span = int(sent_at / SPAN_S)
+        if self._spans[slot := span % len(self._spans)] < span:
+            self._spans[slot], self._by_span[slot] = span, 0
+        if self._spans[slot] == span:
+            _add_to_span(tallies, self._by_span[slot])
+
+    def shares_when(self, sent_at: float, sent_by: float) -> np.ndarray:
+        """For probes that waited for a slow host. A mirror may have mended since, and one that no probe measured
+        meanwhile may have lost anything."""
+        shares = self.shares.copy()
+        for span in range(int(sent_at / SPAN_S), int(sent_by / SPAN_S) + 1):
+            sums = self._by_span[self._spans == span].sum(axis=0) + FEW
+            shares[..., :RUN_END] = np.maximum(shares[..., :RUN_END], (sums[..., 1] / sums[..., 0])[:, None])
+        return shares
 
     def hear(self, copies: np.ndarray, now: float) -> None:
         """While no copy came from any switch, none can be said to have stopped its mirror."""
@@ -83,6 +100,16 @@ def _add(tallies, totals, sums, shares, in_view):
                     shares[node, size, ratio] = own[1] / own[0]
                     by_policer = shares[node, size, ANY_COPY] - shares[node, size, LONE_COPY]
                     in_view[node, size] = 1 - by_policer * (1 / FEW < by_policer < 1 - 1 / FEW**2)
+
+
+@hot
+def _add_to_span(tallies, sums):
+    for tally in tallies:
+        node, what = divmod(signed(tally["key"]), TALLIES)
+        size, what = divmod(what, FOR_LARGE)
+        for ratio in range(RUN_END * (size < 2 and 0 <= node < len(sums))):
+            for is_part in range(2):
+                sums[node, ratio, is_part] += tally["probes"] * (what == RATIOS[ratio][is_part])
 
 
 @inner

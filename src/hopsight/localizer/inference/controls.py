@@ -15,6 +15,15 @@ from hopsight.messages import LARGE, PINNED, SORTS
 from hopsight.topology.graph import NONE, port_towards, side_of, width
 
 
+@inner
+def _may_be_dead(known, port):
+    """Loopbacks die on the link, and so do routed probes: there, or on another link to the same switch."""
+    graph, is_dead = known.places.graph, False
+    for far_port in range(graph.sides[2 * graph.peer[port]], graph.sides[2 * graph.peer[port] + 2]):
+        is_dead |= graph.far_port[far_port] != NONE and known.links[graph.far_port[far_port]]["state"] == State.dead
+    return is_dead and known.links[port]["state"] >= State.blocked
+
+
 @kernel
 def is_side_clear(known, shares, fault, hop, events, logged, since):
     """For `events` routed losses whose last copy is from that hop, and whose next hop no copy showed. Loopbacks must be
@@ -30,6 +39,7 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
             places.graph.peer[port], len(shares) - 1
         )  # loopbacks go round a loud fault, and routed probes do not
         by_known += known.beside[peer, side] * shares[peer, 0, ANY_COPY] / links
+        by_known += (places.graph.far_port[port] != NONE and _may_be_dead(known, port)) / links
         for onward in range(places.graph.sides[2 * peer + side], places.graph.sides[2 * peer + side + 1]):
             by_known += fault["pattern"] != RANDOM and known.links[onward]["state"] >= State.blocked
         least = least if known.links[port]["state"] == State.shut else min(least, looped)

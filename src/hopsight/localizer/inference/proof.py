@@ -22,6 +22,7 @@ from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear, lost_at_hosts
 from hopsight.localizer.inference.extent import Extent, extent_of
+from hopsight.localizer.inference.neighbours import is_apart
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
@@ -99,7 +100,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW
     ):
         return Wait.losses
-    is_dead = bool(_dead_ports(evidence, int(fault["node"])))
+    is_dead = _is_on_dead_links(evidence, weighing)
     # There are dozens of hosts' ports to each switch, and each has a queue and a host of its own to be taken for a
     # fault.
     is_at_host = fault["port"] != NONE and site.graph.far_port[fault["port"]] == NONE
@@ -108,6 +109,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     if _is_like_a_deep_queue(weighing):
         return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing)  # the rest may be errors in others' rates
+    is_sure &= is_apart(evidence, weighing, is_sure, now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
     is_sure &= rows["at"] > now - ACTIVE_S - SILENT_S * (rate < site.alerting.critical)
@@ -269,6 +271,14 @@ def _surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.n
 def _dead_ports(evidence: Evidence, node: int) -> list[int]:
     graph, dead = evidence.site.graph, evidence.links.having(State.dead)
     return sorted({*dead[graph.owner[dead] == node].tolist(), *graph.far_port[dead[graph.peer[dead] == node]].tolist()})
+
+
+def _is_on_dead_links(evidence: Evidence, weighing: Weighing) -> bool:
+    """No policer and no shut link took those. But a dead neighbour says nothing of what is lost on the other links."""
+    rows = weighing.rows
+    looped = rows["loss"]["events"] * (weighing.shares > SURE) * (rows["loss"]["nic"] < 0)
+    is_most = 2 * looped @ rows["is_on_dead_link"] >= looped.sum()
+    return bool(is_most and _dead_ports(evidence, int(weighing.fault["node"])))
 
 
 def _widened(evidence: Evidence, weighing: Weighing) -> np.void:

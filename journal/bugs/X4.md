@@ -1,0 +1,23 @@
+# X4: Beside a dead or very lossy switch, its sound neighbours are paged
+
+- **State:** fixed
+- **Kind:** wrong answer
+- **Test:** `tests/localizer/test_loud_neighbours.py`
+
+**How it showed.** Four ways. Each was rebuilt, and the localizer's evidence was read against the lab's record.
+
+1. A ToR was paged for its link to a leaf that lost 40% on its way down (simulated, 1,200 switches).
+2. A leaf was paged for a dead ToR's losses, which older losses at its other ToRs made seem spread over its links (`production:700005`).
+3. A leaf was paged for the replies that a dead spine took (`production:700005`).
+4. A leaf above ToRs that police IP-in-IP was paged after a spine died, citing no probe that it had dropped (real processes, 1,200 switches).
+
+`production:700020` named no sound switch when it was run again, before any change.
+
+**Cause.** In the first three the comparison of explanations erred, and the controls counted *events*. The analyzers thin a loud fault's
+losses to four rows for each look, so its events do not grow with its rate, and it seems to lie on a few links. In the fourth, one dead
+link anywhere on a switch turned off every guard against policers, for all of its losses.
+
+**Fix.** A switch must also lose probes that its loudest neighbour cannot account for (`inference/neighbours.py`). The neighbour's
+loss is measured in probes, in the same direction, on those that never came near the accused, and before any proof of its own.
+Replies whose next hop no copy showed are not the switch's while one of its links that way may be dead. The guards against
+policers are off only for losses that lie on dead links.

@@ -1,0 +1,117 @@
+"""The control for a loud neighbour: a switch must also lose probes that this neighbour cannot account for.
+
+A loud fault spoils the comparison of explanations. Its losses are thinned to a few rows for each look, so that they
+seem to lie on a few links, and their events do not grow with its rate. So the neighbour's loss is measured directly:
+in probes, on those that never came near the accused, and whether or not its own fault has been proved yet.
+"""
+
+import math
+
+import numpy as np
+
+from hopsight.jit import inner, kernel, signed
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import known_rate
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import EATEN, HOST, NEAR_HOPS, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
+from hopsight.localizer.evidence.places import BY_ALL, BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, PROBES, note_recent
+from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.tuning import FEW, LOUD, RECENT_S, SILENT_S
+from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS
+from hopsight.topology.graph import NONE, WAYS
+
+LOST_PROBES, LOST_EVENTS = range(2)
+
+
+def is_apart(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray, now: float) -> np.ndarray:
+    """Which losses the neighbour that could have had the most could not. Only one is set aside: were all of them, two
+    dead spines would clear each other, since every leaf below them loses probes too."""
+    fault, rows, logged = weighing.fault, weighing.rows, evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
+    nodes, rates = _neighbours_rates(evidence.known, int(fault["node"]), rows, logged, now)
+    own = fault["rate"] * rows["path"]["weights"][np.arange(len(rows)), weighing.hops, fault["mode"]]
+    is_theirs = FEW * rates > own[:, None]
+    events = np.bincount(nodes.ravel() + 1, (is_theirs * (rows["loss"]["events"] * is_sure)[:, None]).ravel())
+    return ~(is_theirs & (nodes == events.argmax() - 1)).any(axis=1)
+
+
+@inner
+def _fits_a_policer(links, row):
+    last = row["path"][row["seen_at"]]
+    is_run_end = row["loss"]["nic"] < 0 and not row["loss"]["flags"] & (SCATTERED | CORRUPTED)
+    return is_run_end and links[last["ports"][LEAVING]]["state"] != State.dead
+
+
+@kernel
+def _lost_apart(known, accused, numbers, logged, now):
+    """What each numbered node has lately lost, fading as `Places.recent` does: by mode, whether a policer could have,
+    way and cell. It leaves out what the accused, a host or a third switch's known fault may have lost."""
+    lost = np.zeros((numbers.max() + 1, 2, 2, WAYS, known.places.total.shape[1], 2))
+    for row in logged:
+        is_elsewhere = row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"] != NONE
+        for at in near_hops(row):
+            hop = row["path"][at]
+            is_elsewhere &= hop["weights"][HOST] < 0.5 and (hop["node"] != accused or weight_of(hop) < NEGLIGIBLE)
+        for at in range(row["seen_at"], min(row["seen_at"] + 2, row["hops"]) if is_elsewhere else 0):
+            hop, fade = row["path"][at], math.exp((row["at"] - now) / RECENT_S)
+            if numbers[hop["node"]] == NONE or known_rate(known, row, hop["node"]) > LOUD:
+                continue
+            mode, is_like = SHOWN if at == row["seen_at"] else EATEN, int(_fits_a_policer(known.links, row))
+            if hop["weights"][mode] > 0.5:
+                sums = lost[numbers[hop["node"]], mode, is_like, hop["way"], hop["cell"]]
+                sums[LOST_PROBES] += fade * row["loss"]["probes"]
+                sums[LOST_EVENTS] += fade * row["loss"]["events"]
+    return lost
+
+
+@kernel
+def _share_lost(places, accused, hop, mode, lost, now):
+    """At that hop's switch, apart from its link to the accused: of probes of the hop's way, class and size, or of all
+    its probes if that is more. 0 unless it is loud."""
+    stage, cell, most = LEAVING if mode == SHOWN else ENTERING, signed(hop["cell"]), 0.0
+    has_link = hop["ports"][stage] != NONE and places.graph.peer[hop["ports"][stage]] == accused
+    link = signed(place_at(places, hop, BY_PORT + stage)) if has_link else signed(NONE)
+    by_way, by_side, by_link, whole, whole_link = np.zeros((5, 2, 2))
+    note_recent(places, place_at(places, hop, BY_WAY), cell, by_way, now)
+    note_recent(places, place_at(places, hop, BY_SIDE + stage), cell, by_side, now)
+    note_recent(places, link, cell, by_link, now)
+    for each in range(0, lost.shape[2], SORTS):
+        note_recent(places, place_at(places, hop, BY_ALL), each, whole, now)
+        note_recent(places, link, each, whole_link, now)
+    sums = np.zeros((2, 2, 2))  # by whether of all probes, and whether pinned
+    for is_like, way, each, unit in np.ndindex(lost.shape):
+        is_alike = way == hop["way"] and each // SORTS == cell // SORTS and each & LARGE >= cell & LARGE
+        sums[0, each % SORTS // PINNED, unit] += lost[is_like, way, each, unit] * is_alike
+        sums[1, each % SORTS // PINNED, unit] += lost[is_like, way, each, unit]
+    for pinned in range(2):
+        alike = min(by_way[pinned, PROBES], by_side[pinned, PROBES] - by_link[pinned, PROBES])
+        for is_all, probed in enumerate((alike, whole[pinned, PROBES] - whole_link[pinned, PROBES])):
+            share = sums[is_all, pinned, LOST_PROBES] / max(probed, sums[is_all, pinned, LOST_PROBES], 1.0)
+            most = max(most, share * (share > LOUD and sums[is_all, pinned, LOST_EVENTS] > FEW / 2))
+    return most
+
+
+@kernel
+def _neighbours_rates(known, accused, rows, logged, now):
+    """For each row and hop from its last copy on: the node there, and the rate at which it would lose such a probe and
+    leave such copies."""
+    nodes, rates = np.full((len(rows), NEAR_HOPS), NONE), np.zeros((len(rows), NEAR_HOPS))
+    numbers, count = np.full(len(known.faults), NONE), 0
+    for number, row in enumerate(rows):
+        for at in near_hops(row):
+            node = signed(row["path"][at]["node"])
+            if node == NONE:
+                break
+            if node != accused and weight_of(row["path"][at]) > NEGLIGIBLE:
+                nodes[number, at - row["seen_at"]] = node
+                numbers[node], count = (count, count + 1) if numbers[node] == NONE else (numbers[node], count)
+    lost = _lost_apart(known, accused, numbers, logged, now)
+    for number, row in enumerate(rows):
+        for at in near_hops(row):
+            hop, near = row["path"][at], at - row["seen_at"]
+            for mode in range(2 * (nodes[number, near] != NONE)):
+                theirs = lost[numbers[hop["node"]], mode, : 1 + _fits_a_policer(known.links, row)]
+                if hop["weights"][mode] > NEGLIGIBLE and theirs.any():
+                    share = _share_lost(known.places, accused, hop, mode, theirs, now)
+                    rates[number, near] += hop["weights"][mode] * share
+    return nodes, rates

@@ -1,0 +1,99 @@
+"""Beside a dead or very lossy switch, no sound one is named. On hand-built evidence: see conftest.py.
+
+There the comparison of explanations errs now and then, by chance. Here it is made to, and the controls must hold."""
+
+import numpy as np
+import pytest
+
+from hopsight.localizer.evidence.known import ANY, FAULT
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import EATEN, SHOWN
+from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, BY_WAY, ENTERING, SIDE, WAY
+from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.proof import Proof, check
+from hopsight.localizer.inference.weigh import _count_own, weigh
+from hopsight.messages import PINNED
+from hopsight.topology.graph import DOWN, LOWER, NONE, UP, ports_of
+
+LEAF, TWIN, SPINE, TOR = "leaf-0-0", "leaf-0-1", "spine-0-0", "tor-0-0"
+
+
+def port_of(bench, switch: str, peer: str) -> int:
+    graph = bench.site.graph
+    return next(port for port in ports_of(graph, bench.number[switch]) if graph.peer[port] == bench.number[peer])
+
+
+def set_state(bench, switch: str, peer: str, state: State) -> None:
+    """As `Links` would, once loopbacks have died on that link for a while."""
+    link = bench.evidence.links.table[port := port_of(bench, switch, peer)]
+    link["state"], link["deaths"], link["blocked_at"] = state, 100, bench.now
+    link["dead_at"] = bench.now * (state == State.dead)
+    bench.evidence.links.troubled = np.union1d(bench.evidence.links.troubled, [port])
+
+
+def is_proved(bench, switch: str, place: int, **fields: int) -> bool:
+    """If that fault were given all the losses that it could have had."""
+    fault = np.zeros(1, FAULT)[0]
+    for name, value in ({"node": bench.number[switch], "place": place, "port": NONE, "traffic": ANY} | fields).items():
+        fault[name] = value
+    fault["rate"] = 0.1
+    weighing = weigh(bench.evidence.known, fault, bench.rows_near(switch))
+    shares = np.ones(len(weighing.rows))
+    _count_own(weighing.fault, weighing.rows, np.arange(len(shares)), shares)
+    weighing = weighing._replace(margin=50.0, shares=shares, supposed_rate=float(weighing.fault["rate"]))
+    return isinstance(check(bench.evidence, weighing, bench.now), Proof)
+
+
+def first_place(bench, switch: str) -> int:
+    return int(bench.evidence.places.first[bench.number[switch]])
+
+
+@pytest.mark.parametrize(("lossy_links", "is_named"), [("tor-*", False), (TOR, True)])
+def test_a_tors_link_is_named_only_if_the_leaf_spares_its_other_links(new_bench, lossy_links, is_named):
+    """The leaf's losses are thinned to a few rows for each look, however many there are."""
+    bench = new_bench(pods=1, tors_per_pod=50, leaves_per_pod=4)
+    bench.drop(LEAF, 0.4, ahead=lossy_links)
+    for _ in bench.rounds(1):
+        bench.send(bench.loopbacks(TOR), 200, run=2)
+        bench.send(bench.loopbacks(LEAF), 400)
+    port = port_of(bench, TOR, LEAF)
+    place = bench.evidence.places.of_port[port, 0] + ENTERING
+    assert is_proved(bench, TOR, place, slot=BY_PORT + ENTERING, port=port, mode=EATEN) == is_named
+
+
+def test_a_leaf_is_not_named_for_a_dead_tor_and_what_its_other_tors_lost_before(new_bench):
+    """Those older losses make the dead ToR's seem spread over several links."""
+    bench = new_bench(pods=1)
+    bench.drop("tor-0-[123]", 0.01, eats_copy=True)
+    bench.probe(bench.loopbacks(), 3)
+    bench.drops.clear()
+    bench.probe(bench.loopbacks(), 8)
+    bench.drop(TOR, 1, eats_copy=True)
+    bench.probe(bench.loopbacks(), 1, run=2)
+    for leaf in (LEAF, TWIN):
+        set_state(bench, leaf, TOR, State.dead)
+    assert not is_proved(bench, LEAF, first_place(bench, LEAF) + WAY + DOWN, slot=BY_WAY, mode=SHOWN)
+
+
+def test_a_leaf_is_not_named_for_replies_that_a_dead_spine_takes(bench):
+    """Loopbacks go round the dead spine, so the leaf loses few of them."""
+    bench.probe(bench.loopbacks("spine-0-*", LEAF), 1)
+    bench.drop(SPINE, 1, eats_copy=True)
+    replies = [[*route[:6], LEAF, spine, route[0]] for route in bench.to_hosts(TWIN) for spine in (SPINE, "spine-0-1")]
+    for _ in bench.rounds(1):
+        bench.send(replies, 500, run=1)
+        bench.send(bench.loopbacks("spine-0-1", LEAF), 100)
+    set_state(bench, LEAF, SPINE, State.dead)
+    assert not is_proved(bench, LEAF, first_place(bench, LEAF) + WAY + UP, slot=BY_WAY, mode=SHOWN)
+
+
+def test_a_dead_spine_does_not_make_a_leaf_answer_for_its_tors_policers(new_bench):
+    bench = new_bench(tors_per_pod=16)
+    for tor in ("tor-0-0", "tor-0-1"):
+        bench.evidence.policers.limits[LOOPBACKS, bench.number[tor]] = 5000
+        bench.evidence.policers.policed_at[LOOPBACKS, bench.number[tor]] = bench.now
+    bench.drop("tor-0-*", 0.005, shape="whole")
+    bench.probe(bench.loopbacks("spine-0-1", LEAF), 3, run=2)
+    set_state(bench, LEAF, SPINE, State.dead)
+    place = first_place(bench, LEAF) + SIDE + 2 * ENTERING + LOWER
+    assert not is_proved(bench, LEAF, place, slot=BY_SIDE + ENTERING, mode=EATEN, sort=PINNED)

@@ -1,0 +1,40 @@
+"""A probe to a stalled host whose ToR's copy is missing looks like one that the ToR dropped along with its copy. Such
+a probe is told of a second late, when the mirror may be sound again."""
+
+import numpy as np
+import pytest
+
+from hopsight.localizer.evidence.losses import HOST
+
+TOR = "tor-0-0"
+
+
+def chance_that_only_the_copy_was_lost(bench, missing: float, loopbacks_meanwhile: int) -> float:
+    """The least, as the localizer has it, for the probes that were last seen at a leaf."""
+    bench.drop("host", 0.98, behind=TOR)
+    bench.probe(bench.loopbacks(TOR), 1)
+    bench.missing[TOR] = missing
+    for _ in bench.rounds(0.75):
+        bench.send(bench.loopbacks(TOR if loopbacks_meanwhile else "tor-0-1"), loopbacks_meanwhile or 1)
+        bench.waits_s = 1
+        bench.send(bench.to_hosts(TOR), 40)
+        bench.waits_s = 0
+    bench.probe(bench.loopbacks(TOR), 0.25)
+    bench.missing.clear()
+    bench.probe(bench.loopbacks(TOR), 1, rate=96_000)
+    rows = bench.evidence.log.since(0)
+    rows = rows[rows["seen_at"] == rows["loss"]["outward_hops"] - 1]
+    return rows["path"]["weights"][np.arange(len(rows)), rows["seen_at"] + 1, HOST].min()
+
+
+@pytest.mark.parametrize("loopbacks_meanwhile", [0, 40])
+@pytest.mark.parametrize("missing", [0.3, 0.9])
+def test_a_mirror_is_judged_as_it_was_when_the_probes_were_sent(new_bench, missing, loopbacks_meanwhile):
+    bench = new_bench(erspan=1, mirror_egress=False)
+    assert chance_that_only_the_copy_was_lost(bench, missing, loopbacks_meanwhile) > 0.75 * missing
+
+
+def test_one_that_was_sound_then_still_shows_what_its_tor_dropped(new_bench):
+    bench = new_bench(erspan=1, mirror_egress=False)
+    bench.drop(TOR, 0.1, behind="leaf-*", ahead="host", eats_copy=True)
+    assert chance_that_only_the_copy_was_lost(bench, 0, 40) < 0.03
