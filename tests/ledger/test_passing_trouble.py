@@ -80,3 +80,14 @@ def test_the_digest_of_a_long_backlog_costs_a_few_readings_of_it(start_stores):
         read_at = time.monotonic()
         contents.digest(member, revision)
         assert time.monotonic() - read_at < 15 * (read_at - began_at)
+
+
+def test_after_a_total_outage_two_stores_load_their_databases_side_by_side(stores, tmp_path, monkeypatch):
+    """With a long backlog each takes seconds. This etcd never finishes."""
+    etcd = tmp_path / "etcd"
+    etcd.write_text("#!/bin/sh\nexec sleep 600\n")
+    etcd.chmod(0o755)
+    monkeypatch.setenv("HOPSIGHT_ETCD", str(etcd))
+    stores.supervisor.restart(*stores.names)
+    guards = [store.guard.reach for store in stores.config.stores.values()]
+    stores.eventually(lambda: sum(bool((report := ask(guard)) and report.round) for guard in guards) == 2)

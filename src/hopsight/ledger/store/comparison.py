@@ -17,7 +17,6 @@ from hopsight.ledger.store import contents, database
 from hopsight.ledger.transport import CallFailed
 
 CALL_S = 1.0
-SLOWEST_BYTES_PER_S = 10 * 2**20  # at which a database is summed, from a busy disk
 TRIES = 3  # a compaction, or another store's comparison, may fall between two stores' answers
 
 Sums = dict[str, tuple[int, int]]  # for each store that answered: its revision at the comparison, and its checksum
@@ -53,16 +52,16 @@ def agreeing(sums: Sums) -> set[str]:
 def compare(members: Mapping[str, Member], call: bool) -> Sums:
     """At the last comparison that was called, or with `call` at a new one. It takes two stores at least."""
     statuses = _ask(members, lambda name: members[name].call("Maintenance/Status", rpc.StatusRequest(), CALL_S))
-    sum_s = CALL_S + max(status.dbSizeInUse for status in statuses.values()) / SLOWEST_BYTES_PER_S
+    largest = max(status.dbSizeInUse for status in statuses.values())
     if call:
         contents.call_comparison(members[next(iter(statuses))], keys.COMPARED, secrets.token_hex(8))
     for _ in range(TRIES):
-        if sums := _sums({name: members[name] for name in statuses}, sum_s):
+        if sums := _sums({name: members[name] for name in statuses}, largest):
             return sums
     raise CallFailed("the stores could not be compared at one revision")
 
 
-def _sums(members: Mapping[str, Member], sum_s: float) -> Sums | None:
+def _sums(members: Mapping[str, Member], database_bytes: int) -> Sums | None:
     calls = _ask(members, lambda name: contents.last_comparison(members[name], keys.COMPARED))
     if len({occasion for occasion, _ in calls.values()}) > 1:
         return None
@@ -71,7 +70,7 @@ def _sums(members: Mapping[str, Member], sum_s: float) -> Sums | None:
     def checksum(name: str) -> Message:
         if list(revisions.values()).count(revisions[name]) == 1:  # it differs already, and may have compacted that one
             return rpc.HashKVResponse()
-        return members[name].call("Maintenance/HashKV", rpc.HashKVRequest(revision=revisions[name]), sum_s)
+        return contents.checksum(members[name], revisions[name], database_bytes)
 
     replies = _ask(revisions, checksum)
     # A sum covers the revisions since the last compaction too.

@@ -3,13 +3,13 @@
 etcd's database has no checksums, so a flipped bit there shows only as a difference from another store.
 """
 
-import hashlib
 from collections.abc import Iterable, Iterator
 
 from hopsight.ledger import codec, keys
 from hopsight.ledger.etcd import Member, Message, put, rpc
 
 CALL_S, READ_S = 1.0, 10.0
+SLOWEST_BYTES_PER_S = 10 * 2**20  # at which a database is summed, from a busy disk
 KEYS_PER_READ = 250
 MOST_READS = 32  # for each, etcd walks all the keys that follow, whatever the limit
 WITH_CHECKSUM = (keys.ALERT, keys.LATEST_ALERT, keys.OPEN, keys.SEAL, keys.COVERAGE)
@@ -37,12 +37,16 @@ def last_comparison(member: Member, key: bytes) -> tuple[str, int]:
     return (stored[0].value.hex(), stored[0].mod_revision) if stored else ("", 0)
 
 
+def checksum(member: Member, revision: int, database_bytes: int) -> Message:
+    """Of every entry up to that revision that has outlived the last compaction, which the reply names too."""
+    timeout_s = CALL_S + database_bytes / SLOWEST_BYTES_PER_S
+    return member.call("Maintenance/HashKV", rpc.HashKVRequest(revision=revision), timeout_s)
+
+
 def digest(member: Member, revision: int) -> str:
-    """Of every key, value and count at that revision, read as a client would read them."""
-    summary = hashlib.sha256()
-    for entry in entries(member, revision):
-        summary.update(entry.SerializeToString())
-    return f"{revision}:{summary.hexdigest()}"
+    """For stores that have applied the same log, and do not compact."""
+    status = member.call("Maintenance/Status", rpc.StatusRequest(), CALL_S)
+    return f"{revision}:{checksum(member, revision, status.dbSizeInUse).hash}"
 
 
 def is_damaged_record(entry: Message) -> bool:
@@ -50,11 +54,11 @@ def is_damaged_record(entry: Message) -> bool:
     return entry.key.startswith(WITH_CHECKSUM) and not codec.is_intact(entry.value)
 
 
-def entries(member: Member, revision: int = 0) -> Iterator[Message]:
-    """With no revision, each page is of the present."""
+def entries(member: Member) -> Iterator[Message]:
+    """Each page is of the present, since etcd does not keep a revision for long."""
     start, limit = b"\0", KEYS_PER_READ
     while True:
-        page = rpc.RangeRequest(key=start, range_end=b"\0", revision=revision, limit=limit)
+        page = rpc.RangeRequest(key=start, range_end=b"\0", limit=limit)
         reply = member.call("KV/Range", page, READ_S)
         yield from reply.kvs
         if not reply.more:

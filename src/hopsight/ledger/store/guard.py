@@ -221,10 +221,11 @@ class Guard:
 
     def _passes_checks(self, decided: Round, database: int) -> bool:
         """While no client can reach etcd."""
-        waited_s = 0.0
+        waited_s, is_loaded = 0.0, False
         while self._node.is_running:
             began_at = time.monotonic()
-            if not self._report.round and self._node.lists_the_members():
+            is_loaded = is_loaded or self._node.lists_the_members()
+            if is_loaded or not decided.empty:  # only an empty etcd needs ours to start: the others load meanwhile
                 self._update_report(round=decided)  # which tells the next starter to follow
             if not self._report.digest and self._node.status() and self._node.has_cluster_version():
                 with contextlib.suppress(CallFailed, LedgerUnavailable):
@@ -238,7 +239,7 @@ class Guard:
             if waited_s > self._patience_s:
                 log.error("etcd does not answer", starters=decided.starters)
                 # It is this disk's fault if another starter has answered, and may be if etcd has not even loaded.
-                self._failed_starts += FAILED_STARTS if digests else not self._report.round
+                self._failed_starts += FAILED_STARTS if digests else not is_loaded
                 self._patience_s *= 2  # a large copy may simply need longer
                 self._try_again_at = math.inf  # while a start hangs, no cure is named and a restore is refused
                 return False
