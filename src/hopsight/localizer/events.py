@@ -19,6 +19,7 @@ from hopsight.records import Evidence as LostProbe
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, WAYS, ports_of, side_of
 
 SIGNED = ("place", "slot", "port", "mode", "traffic", "sort", "pattern")  # a signature has these, and then its aim
+WIDEST = {"direction": "any", "traffic_class": None, "large_packets": False}
 
 
 class Events:
@@ -61,6 +62,11 @@ class Events:
             )
             event.interface = site.fabric.port_name[listed] or f"port {listed - site.fabric.port_start[node]}"
         return event
+
+    def of_whole_switch(self, event: AlertEvent, node: int) -> AlertEvent:
+        """A switch has one alert. With two faults in it, that may leave out neither."""
+        whole = {"peer": None, "interface": None, "chip": None, "servers_affected": self._servers_below(node)}
+        return event.model_copy(update=WIDEST | whole)
 
     def _ruled_out(self, proof: Proof) -> list[str]:
         """What `proof.check` set against the fault. Each is a cause, a colon and why not. The far end of a link is no

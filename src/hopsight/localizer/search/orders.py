@@ -138,9 +138,9 @@ class Dispatcher:
         nodes = {*evidence.unreachable, *np.flatnonzero(limits[LOOPBACKS] < WATCH_RATE / 2).tolist()}
         spared = {*np.flatnonzero(limits[LOOPBACKS] < FULL_RATE / 2).tolist()}
         for node, trial in self._trials.items():
-            if trial.fault is None or now - trial.lost_at > ACTIVE_S or node >= switches:
+            if (fault := trial.main_fault) is None or now - trial.lost_at > ACTIVE_S or node >= switches:
                 continue
-            port, rate = int(trial.fault["port"]), trial.fault["rate"]
+            port, rate = int(fault["port"]), fault["rate"]
             if port != NONE:
                 ports |= {port} if graph.far_port[port] != NONE and rate > LOUD else set()
             elif rate > BACKGROUND * self._levels[graph.level[node]]:

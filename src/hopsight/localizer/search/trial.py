@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Proof, Wait, odds_against
-from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, CLEAR_ODDS, FEW, HEALTHY_ODDS, QUIET_S
+from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, CLEAR_ODDS, FEW, HEALTHY_ODDS, LOUD, QUIET_S
 from hopsight.topology.graph import NONE
 
 
@@ -27,6 +27,10 @@ NEXT_STAGES = {  # any of the first three may also end
     Stage.proved: {Stage.followed},
     Stage.followed: {Stage.proved},
 }
+
+
+def is_promising(lead: np.void) -> bool:
+    return bool(lead["events"] > 1.5 and odds_against(lead["rate"], BACKGROUND, lead["events"]) > CLEAR_ODDS)
 
 
 @dataclass
@@ -62,6 +66,9 @@ class Trial:
     # Once a fault has been proved
     fault: np.void | None = None
     fault_aim: Aim | None = None
+    aside: np.void | None = None  # a fault on one port or chip, while `fault` is another elsewhere in the switch
+    aside_aim: Aim | None = None
+    second_at: float = -math.inf  # when such another fault last seemed likely
     proof: Proof | None = None  # the latest, until the alert has been compared with it
     lost_at: float = -math.inf  # when it last lost a probe
     clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
@@ -78,7 +85,15 @@ class Trial:
 
     @property
     def is_promising(self) -> bool:
-        return self.lead is not None and self.lead["events"] > 1.5 and self._odds_of_lead() > CLEAR_ODDS
+        return self.lead is not None and is_promising(self.lead)
+
+    @property
+    def main_fault(self) -> np.void | None:
+        """The one by which other switches' losses are explained."""
+        if self.aside is None or self.fault is None:
+            return self.fault
+        is_loud = self.fault["port"] == NONE and self.fault["rate"] > LOUD
+        return self.fault if is_loud or self.fault["rate"] > self.aside["rate"] else self.aside
 
     @property
     def is_doubted(self) -> bool:
@@ -96,6 +111,10 @@ class Trial:
     def is_active(self, now: float) -> bool:
         """Whether its fault is losing probes now. A loud one would soon have lost another."""
         return self.fault is not None and now - self.lost_at < min(ACTIVE_S, 1 + 0.01 / self.fault["rate"]) + 1
+
+    def may_have_two_faults(self, now: float) -> bool:
+        """While the second is not yet proved."""
+        return self.aside is None and now - self.second_at < ACTIVE_S / 2
 
     def is_over(self, now: float) -> bool:
         return (

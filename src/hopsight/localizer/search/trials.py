@@ -12,6 +12,7 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.inference.controls import lost_at_hosts
+from hopsight.localizer.inference.elsewhere import is_narrow, rows_elsewhere, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
@@ -20,7 +21,7 @@ from hopsight.localizer.inference.weigh import Weighing, best_weighing
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.search.doubt import is_explained
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
-from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.localizer.search.trial import Aim, Stage, Trial, is_promising
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     BACKGROUND,
@@ -187,6 +188,8 @@ class Trials(dict[int, Trial]):
         trial.weighed, trial.weighed_at, trial.wait = evidence.news[node], now, Wait.losses
         work -= PER_WEIGHING + PER_LOGGED * len(logged := evidence.log.since(trial.first_row))
         for rows in samples_near(evidence.known, node, logged):
+            if trial.aside is not None:
+                rows = rows_elsewhere(evidence.places, trial.aside, rows)
             weighing = self._fault_or_congestion(trial, rows, work)
             if not weighing or weighing.margin <= 0:
                 break
@@ -211,11 +214,14 @@ class Trials(dict[int, Trial]):
         self._screen.tables.suspected[node] = weighing.fault["rate"] * (
             trial.fault is None and trial.stage is not Stage.quiet
         )
+        second = self._second_fault(trial, weighing.fault, rows, work)
         match check(evidence, weighing, now):
             case Wait() as wait:
                 trial.wait = wait
             case Proof() as proof:
-                self._accept(trial, proof, _aim_at(weighing), now)
+                self._accept(trial, proof, _aim_at(weighing), now, may_rest=not second)
+        if second and trial.fault is not None and is_narrow(trial.fault):
+            self._pursue(trial, second, now)
 
     def _fault_or_congestion(self, trial: Trial, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
         known, node = self._evidence.known, trial.node
@@ -228,7 +234,25 @@ class Trials(dict[int, Trial]):
         is_heavy = queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
         return queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
 
-    def _accept(self, trial: Trial, proof: Proof, aim: Aim, now: float) -> None:
+    def _second_fault(self, trial: Trial, lead: np.void, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
+        """What a faulty switch seems to lose apart from the port or chip that fits best, if that may be due a page."""
+        if trial.fault is None or trial.aside is not None or not is_narrow(lead) or work[0] <= 0:
+            return None
+        found = weigh_elsewhere(self._evidence.known, trial.fault if is_narrow(trial.fault) else lead, rows, work)
+        return found if found and is_promising(found.fault) and found.fault["rate"] > SOUGHT[LOUDER] / 2 else None
+
+    def _pursue(self, trial: Trial, second: Weighing, now: float) -> None:
+        """Once it pages the trial follows it, and the first fault is set aside until it ends."""
+        trial.lead, trial.aim, trial.rival, trial.second_at = second.fault, _aim_at(second), second.rival, now
+        trial.move(Stage.proved, now)
+        match check(self._evidence, second, now):
+            case Wait() as wait:
+                trial.wait = wait
+            case Proof() as proof if proof.is_critical and proof.fault["precise"] > PRECISE_ODDS:
+                trial.aside, trial.aside_aim = trial.fault, trial.fault_aim
+                self._accept(trial, proof, trial.aim, now)
+
+    def _accept(self, trial: Trial, proof: Proof, aim: Aim, now: float, may_rest: bool = True) -> None:
         """It waits a little for the rest, so that one alert says it all."""
         fault, waited_s = proof.fault, now - trial.promising_since
         is_sure = proof.is_critical or proof.critical_odds < -CLEAR_ODDS
@@ -248,12 +272,13 @@ class Trials(dict[int, Trial]):
             self._drop_bystanders(trial.node)
         if is_new:
             self._lift_doubts(trial.node, now)
-        self._evidence.known.set(trial.node, fault)
+        self._evidence.known.set(trial.node, trial.main_fault)
         if is_new:
             self._evidence.flows.count_afresh(trial.node, now)
         self._screen.tables.suspected[trial.node], self.changes = 0, self.changes + 1
-        trial.move(Stage.followed if is_sure and is_precise and not is_news else Stage.proved, now)
-        if is_sure and is_precise:
+        is_settled = is_sure and is_precise and may_rest
+        trial.move(Stage.followed if is_settled and not is_news else Stage.proved, now)
+        if is_settled:
             self._screen.clear(trial.node, LOUDER)
             self.count_afresh(trial, now)
 
@@ -343,6 +368,10 @@ class Trials(dict[int, Trial]):
 
     def _follow(self, trial: Trial, now: float) -> None:
         """A cumulative-sum test of whether its fault has ended."""
+        if trial.aside is not None and trial.clean_s > ACTIVE_S and trial.clean > 2 * CLEAR_ODDS:
+            trial.fault, trial.fault_aim, trial.aim = trial.aside, trial.aside_aim, trial.aside_aim or trial.aim
+            trial.aside, trial.clean, trial.clean_s = None, 0.0, min(trial.clean_s, QUIET_S / 2)
+            self.count_afresh(trial, now)
         assert trial.fault is not None
         if self._evidence.is_drained(trial.node, int(trial.fault["port"]), now):
             self._evidence.places.own(trial.node)[:] = 0  # these died on a shut link, and are counted a hop further
@@ -363,7 +392,7 @@ class Trials(dict[int, Trial]):
             trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
             trial.was_seen |= is_going_on and not trial.is_explained
         if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
-            known.set(trial.node, trial.fault if trial.is_active(now) else None)
+            known.set(trial.node, trial.main_fault if trial.is_active(now) else None)
             self.changes += trial.is_active(now)
         is_lapsed = now - trial.staged_at > 2 * ACTIVE_S or (trial.odds < -CLEAR_ODDS and trial.stage is Stage.proved)
         if trial.stage is Stage.proved and is_lapsed:

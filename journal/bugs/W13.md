@@ -1,0 +1,22 @@
+# W13: An open alert for one port hides a fault of the whole switch
+
+- **State:** partly fixed
+- **Kind:** wrong answer
+- **Test:** `tests/lab/sim/test_two_faults.py::test_a_ports_alert_names_the_whole_switch_for_as_long_as_its_rack_loses_too`
+- **Known issue:** While an alert is open for one line chip, it may go on naming only that chip though the rest of the switch has begun to lose about 0.1%.
+
+**How it showed.** A ToR's alert named one host's port, which lost 5%, and went on doing so while the whole rack lost 0.2%.
+
+**Cause.** A trial fits one fault to a switch, and the louder always fitted best. Each proof of it also began the count again.
+
+**Fix.** Once a port or chip is proved, the losses that it cannot have had are weighed apart (`inference/elsewhere.py`), and must pass the
+same check as any fault. If they are due a page, the alert names the whole switch, with their rate, and the trial follows them. When they
+end, it narrows again. An alert for the whole switch does not narrow to a louder port while the rest still seems to lose. A second link
+between switches is left to its far end, since this end may be sound.
+
+**Cost.** One more weighing, when a switch with such an alert has lost two probes elsewhere. While the alert is wide it does not say
+which port is the worst.
+
+**Attempt that failed.** For a chip, only the losses at the fault's own stage are left out, so that more remain. That is not enough: half
+of the probes cross the chip and still count as clean, so 0.1% reads as 0.05% or less, and is dropped before it is proved. Those probes
+would have to be taken out of the count too. `test_a_chips_alert_does_not_hide_quiet_loss_on_the_whole_switch` shows it.

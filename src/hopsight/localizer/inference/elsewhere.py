@@ -1,0 +1,45 @@
+"""A switch with a fault on one port or chip may have another. The louder fits best, so the rest is weighed apart."""
+
+import numpy as np
+
+from hopsight.localizer.evidence.known import Known
+from hopsight.localizer.evidence.losses import HOST, take
+from hopsight.localizer.evidence.places import BY_CHIP, ENTERING, LEAVING, Places
+from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.inference.weigh import Weighing, best_weighing
+from hopsight.localizer.tuning import FEW, RIVAL_ODDS
+from hopsight.topology.graph import NONE, ports_of, side_of
+
+
+def _ports_of(places: Places, fault: np.void) -> np.ndarray:
+    graph, own = places.graph, np.array(ports_of(places.graph, int(fault["node"])))
+    ports = own[(places.of_port[own] == fault["place"] - (fault["slot"] & 1)).any(axis=1)]
+    return ports if fault["port"] != NONE else own[np.isin(graph.chip[own], graph.chip[ports])]
+
+
+def rows_elsewhere(places: Places, fault: np.void, rows: np.ndarray) -> np.ndarray:
+    """Those that cannot have been lost at its port, either way. Most probes cross two chips, so a chip takes only
+    those that meet it at the fault's stage."""
+    path, ports = rows["path"], _ports_of(places, fault)
+    sides, is_there = [*{side_of(places.graph, port) for port in ports.tolist()}], np.zeros(path.shape, bool)
+    for stage in (ENTERING, LEAVING) if fault["port"] != NONE else (int(fault["slot"]) & 1,):
+        port, side = path["ports"][..., stage], path["way"] >> 1 - stage & 1
+        is_there |= np.isin(port, ports) | ((port == NONE) & np.isin(side, sides))
+    is_there &= (path["node"] == fault["node"]) & (path["weights"] > 0).any(axis=-1)
+    return take(rows, np.flatnonzero(~is_there.any(axis=1)))
+
+
+def is_narrow(fault: np.void) -> bool:
+    return bool(fault["slot"] >= BY_CHIP)
+
+
+def weigh_elsewhere(known: Known, first: np.void, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
+    """A second fault, if one is likely. Another link is left to its far end, since this end may be sound."""
+    node, rows = int(first["node"]), rows_elsewhere(known.places, first, rows)
+    is_next_to_copy = (rows["path"]["node"] == node) & (rows["path"]["weights"][..., :HOST] == 1).any(axis=-1)
+    found = best_weighing(known, node, rows, work=work) if np.count_nonzero(is_next_to_copy.any(axis=1)) > 1 else None
+    if not found or found.margin < -RIVAL_ODDS / 2 or is_on_link.py_func(known.places.graph, found.fault):
+        return None
+    if is_narrow(found.fault):
+        return None if np.isin(_ports_of(known.places, found.fault), _ports_of(known.places, first)).any() else found
+    return found if FEW * found.fault["rate"] < first["rate"] else None  # or they are one wide fault

@@ -1,0 +1,41 @@
+"""A switch has one alert. One for a port or a chip must not hide a fault elsewhere in the switch."""
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.simulation import ZERO, Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+HOST = "host-0-1-3"
+PORT = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.05, "direction": "up", "peer": HOST}
+RACK = {"at": 4, "kind": "loss", "switch": "tor-0-1", "rate": 0.002, "direction": "down", "stage": "egress"}
+
+
+def parts_named(duration: float, *events: dict, **fabric: object) -> list[tuple[float, str | int | None]]:
+    """When the faulty switch's alert was written, and the peer or chip that it named."""
+    fields = {"seed": 1, "duration": duration, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
+    simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
+    simulation.run()
+    told = [(at - ZERO, event) for at, event in simulation.ledger.alerts if event.switch == events[0]["switch"]]
+    assert all(event.state != "resolved" for _, event in told)
+    return [(at, event.peer or event.chip) for at, event in told]
+
+
+def test_a_ports_alert_names_the_whole_switch_for_as_long_as_its_rack_loses_too() -> None:
+    (_, first), (widened_at, wide), (narrowed_at, last) = parts_named(30, PORT, RACK | {"for": 10})
+    assert (first, wide, last) == (HOST, None, HOST)
+    assert 4 < widened_at < 14 < narrowed_at
+
+
+def test_a_whole_switchs_alert_does_not_end_up_on_a_louder_port() -> None:
+    assert parts_named(14, PORT | {"at": 4}, RACK | {"at": 0})[-1][1] is None
+
+
+def test_a_ports_alert_stays_narrow_beside_the_losses_of_a_leaf_and_of_stalled_hosts() -> None:
+    stall = {"at": 4, "kind": "host_stall", "rack": "tor-0-1", "share": 0.3, "delay_ms": [0, 50], "drop": 0.01}
+    assert {part for _, part in parts_named(12, PORT, RACK | {"switch": "leaf-0-0"}, stall)} == {HOST}
+
+
+def test_a_chips_alert_does_not_hide_quiet_loss_on_the_whole_switch() -> None:
+    chip = {"at": 0, "kind": "loss", "switch": "spine-0-1", "chip": 1, "rate": 0.05}
+    whole = RACK | {"switch": "spine-0-1", "stage": "ingress", "rate": 0.001}
+    assert parts_named(14, chip, whole, spine_chips=2, pods=4, tors_per_pod=2)[-1][1] is None
