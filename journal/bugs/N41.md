@@ -6,5 +6,5 @@
 
 **How it showed.** `noise_bit` failed `production:700006` and `:700009`. Each stalls a rack while its ToR drops everything.
 
-**Fix.** The delays that are due are scaled by the share of probes that the rack's own ToR let through meanwhile. The two seeds' scenarios were
-read, and not run again.
+**Fix.** The delays that are due are scaled by the share of probes that the rack's own ToR let through meanwhile. The record of
+`production:700006` fails the old rule and passes the new; `:700009` was not run again.
