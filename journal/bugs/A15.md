@@ -9,7 +9,8 @@
 
 **Cause.** Most numbers were bounded on one side only.
 
-**Fix.** Each number of `promise`, `alerting` and `probing`, and `archive.file_seconds`, has bounds at which the nodes still run.
+**Fix.** Each number of `promise`, `alerting` and `probing`, and `archive.file_seconds`, has bounds. Nine short simulations at those bounds
+ran without an error; two more, at 20 million probes a second, were too slow to finish. The bound on `file_seconds` was not run.
 A node's name must do for a folder: `../x` made a store's folder outside `state_dir`.
 
 **Cost.** A file with such a value is now refused.

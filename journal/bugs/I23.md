@@ -10,6 +10,6 @@
 
 **Fix.** Cables are counted too. Those between switches have a count of their own, since all of them could hide in a tenth of the
 hosts' cables. What has gone is kept in `FILE.removed.json` and adds up until an import with `--allow-removals`, so the count also
-holds for imports from cron and across a restart. What comes back is taken off.
+holds for imports from cron and across a restart. What comes back is taken off. `make netbox` passes against NetBox 4.7.3 with this and [I11](I11.md)'s paging.
 
 **Cost.** A site that retires hosts steadily needs a person each time that a tenth of them has gone. Moving a cable counts as removing it.

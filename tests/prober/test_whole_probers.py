@@ -58,10 +58,8 @@ class Wire:
 
 
 class Fleet:
-    """Two racks."""
-
-    def __init__(self, hosts: int, probing: Probing, probers: int = 1, streams: tuple = ()) -> None:
-        shape = Shape(pods=1, tors_per_pod=2, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=hosts)
+    def __init__(self, hosts: int, probing: Probing, probers: int = 1, streams: tuple = (), racks: int = 2) -> None:
+        shape = Shape(pods=1, tors_per_pod=racks, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=hosts)
         fabric = build_fabric(topology_of(Scenario(duration=1, fabric=shape, cluster={"probers": probers})))
         self.site, self.agenda, roster = Site.of(fabric, Promise(), probing, b""), Agenda(100), {}
         self.ledger, self.to_hosts, self.reports = MemoryLedger(self.agenda, lambda at, seal: None), [], []
@@ -118,6 +116,33 @@ def test_nic_cap_holds_when_a_prober_is_paused_just_long_enough_for_another_to_t
     fleet.nodes[0].resume()
     fleet.run_for(3)
     assert fleet.most_to_a_nic_in_a_second() <= 600
+
+
+def most_through(pauses: list[tuple[int, float, float]], racks: int) -> int:
+    """To one NIC in a second, from four probers under a cap of 600. A pause has a prober, a start and a length."""
+    streams = tuple(segment(RACKS, rack, 25_000 // 24, run=24) for rack in range(racks))
+    fleet = Fleet(3, Probing(nic_cap=600, max_rate=200_000), 4, streams, racks)
+    start = fleet.agenda.now
+    steps = [(at, fleet.nodes[number].pause) for number, at, _ in pauses]
+    steps += [(at + seconds, fleet.nodes[number].resume) for number, at, seconds in pauses]
+    for at, step in sorted(steps, key=lambda pair: pair[0]):
+        fleet.agenda.run_until(start + at)
+        step()
+    fleet.run_for(3)
+    return fleet.most_to_a_nic_in_a_second()
+
+
+@pytest.mark.parametrize(
+    ("pauses", "racks"),
+    [([(0, 3.03, 0.81), (2, 5.06, 1.48), (3, 5.46, 0.99)], 6), ([(0, 3.46, 1.87), (3, 5.31, 1.19)], 4)],
+    ids=["together", "in turn"],
+)
+def test_nic_cap_holds_when_a_prober_catches_up_on_racks_that_another_has_taken_over(pauses, racks):
+    assert most_through(pauses, racks) <= 600
+
+
+def test_nic_cap_holds_when_probers_disagree_on_whether_a_third_is_live():
+    assert most_through([(0, 3.98, 1.33), (3, 5.3, 0.59)], 6) <= 600
 
 
 def test_a_prober_still_starts_after_six_have_taken_up_a_new_topology_every_five_minutes_for_a_year():

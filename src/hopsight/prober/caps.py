@@ -60,6 +60,10 @@ class NicCaps:
         since[mine] = np.minimum(self._owned_since[mine], now)
         self._owned_since = since
 
+    def is_new(self, now: float) -> np.ndarray:
+        """For each rack, whether it is ours, and another prober may still be sending to it."""
+        return (self._owned_since <= now) & (now < self._owned_since + HANDOVER_S)
+
     def open_round(self, now: float, late_s: float) -> np.ndarray:
         """Only once the last round has left. `late_s` is the most that the sender has been behind in the last second,
         which its baseline makes up for. Returns the follow-up a second that a NIC of each rack has room for."""

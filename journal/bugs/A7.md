@@ -1,0 +1,22 @@
+# A7: `nic_cap` is passed after a prober's pause
+
+- **State:** partly fixed
+- **Kind:** other
+- **Test:** `tests/prober/test_whole_probers.py::test_nic_cap_holds_when_a_prober_catches_up_on_racks_that_another_has_taken_over`, and the tests before and after it
+- **Known issue:** When probers are paused at about the same time, a NIC that is being probed at `nic_cap` can get a few percent more for a second.
+
+**How it showed.** After one pause of about a second, a NIC got 20% more than its cap. The prober woke, took the others for dead and probed their racks.
+It now keeps its share until they can have answered, and leaves room on its own racks. Beside a prober that stutters, that last made a 0.1% fault take 5.4 s
+on average, against 3.5 s. With both, 14 of 74 random runs of one to three pauses still passed the cap, by up to 23%. They had two to four probers,
+racks of three NICs, a cap of 600, and orders for far more than that.
+
+**Cause.** Two baselines of half the cap each were taken to fit while a rack changes hands. But the old prober makes up a quarter of a second when it wakes,
+and each may add some follow-up.
+
+**Fix.** For 1.3 s after it takes a rack over, a prober's baseline sends a NIC at most a fifth of the cap. Of the same 74 runs 3 then passed it, by 0.5, 0.8 and 6%.
+
+**Cost.** At the defaults, racks of up to seven NICs get less headroom for those 1.3 s, and racks of up to three less than the promise's rate.
+
+**What is left.** One prober takes a third for dead while another does not, so their shares overlap, and the rack's owner goes on at the full cap without knowing.
+No rule of one prober's can prevent that. A lease on racks in the ledger would, but probing would then stop with the ledger's leader. So would keeping three tenths of
+each NIC's cap unused, which is over half of a small rack's follow-up. Neither was built.
