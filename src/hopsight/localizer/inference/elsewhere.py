@@ -18,15 +18,19 @@ def _ports_of(places: Places, fault: np.void) -> np.ndarray:
 
 
 def rows_elsewhere(places: Places, fault: np.void, rows: np.ndarray) -> np.ndarray:
-    """Those that cannot have been lost at its port, either way. Most probes cross two chips, so a chip takes only
-    those that meet it at the fault's stage."""
+    return take(rows, np.flatnonzero(~may_be_there(places, fault, rows)))
+
+
+def may_be_there(places: Places, fault: np.void, rows: np.ndarray) -> np.ndarray:
+    """Which rows can have been lost at its port, either way. Most probes cross two chips, so a chip takes only those
+    that meet it at the fault's stage."""
     path, ports = rows["path"], _ports_of(places, fault)
     sides, is_there = [*{side_of(places.graph, port) for port in ports.tolist()}], np.zeros(path.shape, bool)
     for stage in (ENTERING, LEAVING) if fault["port"] != NONE else (int(fault["slot"]) & 1,):
         port, side = path["ports"][..., stage], path["way"] >> 1 - stage & 1
         is_there |= np.isin(port, ports) | ((port == NONE) & np.isin(side, sides))
     is_there &= (path["node"] == fault["node"]) & (path["weights"] > 0).any(axis=-1)
-    return take(rows, np.flatnonzero(~is_there.any(axis=1)))
+    return np.asarray(is_there.any(axis=1))
 
 
 def is_narrow(fault: np.void) -> bool:

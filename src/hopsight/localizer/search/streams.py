@@ -73,6 +73,8 @@ class Streams:
             streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)
         if trial.is_promising and not self._is_everyday(trial) and (trial.fault is None or trial.wait is Wait.rival):
             streams += self._controls(trial, rate / 2, run)
+        if trial.fault is not None and not trial.is_active(now):  # a new suspicion must not keep an old alert open
+            streams.append(self._following(trial, now))
         return streams + self._for_repeats(trial, now)
 
     def _is_everyday(self, trial: Trial) -> bool:

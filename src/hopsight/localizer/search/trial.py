@@ -71,6 +71,8 @@ class Trial:
     second_at: float = -math.inf  # when such another fault last seemed likely
     proof: Proof | None = None  # the latest, until the alert has been compared with it
     lost_at: float = -math.inf  # when it last lost a probe
+    recurred_at: float = -math.inf  # when one was last lost that may be its fault's
+    share_at_fault: float = 1.0  # of its lead's losses, those that may be at its fault's port or chip
     clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
     probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew
@@ -117,9 +119,12 @@ class Trial:
         return self.aside is None and now - self.second_at < ACTIVE_S / 2
 
     def is_over(self, now: float) -> bool:
+        """Behind a policer the usual odds can take minutes. A loud fault would show at once, so in the end it is
+        enough that the promised loss is ruled out as surely as for `healthy`."""
+        is_overdue = self.clean_s > QUIET_S + 2 * ACTIVE_S and self.fault is not None and self.fault["rate"] > LOUD
         return (
             self.clean_s > QUIET_S
-            and self.clean >= 3 * CLEAR_ODDS
+            and self.clean >= (FEW if is_overdue else 3 * CLEAR_ODDS)
             and now - self.probed[1] < 1
             and not self.is_promising
         )

@@ -12,7 +12,7 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.inference.controls import lost_at_hosts
-from hopsight.localizer.inference.elsewhere import is_narrow, rows_elsewhere, weigh_elsewhere
+from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, rows_elsewhere, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
@@ -124,7 +124,7 @@ class Trials(dict[int, Trial]):
     def count_afresh(self, trial: Trial, now: float) -> None:
         evidence, node, trial.tally_before = self._evidence, trial.node, self.tally_of(trial)
         trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
-        trial.probed = 0.0, trial.probed[1]
+        trial.probed, trial.share_at_fault = (0.0, trial.probed[1]), 1.0
         self[node], evidence.places.is_tried[node], evidence.places.own(node)[:], evidence.news[node] = (
             trial,
             True,
@@ -196,6 +196,8 @@ class Trials(dict[int, Trial]):
         if weighing and weighing.is_policer and weighing.margin < 0 and weighing.fault["events"] > ENOUGH / 2:
             evidence.policers.note_policing(weighing.rival)
         trial.lead = weighing.fault if weighing else None
+        if weighing and trial.fault is not None:
+            self._note_recurrence(trial, trial.fault, weighing)
         if not weighing or not trial.is_promising:
             trial.promising_since = math.inf
             return
@@ -233,6 +235,13 @@ class Trials(dict[int, Trial]):
         queue = best_weighing(known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW), work)
         is_heavy = queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
         return queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
+
+    def _note_recurrence(self, trial: Trial, fault: np.void, weighing: Weighing) -> None:
+        """A port's few probes must not be set against what the whole switch loses to background."""
+        rows, events = weighing.rows, weighing.rows["loss"]["events"] * weighing.shares
+        is_there = may_be_there(self._evidence.places, fault, rows) if is_narrow(fault) else np.ones(len(rows), bool)
+        trial.share_at_fault = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0
+        trial.recurred_at = rows["at"][is_there & (weighing.shares > 1 / FEW**2)].max(initial=-math.inf)
 
     def _second_fault(self, trial: Trial, lead: np.void, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
         """What a faulty switch seems to lose apart from the port or chip that fits best, if that may be due a page."""
@@ -385,7 +394,8 @@ class Trials(dict[int, Trial]):
         sought = self.sought_of(trial.fault)
         trial.odds = _odds(trial, probed, sought)
         trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
-        if trial.odds > before and trial.clean < CLEAR_ODDS:
+        # Old losses may also count for a little more when they are weighed again.
+        if trial.odds > before and trial.clean < CLEAR_ODDS and now - trial.recurred_at < SILENT_S:
             is_going_on = (
                 trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
             )  # beyond background
@@ -407,7 +417,7 @@ class Trials(dict[int, Trial]):
 
 
 def _odds(trial: Trial, probed: float, sought: float) -> float:
-    events = 0 if trial.lead is None else trial.lead["events"]
+    events = 0 if trial.lead is None else trial.lead["events"] * trial.share_at_fault
     if (
         trial.lead is not None
         and trial.fault is not None

@@ -1,0 +1,70 @@
+"""An alert is resolved within a minute of its fault's end, though few probes fit; and never while the loss goes on."""
+
+import pytest
+
+from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.plan import RUN
+from hopsight.topology.graph import DOWN, NONE
+
+TOR, LEAF = "tor-3-3", "leaf-3-0"
+
+
+def proved(bench, switch: str, routes: list[list[str]], rate: float, **how: object) -> Trial:
+    """Its fault has just ended."""
+    trial = Trial(bench.number[switch], Stage.suspect, Aim(DOWN, 0), bench.now)
+    bench.watch.trials.count_afresh(trial, bench.now)
+    bench.drop(switch, rate, **how)
+    bench.probe(routes, seconds=2, rate=8000)
+    bench.drops.clear()
+    assert trial.fault is not None
+    return trial
+
+
+def is_ever_over(bench, trial: Trial, *streams: tuple[list[list[str]], int]) -> bool:
+    """In 55 s, with so many runs over each list of routes in each round."""
+    for _ in bench.rounds(55):
+        for routes, runs in streams:
+            bench.send(routes, runs)
+        if trial.is_over(bench.now):
+            return True
+    return False
+
+
+@pytest.mark.parametrize("still_lost", [0, 0.001])
+def test_a_loud_fault_behind_a_tight_policer_is_over_in_time_unless_it_has_only_eased(new_bench, still_lost):
+    bench = new_bench(searching=True)
+    routes = bench.to_hosts(TOR)
+    trial = proved(bench, TOR, routes, 0.1, behind="leaf-*")
+    bench.drop(TOR, still_lost, behind="leaf-*")
+    assert is_ever_over(bench, trial, (routes, round(16 / RUN))) == (not still_lost)
+
+
+@pytest.mark.parametrize("still_lost", [0, 0.005])
+def test_a_links_alert_is_not_held_open_by_the_background_of_its_switchs_other_links(new_bench, still_lost):
+    bench = new_bench(searching=True)
+    link, others = bench.loopbacks(LEAF, "spine-0-0"), bench.loopbacks(LEAF, "spine-0-1")
+    trial = proved(bench, LEAF, link + others, 0.005, behind="spine-0-0")
+    assert trial.fault["port"] != NONE
+    bench.drop(LEAF, 2e-5, behind="spine-0-1")
+    bench.drop(LEAF, still_lost, behind="spine-0-0")
+    assert is_ever_over(bench, trial, (link, round(100 / RUN)), (others, round(3000 / RUN))) == (not still_lost)
+
+
+def test_a_link_is_still_probed_while_its_switch_is_suspected_of_something_else(new_bench):
+    bench = new_bench(searching=True)
+    trial = proved(bench, LEAF, bench.loopbacks(LEAF), 0.005, behind="spine-0-0")
+    bench.probe(bench.loopbacks(LEAF), seconds=7, rate=200)
+    trial.stage, trial.aim = Stage.proved, Aim(DOWN, 0)
+    streams = bench.watch.dispatcher.orders([], bench.now).streams
+    assert (streams["via"] == trial.fault["port"]).any()
+
+
+def test_old_losses_that_are_weighed_again_do_not_end_a_clean_spell(new_bench):
+    bench = new_bench(searching=True)
+    routes = bench.to_hosts(TOR)
+    trial = proved(bench, TOR, routes, 0.1, behind="leaf-*")
+    trial.lead, trial.clean_s = trial.fault.copy(), 4.0
+    bench.now += 4
+    trial.lost_at, trial.weighed = bench.now - 4, 1e9
+    bench.probe(routes, seconds=0.5, rate=200)
+    assert trial.clean_s >= 4
