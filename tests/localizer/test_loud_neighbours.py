@@ -13,7 +13,7 @@ from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.weigh import _count_own, weigh
 from hopsight.messages import PINNED
-from hopsight.topology.graph import DOWN, LOWER, NONE, UP, ports_of
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, ports_of
 
 LEAF, TWIN, SPINE, TOR = "leaf-0-0", "leaf-0-1", "spine-0-0", "tor-0-0"
 
@@ -97,3 +97,26 @@ def test_a_dead_spine_does_not_make_a_leaf_answer_for_its_tors_policers(new_benc
     set_state(bench, LEAF, SPINE, State.dead)
     place = first_place(bench, LEAF) + SIDE + 2 * ENTERING + LOWER
     assert not is_proved(bench, LEAF, place, slot=BY_SIDE + ENTERING, mode=EATEN, sort=PINNED)
+
+
+@pytest.mark.parametrize(("ahead", "is_named"), [("leaf-*", False), (LEAF, True)], ids=["policers", "an outage"])
+def test_a_leaf_is_not_named_for_loopbacks_that_its_tors_cut_whichever_way_they_are_bound(new_bench, ahead, is_named):
+    """No limit is known yet."""
+    bench = new_bench(pods=1, tors_per_pod=16, leaves_per_pod=4)
+    bench.drop("tor-*", 0.005, ahead=ahead, shape="whole")
+    bench.probe(bench.loopbacks(), 3, run=2)
+    place = first_place(bench, LEAF) + SIDE + 2 * ENTERING + LOWER
+    assert is_proved(bench, LEAF, place, slot=BY_SIDE + ENTERING, mode=EATEN, sort=PINNED) == is_named
+
+
+def test_a_switchs_own_policer_is_still_a_rival_when_one_of_its_copies_is_missing(bench):
+    """That loss was last seen at the prober, which polices nothing."""
+    border = bench.number["border-0"]
+    bench.evidence.policers.limits[LOOPBACKS, border] = 800
+    bench.evidence.policers.policed_at[LOOPBACKS, border] = bench.now
+    bench.drop("border-0", 0.5, ahead="prober-0", behind="prober-0", shape="whole")
+    bench.missing["border-0"] = 0.1
+    for _ in bench.rounds(3):
+        bench.send([["border-0"]], 100, run=2)
+        bench.send(bench.loopbacks("border-0"), 100, run=2)
+    assert not is_proved(bench, "border-0", first_place(bench, "border-0") + WAY + BOUNCE, slot=BY_WAY, mode=SHOWN)

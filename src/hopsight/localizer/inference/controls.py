@@ -94,6 +94,18 @@ def lost_at_hosts(fault, logged, since):
     return lost
 
 
+@kernel
+def routed_lost_at(graph, port, logged, since):
+    """The whole runs of routed probes that were last seen where they may have left by that port."""
+    lost = 0.0
+    for row in logged:
+        last, loss = row["path"][row["seen_at"]], row["loss"]
+        if row["at"] >= since and loss["nic"] >= 0 and loss["together"] == loss["arrived"]:
+            is_there = last["node"] == graph.owner[port] and last["way"] & 1 == side_of(graph, port)
+            lost += loss["events"] * (is_there and not NONE != last["ports"][LEAVING] != port)
+    return lost
+
+
 @inner
 def _other_links(row, at, stage, unit, is_routed_too):
     """How many probes lately used the other links of that hop's side, for each that used its own."""

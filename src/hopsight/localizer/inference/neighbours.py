@@ -11,13 +11,13 @@ import numpy as np
 
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import known_rate
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.known import acts_at, known_rate
+from hopsight.localizer.evidence.links import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, NEAR_HOPS, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
 from hopsight.localizer.evidence.places import BY_ALL, BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, PROBES, note_recent
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import FEW, LOUD, RECENT_S, SILENT_S
-from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS
+from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS, TAIL
 from hopsight.topology.graph import NONE, WAYS
 
 LOST_PROBES, LOST_EVENTS = range(2)
@@ -35,11 +35,38 @@ def is_apart(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray, now: f
     return ~(is_theirs & (nodes == events.argmax() - 1)).any(axis=1)
 
 
+@kernel
+def could_lose(places, fault, rows):
+    """For each row: whether the fault would have left just such copies."""
+    is_so = np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        for at in near_hops(row):
+            hop = row["path"][at]
+            is_so[number] |= hop["weights"][fault["mode"]] > 0.5 and acts_at(places, fault, hop)
+    return is_so
+
+
 @inner
 def _fits_a_policer(links, row):
     last = row["path"][row["seen_at"]]
     is_run_end = row["loss"]["nic"] < 0 and not row["loss"]["flags"] & (SCATTERED | CORRUPTED)
     return is_run_end and links[last["ports"][LEAVING]]["state"] != State.dead
+
+
+@kernel
+def policed_apart(known, accused, is_beside, logged, since):
+    """The runs of loopbacks that those switches cut on their way to others than the accused, as a policer does. Whole
+    runs for one next hop are left out, since that one may have an outage too."""
+    tails, whole = 0.0, np.zeros(len(is_beside))
+    for row in logged:
+        last, ahead = row["path"][row["seen_at"]], row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]
+        if row["at"] < since - RECENT_S or not _fits_a_policer(known.links, row) or not is_beside[last["node"]]:
+            continue
+        if last["node"] != accused != ahead["node"] and known_rate(known, row, accused) < LOUD:
+            is_tail = row["loss"]["flags"] & TAIL != 0
+            tails += row["loss"]["events"] * is_tail
+            whole[ahead["node"]] += row["loss"]["events"] * (not is_tail and not worst_link(known.links, row))
+    return tails + whole.sum() - whole.max()
 
 
 @kernel

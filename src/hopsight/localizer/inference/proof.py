@@ -15,14 +15,15 @@ from enum import Enum
 import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
-from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, SIDE
+from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, LEAVING, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear, lost_at_hosts
+from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear, lost_at_hosts, routed_lost_at
 from hopsight.localizer.inference.extent import Extent, extent_of
-from hopsight.localizer.inference.neighbours import is_apart
+from hopsight.localizer.inference.neighbours import is_apart, policed_apart
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
@@ -118,6 +119,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         is_like_gear and _may_be_policed(evidence, weighing, now)
     ):
         return Wait.rival
+    if is_like_gear and _may_be_flapping(evidence, weighing):
+        return Wait.link
     least_s = (
         SILENT_S / 2
         if is_congestion or is_like_gear
@@ -239,14 +242,33 @@ def _is_like_a_policer(losses: np.ndarray) -> bool:
 def _may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
     """At the switches that last copied those losses; or, if only loopbacks are lost, at its neighbours."""
     rows = take(weighing.rows, np.flatnonzero(weighing.shares > SURE))
-    nodes = {*rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]].tolist()}
+    nodes, events = rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]], rows["loss"]["events"]
     is_limited = np.isfinite(evidence.policers.limits[LOOPBACKS])
     graph = evidence.site.graph
     peers = graph.peer[ports_of(graph, int(weighing.fault["node"]))]
     if weighing.fault["sort"] & PINNED and is_limited[peers[peers < len(is_limited)]].sum() > 1:
         return True  # its other neighbours are likely to police too, and short runs teach no limit
-    policed = sum(is_limited[node] or evidence.links.has_newly_blocked(node, now) for node in nodes)
-    return policed > len(nodes) / 2 or (weighing.fault["mode"] == SHOWN and not weighing.spares_loopbacks)
+    is_beside = np.isin(np.arange(len(is_limited)), nodes)
+    apart = policed_apart(evidence.known, weighing.fault["node"], is_beside, evidence.log.since(0), rows["at"][0])
+    if apart > max(FEW, events.sum() / FEW):
+        return True  # though no limit may be known yet
+    policed = [node for node in {*nodes.tolist()} if is_limited[node] or evidence.links.has_newly_blocked(node, now)]
+    is_most = 2 * len(policed) > is_beside.sum() or 2 * events[np.isin(nodes, policed)].sum() > events.sum()
+    return is_most or (weighing.fault["mode"] == SHOWN and not weighing.spares_loopbacks)
+
+
+def _may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
+    """A link that is shut for moments kills the loopbacks that are pinned to it, of every class and size, and nothing
+    else: routing goes round it."""
+    graph, rows = evidence.site.graph, weighing.rows
+    ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops - (weighing.fault["mode"] == EATEN), LEAVING]
+    by_port = np.bincount(ports + 1, rows["loss"]["events"] * weighing.shares)
+    port, is_on_one = int(by_port.argmax()) - 1, by_port.max() > (1 - 1 / FEW) * by_port.sum()
+    if weighing.fault["pattern"] != OUTAGE or not is_on_one or port == NONE or graph.far_port[port] == NONE:
+        return False
+    routed = routed_lost_at(graph, port, evidence.log.since(0), rows["at"][0])
+    extent = extent_of(evidence.places, weighing)
+    return bool(routed < FEW / 2 and extent.traffic == ANY and not extent.spares_small)
 
 
 def _surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:

@@ -171,7 +171,9 @@ class Streams:
             if not aim.cell & PINNED and lower == node and self._can_loop(node):
                 streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
         if run == SHORT_RUN and not self._is_tor(node):  # no policer or shut link takes routed probes
-            streams.append(Stream(ROUTED, self._tor_below(node), rate, aim.cell, run))
+            is_down_a_link = aim.port != NONE and side_of(graph, aim.port) == LOWER
+            below = int(graph.peer[aim.port]) if is_down_a_link else node
+            streams.append(Stream(ROUTED, self._tor_below(below), rate, aim.cell, run))
         elif run == SHORT_RUN and aim.way == BOUNCE:
             streams.append(Stream(ROUTED, node, rate, aim.cell, run))
         return streams
