@@ -20,6 +20,9 @@ route:
     # The ledger has lost writes. After a restore, which the operator knows of, it is only a warning.
     - matchers: [alertname="HopsightLostWrites", severity="warning"]
       receiver: network-tickets
+    - matchers: [alertname="HopsightLostWrites"]
+      group_wait: 0s
+      group_interval: 1s
     # Fires for as long as hopsight is watching. Send it to a service that pages when it stops.
     - matchers: [source="hopsight", alertname="HopsightHeartbeat"]
       receiver: dead-mans-switch

@@ -5,6 +5,8 @@ from contextlib import suppress
 
 import pytest
 
+from hopsight.ledger import keys
+from hopsight.ledger.etcd import get
 from hopsight.ledger.history import NotOpen
 from hopsight.ledger.store import backup
 
@@ -44,3 +46,21 @@ def test_the_acknowledging_of_an_alert_that_the_ledger_has_lost_comes_to_an_end(
     request.start()
     request.join(5)
     assert not request.is_alive()
+
+
+def test_a_writer_that_alone_knows_of_a_lost_write_says_so(stores):
+    """No api node had looked, and no guard had heard of it."""
+    stores.supervisor.kill()
+    old_disks = {name: stores.copy_disk(name) for name in stores.names}
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    assert stores.ledger.append_alert(stores.alert("tor", 1))
+    stores.supervisor.kill()
+    for name, old_disk in old_disks.items():
+        stores.replace_disk(name, old_disk)
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    for _ in range(2):
+        stores.ledger.members()
+    (noted,) = stores.ledger.etcd.read(get(keys.LOST))
+    assert noted and b"the stores have lost" in noted[0].value and noted[0].version == 1

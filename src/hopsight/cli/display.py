@@ -1,5 +1,6 @@
 """The API's answers as text for a terminal."""
 
+import json
 import time
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
@@ -20,6 +21,7 @@ if TYPE_CHECKING:
 
 EVIDENCE_SHOWN = 5
 BLIND = "hopsight is blind: no switch is being watched. See `hopsight status`."
+WENT_BACK = "The ledger was restored or has lost writes. Only the alerts that follow are open."
 _STYLES = {
     "firing": "bold red",
     "updated": "red",
@@ -35,6 +37,7 @@ _STYLES = {
     "notice over": "green",
     "suspect": "yellow",
     "in the lab": "bold",
+    "went back": "bold red",
     "ready": "green",
     "not ready": "bold red",
 }
@@ -55,6 +58,13 @@ def waiting(what: str) -> Spinner:
 
 def show_step(text: str) -> None:
     say(_clock(time.time()), _state("in the lab", 14), text)
+
+
+def show_going_back(as_json: bool = False) -> None:
+    if as_json:
+        print(json.dumps({"went_back": WENT_BACK}), flush=True)
+    else:
+        say(_clock(time.time()), _state("went back", 14), WENT_BACK)
 
 
 def show_json(answer: BaseModel) -> None:

@@ -6,7 +6,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -81,17 +81,42 @@ def alerts(
 
     with connect(apis, config_file) as client:
         page = client.alerts()
-        if as_json:
-            for event in page.events:
-                display.show_json(event)
-        else:
-            display.show_open_alerts(page.events)
+        _show_listing(page.events, as_json)
+        if not as_json:
             display.show_blind_spots(len(page.events), coverage := client.coverage())
             if follow:
                 threading.Thread(target=_follow_notices, args=(client, coverage.notices), daemon=True).start()
         if follow:
-            for event in client.follow_alerts(page.cursor):
+            _follow_alerts(client, page.cursor, as_json)
+
+
+def _show_listing(events: list["AlertEvent"], as_json: bool) -> None:
+    from hopsight.cli import display
+
+    if as_json:
+        for event in events:
+            display.show_json(event)
+    else:
+        display.show_open_alerts(events)
+
+
+def _follow_alerts(client: "Client", cursor: str, as_json: bool) -> None:
+    """If the ledger goes back it says so, and lists the open alerts afresh."""
+    from hopsight.cli import display
+    from hopsight.console.client import RETRY_PAUSE_S, ApiUnavailable, WentBack
+
+    while True:
+        with suppress(WentBack):
+            for event in client.follow_alerts(cursor):
                 (display.show_json if as_json else display.show_event)(event)
+        display.show_going_back(as_json)
+        while True:
+            with suppress(ApiUnavailable):
+                page = client.alerts()
+                break
+            time.sleep(RETRY_PAUSE_S)
+        _show_listing(page.events, as_json)
+        cursor = page.cursor
 
 
 def _follow_notices(client: "Client", shown: list["Notice"]) -> None:

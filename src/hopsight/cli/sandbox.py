@@ -15,7 +15,7 @@ from tempfile import TemporaryDirectory
 from hopsight.cli import display
 from hopsight.cli.kernels import compile_all
 from hopsight.cli.queries import LOCAL_CONFIG
-from hopsight.console.client import ApiUnavailable, Client, Refused
+from hopsight.console.client import ApiUnavailable, Client, Refused, WentBack
 from hopsight.lab.cluster import Cluster, NotReady
 from hopsight.lab.fabric_file import FabricFile
 from hopsight.lab.scenario import HostTrouble, Noise, Scenario, Shape, SwitchFault
@@ -93,17 +93,25 @@ def play_demo(cluster: Cluster) -> bool:
 def narrate(nodes: Supervisor, client: Client) -> None:
     """Prints each new alert event and notice for ever, and starts crashed processes again."""
     display.say("Ctrl-C stops everything.")
-    cursor, notices = "", display.NoticeChanges()
+    cursor, went_back, notices = "", False, display.NoticeChanges()
     while True:
         for log in nodes.revive():
             display.say(f"A process crashed and was started again: see {log}")
         try:
-            cursor = cursor or client.alerts().cursor
+            if not cursor:
+                listing = client.alerts()
+                if went_back:
+                    display.show_open_alerts(listing.events)
+                cursor, went_back = listing.cursor, False
             page = client.alert_page(cursor, ROUND_S)
         except ApiUnavailable:
             time.sleep(ROUND_S)
             continue
-        except Refused as refusal:  # as after a restore, or once its token is revoked. The nodes must go on
+        except WentBack:
+            display.show_going_back()
+            cursor, went_back = "", True
+            continue
+        except Refused as refusal:  # as once its token is revoked. The nodes must go on
             display.say(f"The alerts cannot be followed: {refusal}")
             cursor = ""
             time.sleep(ROUND_S)

@@ -9,6 +9,7 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
+from functools import partial
 from typing import Annotated, Any
 
 from anyio.to_thread import run_sync
@@ -39,13 +40,15 @@ from hopsight.console.schema import (
     Status,
     SwitchCoverage,
     SwitchReport,
+    WentBackReport,
 )
 from hopsight.console.trace import trace
 from hopsight.console.tracker import Tracker
 from hopsight.ledger.archive import Hole
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import Ledger, LedgerUnavailable, Overtaken
-from hopsight.ledger.history import BadCursor, History, NotOpen
+from hopsight.ledger.history import History, NotOpen
+from hopsight.ledger.lineage import CURSOR_PATTERN, BadCursor, Lineage, WentBack
 from hopsight.ledger.outcomes import Selection
 from hopsight.records import AlertEvent, Maintenance
 from hopsight.security.tokens import Roster
@@ -58,7 +61,7 @@ _MEANINGS = {
     403: "The token is a viewer's, and this needs an operator's.",
     404: "There is no such switch, or the probe has no outcome yet or is past its retention.",
     409: "There is no such open alert, or it became critical meanwhile; or the switch's maintenance was changed.",
-    410: "The cursor is beyond the feed's end or past its retention; or the archive has a `hole` there.",
+    410: "The ledger `went_back`; the cursor is past the feed's end or its retention; or the archive has a `hole`.",
     503: "This node cannot reach the ledger or the archive. Try another; every request is safe to repeat.",
 }
 
@@ -94,7 +97,7 @@ async def _node(request: Request) -> ApiNode:
 
 
 Node = Annotated[ApiNode, Depends(_node)]
-Cursor = Annotated[str, Query(pattern=r"^[0-9]{0,15}$", description="from the last page; empty for the start")]
+Cursor = Annotated[str, Query(pattern=f"^({CURSOR_PATTERN})?$", description="from the last page; empty for the start")]
 WaitS = Annotated[float, Query(ge=0, le=MAX_WAIT_S, description="how long to wait if nothing follows the cursor")]
 
 router = APIRouter()
@@ -139,7 +142,9 @@ async def _explain(_: Request, error: Exception) -> Response:
     code = next(code for kind, code in _STATUS_CODES.items() if isinstance(error, kind))
     problem = Problem(detail=str(error))
     if isinstance(error, Hole):
-        problem.hole = HoleReport(batches=error.last + 1 - error.first, cursor=str(error.last))
+        problem.hole = HoleReport(batches=error.last + 1 - error.first, cursor=error.cursor)
+    if isinstance(error, WentBack):
+        problem.went_back = WentBackReport(cursor=error.cursor, void=error.void)
     return JSONResponse(problem.model_dump(exclude_none=True), code)
 
 
@@ -208,7 +213,7 @@ def open_alerts(node: Node) -> AlertPage:
     """The events of the open alerts, worst first, and the cursor from which the feed continues them."""
     alerts = node.tracker.confirmed_alerts()
     events = [event for alert in alerts.worst_first() for event in alert.events]
-    return AlertPage(events=events, cursor=str(alerts.cursor), caught_up=True)
+    return AlertPage(events=events, cursor=alerts.lineage.cursor("alerts", alerts.cursor), caught_up=True)
 
 
 @router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 503))
@@ -217,8 +222,8 @@ async def acknowledge(node: Node, request: Request, switch: str, ack: Acknowledg
     if switch not in node.fabric.number and switch not in (await run_sync(node.tracker.confirmed_alerts)).open:
         number_of(switch, node.fabric)  # but an alert may outlast its switch's place in the topology
     by = caller.name if caller else ack.by
-    seq = (await node.late_requests.known_before(request)).last_seq(switch) if ack.seq is None else ack.seq
-    return await run_sync(node.history.acknowledge, switch, by, ack.note or None, seq, node.tracker.alerts)
+    seq, at = (await node.late_requests.known_before(request)).last_of(switch) if ack.seq is None else (ack.seq, ack.at)
+    return await run_sync(node.history.acknowledge, switch, by, ack.note or None, seq, node.tracker.alerts, at)
 
 
 async def _as_of(
@@ -263,19 +268,23 @@ def end_maintenance(node: Node, switch: str, as_of: AsOf) -> None:
 @router.get("/probes/{probe_id}", responses=problems(404, 410, 503), dependencies=LOOKUPS.for_route)
 def probe(node: Node, probe_id: Annotated[int, Path(ge=0, lt=2**64)]) -> ProbeReport:
     """One probe's outcome and path."""
-    if report := trace(probe_id, node.history.find_seal(probe_id), node.tracker.confirmed_alerts(), node.fabric):
+    seal = node.history.in_one_generation(lambda _: node.history.find_seal(probe_id))
+    if report := trace(probe_id, seal, node.tracker.confirmed_alerts(), node.fabric):
         return report
     raise HTTPException(404, f"probe {probe_id} was never planned, has no outcome yet, or is past its retention")
 
 
 @router.get("/feeds/alerts", response_model=AlertPage, responses=problems(410, 503))
 async def alert_feed(node: Node, request: Request, cursor: Cursor = "", wait_s: WaitS = 0) -> Response:
-    """Alert events in the order of their commits, each once. A waiting request returns at the next commit."""
-    feed, position = node.alert_feed, int(cursor or 0)
-    await feed.await_events(position, wait_s)
-    if not (page := feed.recent_page(position, MOST_EVENTS)):
+    """Alert events in the order of their commits, each once. A waiting request returns at the next commit.
+
+    If the ledger has gone back since the cursor was given, the answer is 410, and `went_back` says where to go on.
+    """
+    feed = node.alert_feed
+    await feed.await_events(cursor, wait_s)
+    if not (page := feed.recent_page(cursor, MOST_EVENTS)):
         async with LOOKUPS.turn(request):
-            page = await feed.page(position)
+            page = await feed.page(cursor)
     return Response(page, media_type="application/json")
 
 
@@ -298,17 +307,19 @@ async def outcome_feed(
 
     The header `Hopsight-Cursor` resumes after the page, and `Hopsight-Caught-Up` says if the feed held nothing more.
     Outcomes that the archive has lost are never skipped: the answer is 410, with the cursor that goes past the `hole`.
+    It is also 410 if the ledger has gone back since the cursor was given, and `went_back` then says where to go on.
     """
     try:
         selection = Selection(partition, partitions, sample, ranges)
     except ValueError as error:
         raise HTTPException(400, str(error)) from error
-    await node.outcome_feed.await_outcomes(int(cursor or 0), wait_s)
+    await node.outcome_feed.await_outcomes(cursor, wait_s)
     async with PAGES.turn(request):
-        return await run_sync(_outcome_page, node.history, int(cursor or 0), selection)
+        return await run_sync(node.history.in_one_generation, partial(_outcome_page, node.history, cursor, selection))
 
 
-def _outcome_page(history: History, cursor: int, selection: Selection) -> Response:
-    page = history.outcomes(cursor, selection)
-    headers = {arrow.CURSOR_HEADER: str(page.cursor), arrow.CAUGHT_UP_HEADER: "false" if page.more else "true"}
+def _outcome_page(history: History, cursor: str, selection: Selection, lineage: Lineage) -> Response:
+    page = history.outcomes(lineage.position("seals", cursor), selection)
+    reached = lineage.cursor("seals", page.cursor)
+    headers = {arrow.CURSOR_HEADER: reached, arrow.CAUGHT_UP_HEADER: "false" if page.more else "true"}
     return Response(arrow.encode(page.table), headers=headers, media_type=arrow.MEDIA_TYPE)

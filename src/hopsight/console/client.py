@@ -4,6 +4,7 @@ import queue
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -26,6 +27,7 @@ from hopsight.console.schema import (
     Status,
     SwitchCoverage,
     SwitchReport,
+    WentBackReport,
 )
 from hopsight.inputs import BadInput
 from hopsight.ledger.outcomes import Selection
@@ -59,6 +61,14 @@ class Lost(Refused):
         self.batches, self.cursor = hole.batches, hole.cursor
 
 
+class WentBack(Refused):
+    """The ledger has lost writes. `cursor` resumes the feed, and the `void` positions read beyond it do not stand."""
+
+    def __init__(self, detail: str, report: WentBackReport) -> None:
+        super().__init__(detail)
+        self.cursor, self.void = report.cursor, report.void
+
+
 @dataclass(frozen=True)
 class OutcomePage:
     table: pa.Table  # probe_id (uint64), outcome (a dictionary of names); a sampled page may have no rows
@@ -67,6 +77,7 @@ class OutcomePage:
 
 
 OnHole = Callable[[Lost], object] | None
+OnGoingBack = Callable[[WentBack], object] | None
 Page = TypeVar("Page", AlertPage, OutcomePage)
 
 
@@ -116,11 +127,12 @@ class Client:
         """The events of the open alerts, and the feed's cursor at that moment."""
         return AlertPage.model_validate(self._ask("GET", "/alerts").json())
 
-    def ack(self, switch: str, by: str, note: str = "", seq: int | None = None) -> AlertEvent:
-        """Returns the durable `acknowledged` event. Safe to repeat. `seq` is that of the last event seen."""
+    def ack(self, switch: str, by: str, note: str = "", seq: int | None = None, at: float | None = None) -> AlertEvent:
+        """Returns the durable `acknowledged` event. Safe to repeat. `seq` and `at` are the last seen event's."""
         if seq is None:  # or a paused node would acknowledge whichever alert is open when it wakes
-            seq = max((event.seq for event in self.alerts().events if event.switch == switch), default=NO_ALERT_SEQ)
-        body = Acknowledgement(by=by, note=note, seq=seq).model_dump()
+            seen = [(event.seq, event.at) for event in self.alerts().events if event.switch == switch]
+            seq, at = seen[-1] if seen else (NO_ALERT_SEQ, None)
+        body = Acknowledgement(by=by, note=note, seq=seq, at=at).model_dump()
         path = f"/alerts/{_in_path(switch)}/ack"
         return AlertEvent.model_validate(self._ask("POST", path, BULK_PATIENCE_S, json=body).json())
 
@@ -166,8 +178,21 @@ class Client:
         caught_up = reply.headers[arrow.CAUGHT_UP_HEADER] == "true"
         return OutcomePage(arrow.decode(reply.content), reply.headers[arrow.CURSOR_HEADER], caught_up)
 
-    def follow_alerts(self, cursor: str = "", stop: threading.Event | None = None) -> Iterator[AlertEvent]:
-        """Every event after the cursor, once each, through any outage, until `stop` is set."""
+    def follow_alerts(
+        self, cursor: str = "", stop: threading.Event | None = None, on_going_back: OnGoingBack = None
+    ) -> Iterator[AlertEvent]:
+        """Every event after the cursor, once each, through any outage, until `stop` is set.
+
+        If the ledger goes back it raises WentBack; or tells `on_going_back`, and goes on from what still stands.
+        """
+        while True:
+            try:
+                yield from self._race_for_alerts(cursor, stop)
+                return
+            except WentBack as news:
+                cursor = _tell(news, on_going_back)
+
+    def _race_for_alerts(self, cursor: str, stop: threading.Event | None) -> Iterator[AlertEvent]:
         race = _AlertRace([self._client_of([url]) for url in self._urls], cursor)
         try:
             while stop is None or not stop.is_set():
@@ -189,14 +214,18 @@ class Client:
         partition: int = 0,
         partitions: int = 1,
         on_hole: OnHole = None,
+        on_going_back: OnGoingBack = None,
     ) -> Iterator[OutcomePage]:
-        """Every outcome after the cursor, once each, through any outage, until `stop` is set."""
+        """Every outcome after the cursor, once each, until `stop` is set. Otherwise as `follow_alerts`."""
         stop = stop or threading.Event()
         while not stop.is_set():
             try:
                 page = self.outcome_page(cursor, 0, sample, partition, partitions, on_hole)
             except ApiUnavailable:
                 stop.wait(RETRY_PAUSE_S)
+                continue
+            except WentBack as news:
+                cursor = _tell(news, on_going_back)
                 continue
             if page.cursor != cursor:
                 cursor = page.cursor
@@ -272,10 +301,18 @@ def _in_path(name: str) -> str:
 
 
 def _refusal(reply: httpx.Response) -> Refused:
-    try:
+    with suppress(ValueError, KeyError, TypeError):
         return Lost(_detail(reply), HoleReport.model_validate(reply.json()["hole"]))
-    except (ValueError, KeyError, TypeError):
-        return Refused(_detail(reply))
+    with suppress(ValueError, KeyError, TypeError):
+        return WentBack(_detail(reply), WentBackReport.model_validate(reply.json()["went_back"]))
+    return Refused(_detail(reply))
+
+
+def _tell(news: WentBack, on_going_back: OnGoingBack) -> str:
+    if on_going_back is None:
+        raise news
+    on_going_back(news)
+    return news.cursor
 
 
 def _detail(reply: httpx.Response) -> str:
@@ -298,15 +335,18 @@ class _AlertRace:
     def _poll(self, node: Client) -> None:
         with node:
             while not self.over.is_set():
+                cursor = self._cursor
                 try:
-                    self._offer(cursor := self._cursor, node.alert_page(cursor, ALERT_POLL_S))
+                    self._offer(cursor, node.alert_page(cursor, ALERT_POLL_S))
                 except ApiUnavailable:
                     self.over.wait(RETRY_PAUSE_S)
+                except WentBack as news:
+                    self._offer(cursor, news)
                 except Refused as refusal:
                     self.pages.put(refusal)
                     return
 
-    def _offer(self, asked_from: str, page: AlertPage) -> None:
+    def _offer(self, asked_from: str, page: AlertPage | WentBack) -> None:
         """Only the first answer for a cursor counts. A node that lost asks again from the winner's end."""
         with self._lock:
             if asked_from == self._cursor:

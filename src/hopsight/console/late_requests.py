@@ -28,8 +28,10 @@ class Known(NamedTuple):
     revision: int
     alerts: AlertState
 
-    def last_seq(self, switch: str) -> int:
-        return self.alerts.last[switch].last.seq if switch in self.alerts.last else 0
+    def last_of(self, switch: str) -> tuple[int, float | None]:
+        """The `seq` and `at` of the switch's last event."""
+        alert = self.alerts.last.get(switch)
+        return (alert.last.seq, alert.last.at) if alert else (0, None)
 
 
 class _Tick(NamedTuple):

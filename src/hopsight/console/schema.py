@@ -29,6 +29,7 @@ class Signature(Strict):
 
 class Acknowledgement(Signature):
     seq: int | None = Field(None, ge=1, description="of the last event seen, so that no newer or graver alert is taken")
+    at: float | None = Field(None, description="of that event, since a ledger that goes back uses a `seq` again")
 
 
 class MaintenanceRequest(Signature):
@@ -112,6 +113,17 @@ class HoleReport(BaseModel):
     cursor: str = Field(description="resumes the outcome feed after the hole")
 
 
+class WentBackReport(BaseModel):
+    """The ledger was restored or has lost writes. What the lost positions held is gone, and others take them."""
+
+    cursor: str = Field(description="resumes the feed at the last position that is sure to stand")
+    void: int = Field(
+        description="how many positions, alert events or batches, this reader had read beyond that. An alert's `seq` "
+        "may come again for another event, and a probe with another outcome"
+    )
+
+
 class Problem(BaseModel):
     detail: str
     hole: HoleReport | None = None
+    went_back: WentBackReport | None = None

@@ -4,16 +4,16 @@ import math
 import threading
 import time
 from dataclasses import replace
+from typing import NamedTuple
 
 import structlog
 
 from hopsight.config import Config
 from hopsight.console.coverage import Picture, Reading
 from hopsight.console.curves import Curves
-from hopsight.ledger.alert_state import AlertState
-from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.ledger.alert_state import Alert, AlertState
+from hopsight.ledger.client import Ledger, LedgerUnavailable, moment
 from hopsight.ledger.history import History
-from hopsight.ledger.rollback import Rollbacks
 from hopsight.ledger.store.advice import ask_for_advice
 from hopsight.records import LostWrites
 from hopsight.topology.fabric import Fabric
@@ -26,6 +26,24 @@ LOSS_TOLD_S = 3600.0
 log = structlog.get_logger()
 
 
+class LostAlert(NamedTuple):
+    """It was open when the ledger went back to before it."""
+
+    generation: int
+    alert: Alert
+
+
+def _lost_between(before: AlertState, after: AlertState) -> dict[str, LostAlert]:
+    generation = before.lineage.current.id
+    if generation == after.lineage.current.id:
+        return {}
+    return {
+        switch: LostAlert(generation, before.last[switch])
+        for switch in before.open
+        if all(alert.fired != before.last[switch].fired for alert in after.alerts_of(switch))
+    }
+
+
 class Tracker:
     """One thread writes `alerts` and the reading, each as a whole new value, so readers need no lock."""
 
@@ -35,7 +53,8 @@ class Tracker:
         self.trouble: str | None = None  # what is wrong with the ledger, as a sentence for the operator
         self.revision = 0  # the last that it has seen
         self._config, self._fabric, self._ledger, self._history = config, fabric, ledger, history
-        self._rollbacks, self._has_quorum, self._is_outdated = Rollbacks(ledger.etcd), True, False
+        self._has_quorum, self._generation = True, 0
+        self._lost: dict[str, LostAlert] = {}
         self._advice: str | None = None  # what a person should do about the stores
         self._reading = Reading()
         self._read_at = self._room_checked_at = -math.inf
@@ -56,12 +75,23 @@ class Tracker:
     @property
     def loss(self) -> LostWrites | None:
         """If the ledger has lately gone on without some of its writes."""
-        loss = self._rollbacks.loss
+        loss = self._ledger.rollbacks.loss
         return loss if loss and time.time() < loss.at + LOSS_TOLD_S else None
 
     def confirmed_alerts(self) -> AlertState:
         """Has every event confirmed before the call. Raises LedgerUnavailable."""
         return self._history.alert_state(self.alerts)
+
+    def lost_alerts(self) -> dict[str, LostAlert]:
+        """The last of each switch that this node knows of. Raises LedgerUnavailable."""
+        before = self.alerts
+        return self._lost | _lost_between(before, self._history.alert_state(before))
+
+    def _catch_up(self) -> None:
+        alerts = self.confirmed_alerts()
+        if lost := _lost_between(self.alerts, alerts):
+            self._lost, self.curves = self._lost | lost, Curves()  # a chart goes by its alert's `seq`
+        self.alerts = alerts
 
     def _run(self) -> None:
         while not self._stopped.is_set():
@@ -82,15 +112,17 @@ class Tracker:
     def _look(self) -> None:
         """Alerts come first, so that no view is shown without the alerts that were open before it."""
         due_at = self._read_at + COVERAGE_POLL_S
-        self.alerts = self.alerts.followed_by(self._history.await_alerts(self.alerts.cursor, due_at - time.monotonic()))
+        if self._history.await_alerts(self.alerts.cursor, due_at - time.monotonic()):
+            self._catch_up()
         if (now := time.monotonic()) >= due_at:
-            self._is_outdated |= self._rollbacks.check()
+            lineage = self._ledger.rollbacks.check()
             found, last_alert = self._ledger.read_coverage()
-            self.revision, self._has_quorum = found.revision, True
-            if self._is_outdated or last_alert < self.alerts.cursor:  # a restore of an etcd that has no guards
-                self.alerts, self._reading, self._is_outdated = self._history.alert_state(), Reading(), False
+            self.revision, self._has_quorum = moment(lineage.current.id, found.revision), True
+            if lineage.current.id != self._generation or last_alert < self.alerts.cursor:  # the second, without guards
+                self._catch_up()
+                self._reading, self._generation = Reading(), lineage.current.id
             elif last_alert > self.alerts.cursor:
-                self.alerts = self.confirmed_alerts()
+                self._catch_up()
             self._reading, self._read_at = self._reading.followed_by(found, now), now
             if view := self._reading.coverage:
                 fired = {switch: self.alerts.last[switch].fired.seq for switch in self.alerts.open}

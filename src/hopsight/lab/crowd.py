@@ -15,7 +15,7 @@ from hopsight.config import split_address
 WAIT_S = 10
 REPLACED_AFTER_S = 10.0  # so that the API keeps having to make pages for readers that never read
 BULK_PATHS = ("/feeds/outcomes", "/feeds/outcomes", "/feeds/outcomes", "/switches", "/feeds/alerts")
-_LENGTH, _CURSOR = re.compile(rb"content-length: (\d+)"), re.compile(rb'"cursor":"(\d+)"')
+_LENGTH, _CURSOR = re.compile(rb"content-length: (\d+)"), re.compile(rb'"cursor":"([^"]+)"')
 
 
 @contextmanager
@@ -56,7 +56,7 @@ async def _follow(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, cu
     while True:
         writer.write(_request(b"/feeds/alerts?cursor=%b&wait_s=%d" % (cursor, WAIT_S)))
         (length,) = _LENGTH.findall(await reader.readuntil(b"\r\n\r\n"))
-        (cursor,) = _CURSOR.findall((await reader.readexactly(int(length)))[-64:])
+        (cursor,) = _CURSOR.findall((await reader.readexactly(int(length)))[-192:])
 
 
 async def _never_read(address: tuple[str, int], path: str) -> None:

@@ -6,6 +6,7 @@ An alert is its events, from a `firing` on. `updated` events change what it clai
 from dataclasses import dataclass, field
 from typing import Literal
 
+from hopsight.ledger.lineage import Lineage
 from hopsight.records import AlertEvent
 
 EARLIER_ALERTS = 10  # for each switch; older ones are only in the feed
@@ -69,6 +70,7 @@ class AlertState:
     last: dict[str, Alert] = field(default_factory=dict)
     open: frozenset[str] = frozenset()
     earlier: dict[str, list[Alert]] = field(default_factory=dict)  # the alerts before the last
+    lineage: Lineage = field(default_factory=Lineage)  # of the ledger that they were read from
 
     def followed_by(self, events: list[AlertEvent]) -> "AlertState":
         if not events:
@@ -84,7 +86,7 @@ class AlertState:
                 ]
             last[switch] = last.get(switch, Alert(())).followed_by(event)
         still_open = frozenset(switch for switch, alert in last.items() if alert.last.state != "resolved")
-        return AlertState(self.cursor + len(events), last, still_open, earlier)
+        return AlertState(self.cursor + len(events), last, still_open, earlier, self.lineage)
 
     def ends_with(self, event: AlertEvent) -> bool:
         """Whether that is the last event of its switch."""

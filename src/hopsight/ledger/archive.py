@@ -42,6 +42,7 @@ class Hole(Exception):
     def __init__(self, first: int, last: int, cause: str) -> None:
         super().__init__(f"the outcomes at positions {first} to {last} are lost from the archive: {cause}")
         self.first, self.last, self.cause = first, last, cause
+        self.cursor = str(last)  # from which a reader of the feed goes on
 
 
 class Segment(BaseModel, frozen=True):

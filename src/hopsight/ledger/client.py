@@ -30,6 +30,8 @@ from hopsight.ledger.etcd import (
     written,
     written_less_than,
 )
+from hopsight.ledger.lineage import Generation, Lineage
+from hopsight.ledger.rollback import Rollbacks, in_generation
 from hopsight.ledger.room import Room, measure_room
 from hopsight.ledger.transport import credentials
 from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, OpenBatch, Publication, Seal, epoch_of
@@ -38,6 +40,7 @@ __all__ = ["Ledger", "LedgerUnavailable", "Overtaken"]
 
 ROOM_CHECK_S = 2.0
 ALERTS_PER_READ = 500
+REVISION_BITS, GENERATION_TAGS = 40, 1 << 22  # in an `as_of`, since revisions are used again after a loss
 POSITIONS_TRIED = 3  # in one commit: since its own last alert, a writer has often missed an acknowledgement or two
 
 log = structlog.get_logger()
@@ -61,6 +64,7 @@ class Ledger:
 
     def __init__(self, config: Config) -> None:
         self.etcd = Etcd(config.etcd_endpoints, credentials(config.security.tls))
+        self.rollbacks = Rollbacks(self.etcd)
         self._archive = config.archive
         self._was_full = False
         self._room_checked_at = -math.inf
@@ -73,6 +77,7 @@ class Ledger:
 
     def new_epoch(self, prober: str) -> int:
         """Never repeats, across all probers. The prober's previous epoch can commit no more intents."""
+        self.rollbacks.check()
         prober_key, deadline = keys.named(keys.PROBER, prober), self.etcd.deadline()
         while True:
             counter, skipped, previous = self.etcd.read(
@@ -130,14 +135,18 @@ class Ledger:
             if reply.succeeded or not still_open:
                 return reply.succeeded or any(stored.value == value for stored in sealed)
 
-    def append_alert(self, event: AlertEvent) -> bool:
-        """False unless `event.seq` follows the switch's last, and for a new alert on a switch in maintenance."""
+    def append_alert(self, event: AlertEvent, generation: int | None = None) -> bool:
+        """False unless `event.seq` follows the switch's last, and for a new alert on a switch in maintenance.
+
+        Also false if the ledger is no longer in the `generation` in which the event before it was read.
+        """
+        fence = [] if generation is None else [in_generation(generation)]
         latest_key, value = keys.named(keys.LATEST_ALERT, event.switch), codec.encode_alert(event)
         silenced = keys.named(keys.MAINTENANCE, event.switch) if event.state == "firing" else keys.NOTHING
         counter_now, deadline, not_silenced = get(keys.ALERT_COUNTER), self.etcd.deadline(), written(silenced, 0)
 
         def following(last: int) -> Choice:
-            when = [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last), not_silenced]
+            when = [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last), not_silenced, *fence]
             puts = [put(latest_key, value), put(keys.numbered(keys.ALERT, last + 1), value), put(keys.ALERT_COUNTER)]
             return when, [*puts, deadline, counter_now]
 
@@ -148,7 +157,8 @@ class Ledger:
             self._last_alert_position = times_written(counter)
             if reply.succeeded:
                 return True
-            if times_written(latest) != event.seq - 1 or _in_force(maintenance):
+            is_fenced = fence and self.rollbacks.check().current.id != generation
+            if is_fenced or times_written(latest) != event.seq - 1 or _in_force(maintenance):
                 return any(stored.value == value for stored in latest)
             not_silenced = unchanged_since(silenced, maintenance[0].mod_revision if maintenance else 0)
 
@@ -156,6 +166,16 @@ class Ledger:
         """The events at the next positions, in the order of their commits. The first ever is at 1."""
         (events,) = self.etcd.read(_events_after(position, limit))
         return [codec.decode_alert(event.value) for event in events]
+
+    def alert_news(self, position: int) -> tuple[list[AlertEvent], int, Lineage]:
+        """As `alerts_after`, with the feed's end and the lineage at the same moment."""
+        while True:
+            events, counter, current = self.etcd.read(
+                _events_after(position, ALERTS_PER_READ), get(keys.ALERT_COUNTER), get(keys.GENERATION)
+            )
+            lineage = self.rollbacks.lineage_of(current)
+            if lineage.current.id == keys.number_held(current):
+                return [codec.decode_alert(event.value) for event in events], times_written(counter), lineage
 
     def latest_alerts(self) -> dict[str, AlertEvent]:
         """The last event of each switch. Only what is new is read, unless the ledger may have gone back."""
@@ -190,23 +210,28 @@ class Ledger:
         return _in_force(*self.etcd.read(get_under(keys.MAINTENANCE)))
 
     def revision(self) -> int:
-        """A moment in the ledger's order, no earlier than any confirmed write."""
-        return self.etcd.txn((), [get(keys.NOTHING)]).header.revision
+        """A moment in the ledger's order, no earlier than any confirmed write. Its high bits mark the generation."""
+        reply = self.etcd.txn((), [get(keys.GENERATION)])
+        return moment(keys.number_held(found(reply)[0]), reply.header.revision)
 
     def _change_maintenance(self, switch: str, change: Message, as_of: int | None) -> list[Maintenance]:
-        """Only if there was no change after the revision `as_of`, by default the present. Returns what is in force."""
+        """Only if there was no change after the moment `as_of`, by default the present. Returns what is in force."""
         deadline, changed = self.etcd.deadline(), keys.named(keys.MAINTENANCE_CHANGED, switch)
-        untouched = unchanged_since(changed, self.revision() if as_of is None else as_of)
+        as_of = self.revision() if as_of is None else as_of
+        untouched = unchanged_since(changed, _revision_at(as_of, self.rollbacks.check().current))
         result = get(keys.named(keys.MAINTENANCE, switch))
         return _in_force(found(self.etcd.txn([untouched], [change, put(changed), deadline, result], [result]))[-1])
 
     def register(self, name: str, address: str) -> None:
         """Gives way to a registration that comes between. A node checks its own from time to time."""
         key, deadline = keys.named(keys.MEMBER, name), self.etcd.deadline()
-        self.etcd.txn([unchanged_since(key, self.revision())], [put(key, address.encode()), deadline])
+        revision = self.revision() % (1 << REVISION_BITS)
+        self.etcd.txn([unchanged_since(key, revision)], [put(key, address.encode()), deadline])
 
     def members(self) -> dict[str, str]:
-        (members,) = self.etcd.read(get_under(keys.MEMBER))
+        """Every node asks from time to time, so this is also when it looks for writes that the ledger has lost."""
+        members, current = self.etcd.read(get_under(keys.MEMBER), get(keys.GENERATION))
+        self.rollbacks.lineage_of(current)
         return {keys.name_in(keys.MEMBER, member.key): member.value.decode() for member in members}
 
     def publish_coverage(self, view: Coverage) -> Publication:
@@ -230,6 +255,16 @@ class Ledger:
                 log.warning(refusal or "the ledger has room again, so probing resumes")
             self._was_full, self._room_checked_at = bool(refusal), time.monotonic()
         return self._was_full
+
+
+def moment(generation: int, revision: int) -> int:
+    return generation % GENERATION_TAGS << REVISION_BITS | revision
+
+
+def _revision_at(as_of: int, generation: Generation) -> int:
+    """Nothing that this generation has written can have been known at a moment in another."""
+    revision = as_of % (1 << REVISION_BITS)
+    return revision if as_of == moment(generation.id, revision) else min(revision, generation.revision)
 
 
 def _events_after(position: int, limit: int) -> Message:

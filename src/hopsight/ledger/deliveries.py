@@ -7,6 +7,7 @@ from pydantic import BaseModel, Field
 
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import Etcd, Message, found, get, get_under, put, times_written, written
+from hopsight.ledger.rollback import in_generation
 
 
 class Rejected(NamedTuple):
@@ -24,8 +25,11 @@ class Behind(NamedTuple):
 class Progress(BaseModel, frozen=True):
     position: int  # of the last event that the receiver accepted or rejected
     rejected: tuple[Rejected, ...] = ()  # events up to there that are still to be tried again, the oldest first
+    told: int = 0  # the last generation of the ledger that the receiver was told of
+    closed: tuple[str, ...] = ()  # the switches whose lost alerts were resolved since
     claimed: str | None = None  # drawn anew for each attempt, so that a node knows its own claim
     writes: int = Field(0, exclude=True)  # how often the key was put; each change is a compare-and-set on it
+    generation: int = Field(0, exclude=True)  # and on this, in which it was read
 
 
 class Deliveries:
@@ -35,10 +39,11 @@ class Deliveries:
         self._etcd = etcd
 
     def read(self, webhook: str) -> Progress | None:
-        (stored,) = self._etcd.read(get(keys.named(keys.DELIVERY, webhook)))
+        stored, current = self._etcd.read(get(keys.named(keys.DELIVERY, webhook)), get(keys.GENERATION))
         if not stored:
             return None
-        return Progress.model_validate_json(stored[0].value).model_copy(update={"writes": times_written(stored)})
+        as_read = {"writes": times_written(stored), "generation": keys.number_held(current)}
+        return Progress.model_validate_json(stored[0].value).model_copy(update=as_read)
 
     def backlogs(self) -> dict[str, Behind]:
         stored, counter = self._etcd.read(get_under(keys.DELIVERY), get(keys.ALERT_COUNTER))
@@ -48,20 +53,24 @@ class Deliveries:
         end = times_written(counter)
         return {webhook: Behind(end - done.position, len(done.rejected)) for webhook, done in progress.items()}
 
-    def begin(self, webhook: str, position: int) -> None:
-        """Does nothing if the webhook has begun already."""
-        self._write(webhook, Progress(position=position, writes=1), self._etcd.deadline())
+    def begin(self, webhook: str, position: int, generation: int | None = None) -> None:
+        """Does nothing if the webhook has begun already, or the position's generation is over."""
+        if generation is None:
+            generation = keys.number_held(*self._etcd.read(get(keys.GENERATION)))
+        first = Progress(position=position, told=generation, writes=1, generation=generation)
+        self._write(webhook, first, self._etcd.deadline())
 
     def claim(self, webhook: str, seen: Progress) -> Progress | None:
         """None if anything has changed since `seen`."""
         claim = seen.model_copy(update={"claimed": secrets.token_hex(8), "writes": seen.writes + 1})
         return claim if self._write(webhook, claim, self._etcd.deadline()) else None
 
-    def release(self, webhook: str, claim: Progress, position: int, rejected: tuple[Rejected, ...]) -> None:
+    def release(self, webhook: str, claim: Progress, changes: dict[str, object]) -> None:
         """Does nothing if the claim was taken over, so a position never goes back."""
-        self._write(webhook, Progress(position=position, rejected=rejected, writes=claim.writes + 1))
+        self._write(webhook, claim.model_copy(update=changes | {"claimed": None, "writes": claim.writes + 1}))
 
     def _write(self, webhook: str, progress: Progress, *also: Message) -> bool:
         key, value = keys.named(keys.DELIVERY, webhook), progress.model_dump_json().encode()
-        reply = self._etcd.txn([written(key, progress.writes - 1)], [put(key, value), *also], [get(key)])
+        unchanged = [written(key, progress.writes - 1), in_generation(progress.generation)]
+        reply = self._etcd.txn(unchanged, [put(key, value), *also], [get(key)])
         return reply.succeeded or any(stored.value == value for stored in found(reply)[0])

@@ -2,6 +2,7 @@
 
 import contextlib
 import queue
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -23,6 +24,7 @@ ATTEMPT_S = (0.2, 0.2, 0.2, 0.3, 0.3, 0.8)
 ELECTION_POLL_S = 0.025
 LEASE_S = 2  # as long as a call is tried. etcd looks for expired leases twice a second
 LEASED_KEY = b"hopsight/leased"
+GENERATION_KEY = b"hopsight/generation"
 
 
 class LedgerUnavailable(Exception):
@@ -72,7 +74,8 @@ class Etcd:
 
     def __init__(self, addresses: Sequence[str], tls: Credentials) -> None:
         self.members = [Member(address, tls) for address in addresses]
-        self._preferred = 0
+        self.seen: dict[bytes, int] = {}  # for each generation of the ledger, the last revision that an answer had
+        self._preferred, self._seeing = 0, threading.Lock()
 
     def call(self, method: str, request: Message) -> Message:
         give_up_at, index, timeouts, problem = time.monotonic() + GIVE_UP_S, self._preferred, 0, ""
@@ -104,7 +107,13 @@ class Etcd:
         return rpc.RequestOp(request_put=rpc.PutRequest(key=LEASED_KEY, lease=lease))
 
     def txn(self, when: Sequence[Message], then: Sequence[Message], otherwise: Sequence[Message] = ()) -> Message:
-        return self.call("KV/Txn", rpc.TxnRequest(compare=when, success=then, failure=otherwise))
+        """It also reads the generation, so that every client is a witness to what was confirmed: see `rollback`."""
+        also = get(GENERATION_KEY)
+        reply = self.call("KV/Txn", rpc.TxnRequest(compare=when, success=[*then, also], failure=[*otherwise, also]))
+        generation = b"".join(stored.value for stored in reply.responses.pop().response_range.kvs)
+        with self._seeing:
+            self.seen[generation] = max(self.seen.get(generation, 0), reply.header.revision)
+        return reply
 
     def first_of(self, choices: Sequence[Choice], otherwise: Sequence[Message]) -> Message:
         """One commit, in which the first choice whose conditions hold is carried out. The reply is as from `txn`."""

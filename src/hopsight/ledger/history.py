@@ -1,14 +1,15 @@
 """What the API reads: the feeds of alerts and of outcomes, and single probes, from etcd and the archive as one.
 
-A cursor is the position of the last thing read, and 0 is the start. Positions are the ledger's own and have no
-gaps, so a cursor means the same on every api node, whatever has failed or been trimmed since.
+A cursor here is the position of the last thing read, and 0 is the start. Positions are the ledger's own and have no
+gaps, so they mean the same on every api node, whatever has failed or been trimmed since. But a ledger that goes back
+uses them again, so the API's cursors also name a generation: see `lineage`, and `History.in_one_generation`.
 """
 
 import functools
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from itertools import takewhile
+from typing import TypeVar
 
 import pyarrow as pa
 
@@ -21,6 +22,7 @@ from hopsight.ledger.backlog import Backlog, Order, Trimmed
 from hopsight.ledger.bell import Bell
 from hopsight.ledger.client import ALERTS_PER_READ, Ledger
 from hopsight.ledger.etcd import get, times_written
+from hopsight.ledger.lineage import BadCursor, Lineage
 from hopsight.ledger.outcomes import Selection
 from hopsight.records import AlertEvent, Seal, batch_of
 
@@ -31,13 +33,11 @@ CACHED_FILES = 2  # a feed that catches up reads one file over several pages
 EVERYTHING = Selection()
 NO_ALERTS = AlertState()
 
+Answer = TypeVar("Answer")
+
 
 class NotOpen(Exception):
     """There is no such open alert to acknowledge."""
-
-
-class BadCursor(Exception):
-    """The cursor is beyond the feed's end, or what follows it is past its retention."""
 
 
 @dataclass(frozen=True)
@@ -66,47 +66,68 @@ class History:
     def close(self) -> None:
         self._bell.close()
 
+    def lineage(self) -> Lineage:
+        return self._ledger.rollbacks.check()
+
+    def in_one_generation(self, read: Callable[[Lineage], Answer]) -> Answer:
+        """Reads again until the ledger had the same lineage before and after, so that the answer is of that one."""
+        lineage = self._ledger.rollbacks.lineage
+        while True:
+            try:
+                answer = read(lineage)
+            except (BadCursor, Hole) as refusal:
+                if lineage.current == (lineage := self.lineage()).current:
+                    if isinstance(refusal, Hole):
+                        refusal.cursor = lineage.cursor("seals", refusal.last)
+                    raise
+            else:
+                if lineage.current == (lineage := self.lineage()).current:
+                    return answer
+
     def alerts(self, cursor: int = 0, wait_s: float = 0, limit: int = ALERTS_PER_READ) -> AlertPage:
         """The events after the cursor. If there is none yet, waits up to `wait_s` for one."""
         give_up_at = time.monotonic() + wait_s
         while True:
             events = self._ledger.alerts_after(cursor, limit)
             left_s = give_up_at - time.monotonic()
-            if not events and left_s > 0:
-                events = self.await_alerts(cursor, min(left_s, ALERT_RECHECK_S), limit)
             if events or left_s <= 0 or self._bell.closed:
                 return AlertPage(events, cursor + len(events))
+            self.await_alerts(cursor, min(left_s, ALERT_RECHECK_S))
 
-    def await_alerts(self, cursor: int, wait_s: float, limit: int = ALERTS_PER_READ) -> list[AlertEvent]:
-        """The next events, straight from a watch. It costs no read, so getting none does not prove there are none."""
-        heard = self._bell.wait(keys.numbered(keys.ALERT, cursor + 1), wait_s)
-        wanted = (keys.numbered(keys.ALERT, cursor + 1 + offset) for offset in range(limit))
-        events = [codec.decode_alert(heard[key]) for key in takewhile(heard.__contains__, wanted)]
-        return events if events or not heard else self._ledger.alerts_after(cursor, limit)
+    def await_alerts(self, cursor: int, wait_s: float) -> bool:
+        """Whether a watch has told of later events. Only a cue to read: it may miss some, or tell of lost ones."""
+        return bool(self._bell.wait(keys.numbered(keys.ALERT, cursor + 1), wait_s))
 
-    def alerts_end(self) -> tuple[int, bytes]:
-        """The position of the last alert event, and the stores' last recovery: see `rollback`."""
-        counter, recovered = self._etcd.read(get(keys.ALERT_COUNTER), get(keys.RECOVERED))
-        return times_written(counter), keys.value_held(recovered)
+    def alert_news(self, cursor: int) -> tuple[list[AlertEvent], int, Lineage]:
+        """Events after the cursor, the feed's end and the lineage, all at one moment."""
+        return self._ledger.alert_news(cursor)
 
     def alert_state(self, known: AlertState = NO_ALERTS) -> AlertState:
         """Has every event confirmed before the call. Only those after `known` are read, unless the ledger lost some."""
         while True:
             overlap = min(known.cursor, 1)
-            events = self._ledger.alerts_after(known.cursor - overlap)
-            if overlap and not (events and known.ends_with(events[0])):
-                known = NO_ALERTS
+            events, _, lineage = self._ledger.alert_news(known.cursor - overlap)
+            went_back = overlap and not (events and known.ends_with(events[0]))  # an etcd that has no guards
+            if went_back or lineage.current != known.lineage.current:
+                known = AlertState(lineage=lineage)
                 continue
             known = known.followed_by(events[overlap:])
             if len(events) < ALERTS_PER_READ:
                 return known
 
     def acknowledge(
-        self, switch: str, by: str, note: str | None = None, seq: int | None = None, known: AlertState = NO_ALERTS
+        self,
+        switch: str,
+        by: str,
+        note: str | None = None,
+        seq: int | None = None,
+        known: AlertState = NO_ALERTS,
+        at: float | None = None,
     ) -> AlertEvent:
         """The durable `acknowledged` event. A repeat returns the first, unless the alert has since become critical.
 
         `seq` is that of an event that the caller has seen. With it, nobody takes a newer or graver alert unseen.
+        `at` is that event's too, which tells it from one that got its `seq` after the ledger went back.
         """
         while True:
             known = self.alert_state(known)
@@ -115,13 +136,15 @@ class History:
             alert = known.last[switch]
             if seq is not None and not alert.fired.seq <= seq <= alert.last.seq:
                 raise NotOpen(f"alert {seq} of {switch} is not the open one")
+            if at is not None and all((event.seq, event.at) != (seq, at) for event in alert.events):
+                raise NotOpen(f"the ledger went back, and event {seq} of {switch} is now another")
             if seq is not None and seq < alert.raised.seq:
                 raise NotOpen(f"the alert on {switch} has become critical since event {seq}")
             if alert.acknowledgement:
                 return alert.acknowledgement
             changes = {"seq": alert.last.seq + 1, "state": "acknowledged", "at": time.time(), "by": by, "note": note}
             event = alert.claim.model_copy(update=changes | {"evidence": []})
-            if self._ledger.append_alert(event):
+            if self._ledger.append_alert(event, known.lineage.current.id):
                 return event
 
     def outcomes(self, cursor: int = 0, selection: Selection = EVERYTHING) -> OutcomePage:

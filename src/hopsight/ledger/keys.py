@@ -5,7 +5,7 @@ A counter has no value: its count is the number of times that it was put, which 
 
 from collections.abc import Sequence
 
-from hopsight.ledger.etcd import Message
+from hopsight.ledger.etcd import GENERATION_KEY, Message
 
 EPOCH_COUNTER = b"hopsight/epochs"
 EPOCHS_SKIPPED = b"hopsight/epochs-skipped"  # added to that count, since a restored ledger has forgotten some
@@ -37,7 +37,10 @@ COVERAGE = b"hopsight/coverage"  # the newest Coverage
 DISK_FULL = b"hopsight/disk-full"  # a sentence, while a store is short of disk
 DISK_CHECKED = b"hopsight/disk-checked"  # put whenever DISK_FULL is set or cleared
 COMPARED = b"hopsight/compared"  # its revision is the one at which the stores compare their contents
-RECOVERED = b"hopsight/recovered"  # a new value whenever the stores start again without a quorum: see rollback.py
+RECOVERED = b"hopsight/recovered"  # a new value whenever the stores start again without a quorum
+GENERATION = GENERATION_KEY  # the ID of the present one: see lineage.py
+GENERATION_OCCASION = b"hopsight/generation-occasion"  # the recovery for which the stores last began one
+LINEAGE = b"hopsight/lineage/"  # ID -> Generation, as JSON
 LOST = b"hopsight/lost"  # the last LostWrites, as JSON
 NOTHING = b"hopsight/nothing"  # never put
 

@@ -1,63 +1,152 @@
 """A ledger that has gone back: it was restored, or every disk that held its last writes was lost.
 
-That can happen only while the stores have no quorum, and they put a new value in `keys.RECOVERED` before they serve
-again. If that put has a revision which a client had already seen, the writes from there on are gone.
+That can happen only while the stores have no quorum, and they begin a generation before they serve again: see
+`lineage`. If it begins at a revision which a client had already seen, the writes from there on are gone.
 """
 
+import random
 import time
+from collections.abc import Sequence
 
 import structlog
 
 from hopsight.ledger import keys
-from hopsight.ledger.etcd import Etcd, delete, delete_under, found, get, put, times_written, written
+from hopsight.ledger.etcd import (
+    Etcd,
+    LedgerUnavailable,
+    Message,
+    delete,
+    delete_under,
+    get,
+    get_under,
+    holds,
+    put,
+    times_written,
+    written,
+)
+from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.records import LostWrites
 
 LOSS_SKIPS_EPOCHS = 256  # lost writes may have included some; each prober takes one when it starts
+ID_SPREAD = 1_000_000  # if the clock is behind the last generation, chance keeps two that follow it apart
 
 log = structlog.get_logger()
 
 
-def note_loss(etcd: Etcd, loss: LostWrites, skip_epochs: int = LOSS_SKIPS_EPOCHS, last_epoch_at_least: int = 0) -> int:
-    """Returns the last epoch that will never be given. Raises LedgerUnavailable.
+def note_recovery(etcd: Etcd, occasion: str) -> None:
+    """Begins a generation, unless another store has for this occasion. Raises LedgerUnavailable."""
+    while True:
+        current, recovered = etcd.read(get(keys.GENERATION), get(keys.GENERATION_OCCASION))
+        if keys.value_held(recovered) == occasion.encode():
+            return
+        _begin(etcd, current, [put(keys.GENERATION_OCCASION, occasion.encode())])
 
-    The ledger may have forgotten epochs, and so probe IDs. It cannot know how far each prober had got in its epoch,
+
+def note_loss(etcd: Etcd, loss: LostWrites, skip_epochs: int = LOSS_SKIPS_EPOCHS, last_epoch_at_least: int = 0) -> int:
+    """Returns the last epoch that will never be given. Raises LedgerUnavailable."""
+    while True:
+        (current,) = etcd.read(get(keys.GENERATION))
+        if last := _try_to_note(etcd, current, loss, skip_epochs, last_epoch_at_least):
+            return last
+
+
+def _try_to_note(
+    etcd: Etcd, current: Sequence[Message], loss: LostWrites, skip_epochs: int, last_epoch: int = 0, after: int = 0
+) -> int | None:
+    """The ledger may have forgotten epochs, and so probe IDs. It cannot know how far each prober had got in its epoch,
     so all must take a new one. Its view of coverage is old, and must not pass for the present.
     """
-    counter, skipped, noted = etcd.read(get(keys.EPOCH_COUNTER), get(keys.EPOCHS_SKIPPED), get(keys.LOST))
-    last = max(times_written(counter) + keys.number_held(skipped), last_epoch_at_least) + skip_epochs
+    counter, skipped = etcd.read(get(keys.EPOCH_COUNTER), get(keys.EPOCHS_SKIPPED))
+    last = max(times_written(counter) + keys.number_held(skipped), last_epoch) + skip_epochs
     changes = [
         put(keys.EPOCHS_SKIPPED, keys.digits(last - times_written(counter))),
         delete_under(keys.FENCE),
         delete(keys.COVERAGE),
         put(keys.LOST, loss.model_copy(update={"at": time.time()}).model_dump_json().encode()),
     ]
-    etcd.txn([written(keys.LOST, times_written(noted))], changes)
-    return last
+    return last if _begin(etcd, current, changes, lost=True, after=after) else None
+
+
+def _begin(etcd: Etcd, current: Sequence[Message], changes: list[Message], lost: bool = False, after: int = 0) -> bool:
+    """False if the generation is no longer `current`, or a feed grew meanwhile."""
+    alerts, seals = map(times_written, etcd.read(get(keys.ALERT_COUNTER), get(keys.SEAL_COUNTER)))
+    last, now_ms = max(_id_in(keys.value_held(current)), after), time.time_ns() // 1_000_000
+    new_id = now_ms if now_ms > last else last + random.SystemRandom().randint(1, ID_SPREAD)
+    record = Generation(id=new_id, alerts=alerts, seals=seals, lost=lost).model_dump_json().encode()
+    unchanged = [
+        holds(keys.GENERATION, current[0].value) if current else written(keys.GENERATION, 0),
+        written(keys.ALERT_COUNTER, alerts),
+        written(keys.SEAL_COUNTER, seals),
+    ]
+    begin = [put(keys.GENERATION, keys.digits(new_id)), put(keys.numbered(keys.LINEAGE, new_id), record)]
+    return etcd.txn(unchanged, [*begin, *changes]).succeeded
+
+
+def in_generation(generation: int) -> Message:
+    """The condition for a write that was decided on what that generation held."""
+    return holds(keys.GENERATION, keys.digits(generation)) if generation else written(keys.GENERATION, 0)
+
+
+def _id_in(value: bytes) -> int:
+    if value and not value.isdigit():
+        raise LedgerUnavailable("a store gave a damaged generation")
+    return int(value or 0)
 
 
 class Rollbacks:
-    """Watches for them. For one thread."""
+    """Watches for them. Thread-safe. Any method may raise LedgerUnavailable."""
 
     def __init__(self, etcd: Etcd) -> None:
+        self.lineage = Lineage()  # as last read, by any thread
         self.loss: LostWrites | None = None  # the last that anyone has noted in the ledger
         self._etcd = etcd
-        self._recovery, self._revision = b"", 0
 
-    def check(self) -> bool:
-        """Whether the stores have recovered since the last check, so that what was read before may no longer be true.
+    def check(self) -> Lineage:
+        """As of a moment during the call. First notes a loss that this client has seen, and the stores could not."""
+        return self.lineage_of(*self._etcd.read(get(keys.GENERATION)))
 
-        Notes a loss that the stores could not know of. Raises LedgerUnavailable.
-        """
-        reply = self._etcd.txn((), [get(keys.RECOVERED), get(keys.LOST)])
-        recovered, noted = found(reply)
-        loss = LostWrites.model_validate_json(noted[0].value) if noted else None
-        recovery, revision = (recovered[0].value, recovered[0].mod_revision) if recovered else (b"", 0)
-        is_new = self._revision > 0 and recovery != self._recovery
-        if is_new and revision <= self._revision and (loss == self.loss or not loss):
-            lost = self._revision + 1 - revision
-            text = f"the stores have lost at least {lost} confirmed writes: every disk that held them is empty or old"
-            log.error(text)
-            note_loss(self._etcd, LostWrites(text=text))
-            return self.check()
-        self.loss, self._recovery, self._revision = loss, recovery, reply.header.revision
-        return is_new
+    def lineage_of(self, current: Sequence[Message]) -> Lineage:
+        """As `check`, for one who has just read `keys.GENERATION`. If that has changed since, it is a later one."""
+        lineage = self.lineage
+        if lineage.current.id == _id_in(keys.value_held(current)) and len(self._etcd.seen) <= 1:
+            return lineage
+        while True:
+            seen = dict(self._etcd.seen)
+            current, records, noted = self._etcd.read(get(keys.GENERATION), get_under(keys.LINEAGE), get(keys.LOST))
+            lineage, loss = _decode(records, noted)
+            seen.pop(keys.value_held(current), None)
+            if not (news := _unnoted_loss(lineage, seen)):
+                break
+            generation, text = news
+            if _try_to_note(self._etcd, current, LostWrites(text=text), LOSS_SKIPS_EPOCHS, after=generation):
+                log.error(text)
+        for generation_value in seen:
+            self._etcd.seen.pop(generation_value, None)
+        self.lineage, self.loss = lineage, loss
+        return lineage
+
+
+def _decode(records: Sequence[Message], noted: Sequence[Message]) -> tuple[Lineage, LostWrites | None]:
+    try:
+        later = [
+            Generation.model_validate_json(r.value).model_copy(update={"revision": r.mod_revision}) for r in records
+        ]
+        return Lineage((Generation(), *later)), LostWrites.model_validate_json(noted[0].value) if noted else None
+    except ValueError as error:
+        raise LedgerUnavailable("a store gave a damaged generation") from error
+
+
+def _unnoted_loss(lineage: Lineage, seen: dict[bytes, int]) -> tuple[int, str] | None:
+    """The generation in which a client saw more than the ledger now has of it, and a sentence."""
+    for value, revision in seen.items():
+        generation = int(value or 0) if value.isdigit() or not value else lineage.current.id  # a store's damage
+        later = lineage.after(generation)
+        if any(each.lost for each in later):
+            continue
+        if not lineage.has(generation):
+            return generation, "the stores have lost confirmed writes, and one of their own recoveries with them"
+        if later and later[0].revision <= revision:
+            lost = revision + 1 - later[0].revision
+            cause = "every disk that held them is empty or old"
+            return generation, f"the stores have lost at least {lost} confirmed writes: {cause}"
+    return None

@@ -15,5 +15,8 @@ def couriers_for(settings: Notify, ledger: Ledger, history: History, tracker: Tr
     deliveries = Deliveries(ledger.etcd)
     return [
         *(AlertmanagerCourier(name, peer, settings, history, tracker) for name, peer in settings.alertmanagers.items()),
-        *(WebhookCourier(name, hook, history, deliveries) for name, hook in settings.webhooks.items()),
+        *(
+            WebhookCourier(name, hook, history, deliveries, tracker.lost_alerts)
+            for name, hook in settings.webhooks.items()
+        ),
     ]

@@ -4,7 +4,7 @@ An event is sent only once the one before it was accepted or rejected. A rejecte
 a later event of its switch is accepted, so each switch's events still come in order.
 
 Any api node may send, after claiming the attempt in the ledger. A node that dies or stalls between sending and saying
-so causes a repeat, with the same `webhook-id`.
+so causes a repeat, with the same `webhook-id`. Where the ledger began a generation, see `recoveries`.
 """
 
 import base64
@@ -14,6 +14,7 @@ import hmac
 import json
 import math
 import time
+from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -21,10 +22,13 @@ import structlog
 
 from hopsight.config import Webhook, read_secret
 from hopsight.console.notify.courier import REQUEST_S, Courier, Undelivered
-from hopsight.console.wording import describe_event
+from hopsight.console.notify.recoveries import Message, next_message, untold
+from hopsight.console.tracker import LostAlert
 from hopsight.inputs import BadInput
+from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.deliveries import Deliveries, Progress, Rejected
 from hopsight.ledger.history import History
+from hopsight.ledger.lineage import Generation
 from hopsight.records import AlertEvent
 
 CLAIM_S = REQUEST_S + 1.0  # a claim that has stood this long is taken over
@@ -44,10 +48,17 @@ class WebhookCourier(Courier):
     kind = "webhook"
     longest_retry_s = 10.0
 
-    def __init__(self, name: str, hook: Webhook, history: History, deliveries: Deliveries) -> None:
+    def __init__(
+        self,
+        name: str,
+        hook: Webhook,
+        history: History,
+        deliveries: Deliveries,
+        lost_alerts: Callable[[], dict[str, LostAlert]] = dict,
+    ) -> None:
         super().__init__(name, hook)
         self._url, self._key = str(hook.url), _read_key(hook.secret_file)
-        self._history, self._deliveries = history, deliveries
+        self._history, self._deliveries, self._lost_alerts = history, deliveries, lost_alerts
         self._seen: Progress | None = None
         self._seen_at = 0.0
         self._tried_after: int | None = None  # the position after which this node last tried
@@ -55,9 +66,10 @@ class WebhookCourier(Courier):
         self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
 
     def _step(self) -> None:
-        progress = self._deliveries.read(self.name)
+        """A claim is refused once the generation is over, so all that is read before one is of the same."""
+        progress, lineage = self._deliveries.read(self.name), self._history.lineage()
         if progress is None:
-            self._deliveries.begin(self.name, self._before_open_alerts())
+            self._deliveries.begin(self.name, self._before_open_alerts(), lineage.current.id)
             return
         if progress != self._seen:
             self._seen, self._seen_at = progress, time.monotonic()
@@ -65,8 +77,35 @@ class WebhookCourier(Courier):
             self._clear_trouble()  # another node got it through
         if progress.claimed and time.monotonic() - self._seen_at < CLAIM_S:
             self._stopped.wait(CLAIM_POLL_S)
+        elif begun := untold(progress, lineage):
+            self._tell_of(begun, progress)
         elif (due := self._next(progress)) and (claim := self._deliveries.claim(self.name, progress)):
-            self._deliver(*due, claim)
+            self._deliver(*due, claim, lineage.writer_of("alerts", due[0]).id)
+
+    def _tell_of(self, begun: list[Generation], progress: Progress) -> None:
+        alerts = self._alerts_at(progress.position)
+        message, sent = next_message(progress, begun, alerts, self._lost_alerts())
+        if not (claim := self._deliveries.claim(self.name, progress)):
+            return
+        self._tried_after, reached = progress.position, progress
+        try:
+            self._send(message)
+            reached = sent
+        except Undelivered as error:
+            if error.status not in REJECTIONS and not self._keeps_crashing(error):
+                raise
+            self.counters["failed"] += 1
+            log.error(f"webhook {self.name} rejected {message.type}, so it may hold alerts that are lost: {error}")
+            reached = sent
+        finally:
+            self._deliveries.release(self.name, claim, {"told": reached.told, "closed": reached.closed})
+        self._crashed_at, self._crashing_s = math.inf, 0.0
+
+    def _alerts_at(self, position: int) -> AlertState:
+        alerts = AlertState()
+        while events := self._history.alerts(alerts.cursor).events[: position - alerts.cursor]:
+            alerts = alerts.followed_by(events)
+        return alerts
 
     def _next(self, progress: Progress) -> tuple[int, AlertEvent] | None:
         """New events come first, but each after the rejected ones of its own switch that are due for another try."""
@@ -80,20 +119,17 @@ class WebhookCourier(Courier):
                 return old.position, self._history.alerts(old.position - 1, limit=1).events[0]
         return (progress.position + 1, new[0]) if new else None
 
-    def _deliver(self, position: int, event: AlertEvent, claim: Progress) -> None:
-        body, reached, rejected = _payload(event), claim.position, claim.rejected
+    def _deliver(self, position: int, event: AlertEvent, claim: Progress, generation: int = 0) -> None:
+        reached, rejected = claim.position, claim.rejected
         if self._tried_after != reached:
             self._tried_after, self._crashed_at, self._crashing_s = reached, math.inf, 0.0
         try:
-            self._post(self._url, _signed_headers(self._key, body, int(time.time())), body)
+            self._send(Message.of(event, generation))
             reached = max(reached, position)
             rejected = tuple(old for old in rejected if old.switch != event.switch or old.position > position)
         except Undelivered as error:
-            is_retry, now = position <= reached, time.monotonic()
-            if not is_retry:
-                self._crashing_s += max(0.0, now - self._crashed_at)
-                self._crashed_at = now if error.status == CRASH else math.inf
-            keeps_crashing = error.status == CRASH and (is_retry or self._crashing_s > CRASHING_FOR_S)
+            is_retry = position <= reached
+            keeps_crashing = error.status == CRASH if is_retry else self._keeps_crashing(error)
             if not (error.status in REJECTIONS or keeps_crashing):
                 raise
             self.counters["failed"] += 1
@@ -101,7 +137,18 @@ class WebhookCourier(Courier):
                 log.warning(f"webhook {self.name} rejected event {event.seq} of {event.switch}: {error}")
             reached, rejected = max(reached, position), self._set_aside(position, event, rejected)
         finally:  # released after a failure too: another node may be able to reach the receiver
-            self._deliveries.release(self.name, claim, reached, rejected)
+            self._deliveries.release(self.name, claim, {"position": reached, "rejected": rejected})
+
+    def _send(self, message: Message) -> None:
+        timestamp = datetime.fromtimestamp(message.at, UTC).isoformat()
+        body = json.dumps({"type": message.type, "timestamp": timestamp, "data": message.data}).encode()
+        self._post(self._url, _signed_headers(self._key, body, int(time.time())), body)
+
+    def _keeps_crashing(self, error: Undelivered) -> bool:
+        now = time.monotonic()
+        self._crashing_s += max(0.0, now - self._crashed_at)
+        self._crashed_at = now if error.status == CRASH else math.inf
+        return error.status == CRASH and self._crashing_s > CRASHING_FOR_S
 
     def _set_aside(self, position: int, event: AlertEvent, rejected: tuple[Rejected, ...]) -> tuple[Rejected, ...]:
         self._rejected_at[position] = time.monotonic()
@@ -134,12 +181,6 @@ def _signed_headers(key: bytes, body: bytes, sent_at: int) -> dict[str, str]:
         "webhook-timestamp": str(sent_at),
         "webhook-signature": f"v1,{base64.b64encode(signature).decode()}",
     }
-
-
-def _payload(event: AlertEvent) -> bytes:
-    data = {"summary": describe_event(event), **event.model_dump(mode="json")}
-    timestamp = datetime.fromtimestamp(event.at, UTC).isoformat()
-    return json.dumps({"type": f"alert.{event.state}", "timestamp": timestamp, "data": data}).encode()
 
 
 def _read_key(path: Path) -> bytes:

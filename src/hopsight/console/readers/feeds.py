@@ -13,7 +13,8 @@ from anyio.to_thread import run_sync
 
 from hopsight.console.readers.shared_read import SharedRead
 from hopsight.ledger.client import ALERTS_PER_READ, LedgerUnavailable
-from hopsight.ledger.history import BadCursor, History
+from hopsight.ledger.history import History
+from hopsight.ledger.lineage import BadCursor, Lineage, position_in
 from hopsight.records import AlertEvent
 
 RECHECK_S = 0.5  # for the outcomes, and for the alerts in case no watch is working
@@ -25,7 +26,7 @@ class AlertFeed:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._end, self._recovery = 0, b""
+        self._end, self._lineage = 0, Lineage()
         self._newest: list[bytes] = []  # the events up to `_end`
         self._waiting: dict[asyncio.Future[None], None] = {}  # in the order in which they came
         self._to_wake: deque[asyncio.Future[None]] = deque()
@@ -46,30 +47,38 @@ class AlertFeed:
         self._closed = True
         self._wake_all()
 
-    async def await_events(self, cursor: int, wait_s: float) -> None:
+    async def await_events(self, cursor: str, wait_s: float) -> None:
         """Returns once events follow the cursor, or the time is up. Raises BadCursor and LedgerUnavailable."""
-        if cursor != self._end:
+        if not self._is_at_end(cursor):
             await self._check(cursor)
-            if cursor != self._end or not wait_s:
+            if self._lineage.position("alerts", cursor) != self._end or not wait_s:
                 return
+        lineage = self._lineage
         if wait_s and not self._closed:
             await self._await_commit(wait_s)
-        if cursor >= self._end and not self._closed:
+        if (position_in(cursor) >= self._end or lineage is not self._lineage) and not self._closed:
             await self._check(cursor)
 
-    def recent_page(self, cursor: int, most: int = ALERTS_PER_READ) -> bytes | None:
-        """An AlertPage as JSON. None if over `most` events follow the cursor, or some are no longer in memory."""
-        behind = self._end - cursor
+    def recent_page(self, cursor: str, most: int = ALERTS_PER_READ) -> bytes | None:
+        """An AlertPage as JSON. None if over `most` events follow the cursor, or some are no longer in memory.
+
+        Only after `await_events`. Raises BadCursor.
+        """
+        behind = self._end - self._lineage.position("alerts", cursor)
         if not 0 <= behind <= min(most, len(self._newest)):
             return None
-        return _page(self._newest[len(self._newest) - behind :], cursor, caught_up=True)
+        return _page(self._newest[len(self._newest) - behind :], self._end, self._lineage, caught_up=True)
 
-    async def page(self, cursor: int) -> bytes:
+    async def page(self, cursor: str) -> bytes:
         return self.recent_page(cursor) or await run_sync(self._stored_page, cursor)
 
-    async def _check(self, cursor: int) -> None:
-        if cursor > (end := await self._confirmed_end()):
-            raise BadCursor(f"cursor {cursor} is outside the feed, which ends at {end}")
+    def _is_at_end(self, cursor: str) -> bool:
+        return (cursor or "0") == self._lineage.cursor("alerts", self._end)
+
+    async def _check(self, cursor: str) -> None:
+        await self._confirmed_end()
+        if self._lineage.position("alerts", cursor) > self._end:
+            raise BadCursor(f"cursor {cursor} is outside the feed, which ends at {self._end}")
 
     async def _await_commit(self, wait_s: float) -> None:
         loop = asyncio.get_running_loop()
@@ -80,14 +89,16 @@ class AlertFeed:
         timer.cancel()
         self._waiting.pop(woken, None)
 
-    def _stored_page(self, cursor: int) -> bytes:
-        events = self._history.alerts(cursor).events
-        return _page(_encoded(events), cursor, caught_up=len(events) < ALERTS_PER_READ)
+    def _stored_page(self, cursor: str) -> bytes:
+        events, end, lineage = self._history.alert_news(position_in(cursor))
+        reached = lineage.position("alerts", cursor) + len(events)
+        return _page(_encoded(events), reached, lineage, caught_up=reached >= end)
 
     async def _watch(self) -> None:
         while not self._closed:
             with suppress(LedgerUnavailable):
-                self._add(after := self._end, await run_sync(self._history.await_alerts, after, RECHECK_S))
+                if await run_sync(self._history.await_alerts, self._end, RECHECK_S):
+                    await self._confirmed_end()
 
     async def _recheck(self) -> None:
         while True:
@@ -97,23 +108,14 @@ class AlertFeed:
                     await self._confirmed_end()
 
     async def _catch_up(self) -> int:
-        known = self._end
-        end, recovery = await run_sync(self._history.alerts_end)
-        if end < known or (recovery != self._recovery and known):  # what is in memory may be gone from the ledger
-            self._end, self._newest = end, []
+        events, end, lineage = await run_sync(self._history.alert_news, self._end)
+        if lineage.current != self._lineage.current or end != self._end + len(events):
+            self._end, self._lineage, self._newest = end, lineage, []  # what was in memory may be gone from the ledger
             self._wake_all()
-        elif end > self._end:
-            after = max(self._end, end - ALERTS_PER_READ)
-            self._add(after, (await run_sync(self._history.alerts, after)).events)
-        self._recovery = recovery
+        elif events:
+            self._end, self._newest = end, [*self._newest, *_encoded(events)][-ALERTS_PER_READ:]
+            self._wake_all()
         return end
-
-    def _add(self, after: int, events: list[AlertEvent]) -> None:
-        if events and after + len(events) > self._end:
-            kept = self._newest if after <= self._end else []
-            self._newest = [*kept, *_encoded(events[max(0, self._end - after) :])][-ALERTS_PER_READ:]
-            self._end = after + len(events)
-            self._wake_all()
 
     def _wake_all(self) -> None:
         self._to_wake.extend(self._waiting)
@@ -133,9 +135,9 @@ class OutcomeFeed:
     def __init__(self, history: History) -> None:
         self._end = SharedRead(lambda: run_sync(history.outcomes_end))
 
-    async def await_outcomes(self, cursor: int, wait_s: float) -> None:
+    async def await_outcomes(self, cursor: str, wait_s: float) -> None:
         give_up_at = time.monotonic() + wait_s
-        while (left_s := give_up_at - time.monotonic()) > 0 and cursor == await self._end():
+        while (left_s := give_up_at - time.monotonic()) > 0 and position_in(cursor) == await self._end():
             await asyncio.sleep(min(left_s, RECHECK_S))
 
 
@@ -148,6 +150,6 @@ def _encoded(events: list[AlertEvent]) -> list[bytes]:
     return [event.model_dump_json().encode() for event in events]
 
 
-def _page(events: list[bytes], after: int, caught_up: bool) -> bytes:
-    fields = b",".join(events), after + len(events), b"true" if caught_up else b"false"
-    return b'{"events":[%b],"cursor":"%d","caught_up":%b}' % fields
+def _page(events: list[bytes], reached: int, lineage: Lineage, caught_up: bool) -> bytes:
+    fields = b",".join(events), lineage.cursor("alerts", reached).encode(), b"true" if caught_up else b"false"
+    return b'{"events":[%b],"cursor":"%b","caught_up":%b}' % fields

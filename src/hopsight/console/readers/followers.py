@@ -11,11 +11,11 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from hopsight.console.readers.feeds import AlertFeed
 from hopsight.ledger.client import LedgerUnavailable
-from hopsight.ledger.history import BadCursor
+from hopsight.ledger.lineage import CURSOR_PATTERN, BadCursor
 
 PATH, MAX_WAIT_S = "/feeds/alerts", 10
 MOST_EVENTS = 32  # a longer page is worth a reader's turn
-_USUAL = re.compile(rb"cursor=([0-9]{1,15})&wait_s=([0-9]{1,2}(?:\.[0-9]+)?)")
+_USUAL = re.compile(rb"cursor=(%b)&wait_s=([0-9]{1,2}(?:\.[0-9]+)?)" % CURSOR_PATTERN.encode())
 
 
 class Followers:
@@ -27,15 +27,15 @@ class Followers:
         poll = _USUAL.fullmatch(scope["query_string"]) if is_feed else None
         answer = None
         if poll and float(poll[2]) <= MAX_WAIT_S:
-            answer = await self._answer(int(poll[1]), float(poll[2]))
+            answer = await self._answer(poll[1].decode(), float(poll[2]))
         await (answer or self._app)(scope, receive, send)
 
-    async def _answer(self, cursor: int, wait_s: float) -> Response | None:
+    async def _answer(self, cursor: str, wait_s: float) -> Response | None:
         try:
             await self._feed.await_events(cursor, wait_s)
+            page = self._feed.recent_page(cursor, MOST_EVENTS)
         except BadCursor:
             return None
         except LedgerUnavailable as error:  # the route would wait for the ledger a second time
             return JSONResponse({"detail": str(error)}, 503)
-        page = self._feed.recent_page(cursor, MOST_EVENTS)
         return Response(page, media_type="application/json") if page else None

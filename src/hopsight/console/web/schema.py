@@ -41,6 +41,7 @@ class AlertLine(BaseModel):
     switch: str
     seq: int = Field(description="of the firing event")
     last_seq: int = Field(description="to acknowledge it by")
+    last_at: float = Field(description="likewise")
     state: Literal["firing", "acknowledged", "resolved"]
     severity: Severity
     fault: str

@@ -122,6 +122,7 @@ class Views:
             switch=fired.switch,
             seq=fired.seq,
             last_seq=alert.last.seq,
+            last_at=alert.last.at,
             state=alert.state,
             severity=claim.severity,
             fault=describe_fault(claim),

@@ -4,6 +4,7 @@ import json
 import multiprocessing
 import queue
 import signal
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -16,7 +17,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from hopsight.console.client import RETRY_PAUSE_S, ApiUnavailable, Client, Refused
+from hopsight.console.client import RETRY_PAUSE_S, ApiUnavailable, Client, Refused, WentBack
 from hopsight.lab.drill import files
 from hopsight.records import AlertEvent
 
@@ -85,12 +86,17 @@ def _work(job: Job, runner: Connection, new_client: Callable[[], Client], folder
         job(client, folder, sample, stop)
 
 
+def _go_on(news: WentBack) -> None:
+    """The record keeps what was lost and what came twice, for the checks to find."""
+    print(f"a reader was told: {news}", file=sys.stderr)
+
+
 def _watch_alerts(client: Client, folder: Path, _sample: int, stop: threading.Event) -> None:
     firing: queue.SimpleQueue[AlertEvent | None] = queue.SimpleQueue()
     engineer = threading.Thread(target=_acknowledge, args=(client, folder, firing, stop), daemon=True)
     engineer.start()
     with (folder / files.ALERTS).open("w") as log:
-        for event in client.follow_alerts(stop=stop):
+        for event in client.follow_alerts(stop=stop, on_going_back=_go_on):
             _append(log, {"seen_at": time.time()} | _alert_row(event))
             if event.state in ("firing", "updated"):  # one that became critical needs acknowledging again
                 firing.put(event)
@@ -104,7 +110,7 @@ def _acknowledge(
     with (folder / files.ACKS).open("w") as log:
         while event := firing.get():
             try:
-                confirmed = client.ack(event.switch, by="drill", seq=event.seq)
+                confirmed = client.ack(event.switch, by="drill", seq=event.seq, at=event.at)
             except ApiUnavailable:
                 if not stop.wait(RETRY_PAUSE_S):
                     firing.put(event)
@@ -116,7 +122,7 @@ def _acknowledge(
 
 def _watch_outcomes(client: Client, folder: Path, sample: int, stop: threading.Event) -> None:
     with _OutcomeFile(folder / files.OUTCOMES, OUTCOME_COLUMNS | {"seen_at": pa.float64()}) as file:
-        for page in client.follow_outcomes(stop=stop, sample=sample):
+        for page in client.follow_outcomes(stop=stop, sample=sample, on_going_back=_go_on):
             file.add(page.table.append_column("seen_at", pa.array(np.full(len(page.table), time.time()))))
 
 

@@ -18,7 +18,7 @@ from hopsight.config import Config
 from hopsight.inputs import blaming
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
-from hopsight.ledger.rollback import note_loss
+from hopsight.ledger.rollback import note_loss, note_recovery
 from hopsight.ledger.store import advice, comparison, contents, gone, rules, stutter, upkeep
 from hopsight.ledger.store.disks import Copy, Disks
 from hopsight.ledger.store.node import Node
@@ -252,9 +252,10 @@ class Guard:
     def _make_digest(self, decided: Round, database: int) -> str:
         """Whoever has made one holds the whole ledger."""
         member = self._node.member
-        if decided.loss:
-            log.error(decided.loss.text)
-            with self._node.client() as etcd:
+        with self._node.client() as etcd:
+            note_recovery(etcd, "".join(decided.stops.values()))
+            if decided.loss:
+                log.error(decided.loss.text)
                 note_loss(etcd, decided.loss)
         contents.mark_recovery(member, decided.generation, decided.stops.values())
         _, revision = contents.last_comparison(member, keys.RECOVERED)

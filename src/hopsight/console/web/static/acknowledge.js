@@ -13,7 +13,7 @@ export function nameField() {
 
 /** A form until the alert is acknowledged, and then who did it. The page must also hold a `nameField`. */
 export function acknowledger(name) {
-  let seq; // of the last event drawn, so that nobody takes an alert that has since become critical
+  let seq, at; // of the last event drawn, so that nobody takes a newer or graver alert unseen
   const note = h("input", { placeholder: "Note (optional)", "aria-label": `Note on ${name}`, maxlength: 2000 });
   const [button, problem, taken] = [h("button", "Acknowledge"), h("span.problem", { role: "status" }), h("p.taken")];
   const form = h("form.acknowledge", { onsubmit: send }, note, button, problem);
@@ -25,7 +25,7 @@ export function acknowledger(name) {
     button.disabled = true;
     fill(problem);
     try {
-      const body = { by: by.value, note: note.value, seq };
+      const body = { by: by.value, note: note.value, seq, at };
       await request(`alerts/${encodeURIComponent(name)}/ack`, { method: "POST", body });
     } catch (error) {
       fill(problem, `Not confirmed: ${explain(error)}.`);
@@ -34,7 +34,7 @@ export function acknowledger(name) {
   }
 
   function draw(line) {
-    seq = line.last_seq;
+    [seq, at] = [line.last_seq, line.last_at];
     form.hidden = line.state !== "firing";
     fill(taken, line.by && ["Acknowledged by ", h("strong", line.by), line.note && `: ${line.note}`]);
   }

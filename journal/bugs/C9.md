@@ -1,0 +1,16 @@
+# C9: After a restore a webhook sees a seq again, and never hears resolved
+
+- **State:** fixed
+- **Kind:** wrong answer
+- **Test:** `tests/console/notify/test_after_a_loss.py::test_after_a_restore_every_reader_writer_and_receiver_is_told`
+
+**How it showed.** Two different faults both came as `alert.firing` with `seq` 1, and the lost alert was never resolved.
+
+**Cause.** The record of what a webhook was sent goes back with the ledger, and nothing told the receiver.
+
+**Fix.** Each event has `data.generation`. At the place in the feed where a generation began, the webhook gets `ledger.went_back`, or
+`ledger.recovered` if no loss is known, with the alerts that are open there. Before that, an api node that remembers a lost alert sends
+`alert.resolved` for it (`console/notify/recoveries.py`).
+
+**Cost.** Two new types of message, one of them also after an outage that lost nothing: with every node restarted, nobody can tell.
+If the sending node was restarted, the list alone closes the lost alerts.
