@@ -39,7 +39,10 @@ OWN_KEYS = (
     keys.COMPARED,
     keys.RECOVERED,
     keys.LOST,
-    keys.EPOCHS_SKIPPED,
+    keys.LAST_EPOCH,
+    keys.GENERATION,
+    keys.GENERATION_OCCASION,
+    keys.LINEAGE,
     b"hopsight/leased",
 )  # which a start may change
 PATIENCE_S, REFUSAL_S = 120, 3.0
@@ -143,7 +146,7 @@ class Trials:
 
 def read_all(member: Member) -> Contents:
     reply = member.call("KV/Range", rpc.RangeRequest(key=b"hopsight/", range_end=end_of(b"hopsight/")), 2)
-    return {kv.key: (kv.value, kv.version, kv.mod_revision) for kv in reply.kvs if kv.key not in OWN_KEYS}
+    return {kv.key: (kv.value, kv.version, kv.mod_revision) for kv in reply.kvs if not kv.key.startswith(OWN_KEYS)}
 
 
 def copy_folder(source: Path, target: Path) -> None:

@@ -7,13 +7,18 @@ from typing import Literal, NamedTuple
 import numpy as np
 from pydantic import BaseModel, computed_field
 
-# A probe ID is (epoch, batch number, index). A batch's ID is that of its first probe.
-INDEX_BITS, NUMBER_BITS = 22, 24
-MAX_BATCH = 1 << INDEX_BITS
+# A probe ID is (epoch, batch number, index), and fits a signed 64-bit integer. A batch's ID is that of its first probe.
+# An epoch lasts some minutes, so that there is one for each second until 2085: see ledger/epochs.py. Once they all
+# lasted for months. The first few still do, which leaves the IDs in an older ledger as they were.
+INDEX_BITS, NUMBER_BITS, LONG_NUMBER_BITS = 22, 10, 24
+MAX_BATCH, LONG_EPOCHS = 1 << INDEX_BITS, 1 << 14
+_LONG_BATCHES = LONG_EPOCHS << LONG_NUMBER_BITS
 
 
 def batch_id(epoch: int, number: int) -> int:
-    return (epoch << NUMBER_BITS | number) << INDEX_BITS
+    if epoch < LONG_EPOCHS:
+        return ((epoch << LONG_NUMBER_BITS) + number) * MAX_BATCH
+    return (_LONG_BATCHES + ((epoch - LONG_EPOCHS) << NUMBER_BITS) + number) * MAX_BATCH
 
 
 def batch_of(probe_id: int) -> int:
@@ -21,7 +26,13 @@ def batch_of(probe_id: int) -> int:
 
 
 def epoch_of(probe_id: int) -> int:
-    return probe_id >> (INDEX_BITS + NUMBER_BITS)
+    batches = probe_id >> INDEX_BITS
+    if batches < _LONG_BATCHES:
+        return batches >> LONG_NUMBER_BITS
+    return LONG_EPOCHS + ((batches - _LONG_BATCHES) >> NUMBER_BITS)
+
+
+EPOCHS = epoch_of(1 << 63)
 
 
 class Outcome(IntEnum):

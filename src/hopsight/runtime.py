@@ -16,6 +16,7 @@ import structlog
 import zmq
 
 from hopsight.config import Config
+from hopsight.ledger import epochs
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.liveness import LedgerContact
 from hopsight.mailbox import Mailbox
@@ -87,7 +88,7 @@ class Node:
         self.topology = TopologyWatch(config)
         self.site = Site.of(self.topology.fabric, config.promise, config.probing, config.secret(), config.alerting)
         self.mailbox, self.running = Mailbox(config, role, name, self.site.fingerprint), True
-        self._ledger, self._wake = Ledger(config), os.eventfd(0, os.EFD_NONBLOCK)
+        self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
         self._clerks: list[ThreadClerk] = []
         self._registrar, self._members_at = self.clerk(), 0.0
         self._served = False

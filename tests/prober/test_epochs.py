@@ -1,6 +1,7 @@
 """A prober whose epoch is fenced goes on in a new one, in virtual time."""
 
 from collections import Counter
+from itertools import pairwise
 from random import Random
 
 from hopsight.lab.sim.agenda import Agenda
@@ -9,7 +10,7 @@ from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
 from hopsight.messages import ANALYZER, PROBER
 from hopsight.plan import Plan
 from hopsight.prober.batches import Batch, Batches
-from hopsight.records import epoch_of
+from hopsight.records import LONG_EPOCHS, MAX_BATCH, batch_id, epoch_of
 
 
 class Timeline:
@@ -56,3 +57,15 @@ def test_two_probers_with_one_name_use_up_few_epochs_and_share_no_batch():
     line.agenda.run_until(400)
     assert line.ledger.new_epoch("another") < 30
     assert one and other and not {batch.id for batch in one} & {batch.id for batch in other}
+
+
+def test_a_prober_that_uses_up_an_epoch_goes_on_at_once_and_abandons_no_batch():
+    line = Timeline()
+    line.ledger.last_epoch = LONG_EPOCHS
+    committed = line.start_prober()
+    line.agenda.run_until(600)
+    first = batch_id(LONG_EPOCHS + 1, 0)
+    assert [batch.id for batch in committed] == list(range(first, first + len(committed) * MAX_BATCH, MAX_BATCH))
+    assert epoch_of(committed[-1].id) == LONG_EPOCHS + 2
+    assert max(later.asked_at - batch.asked_at for batch, later in pairwise(committed)) < 0.6
+    assert not any(batch.abandoned for batch in line.ledger.open_batches())

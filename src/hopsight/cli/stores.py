@@ -18,7 +18,7 @@ OwnStore = Annotated[str, typer.Argument(help="The store on this machine.")]
 def found_ledger(name: OwnStore, config_file: ConfigFile) -> None:
     """Let the stores start a new, empty ledger. Run it once, on one store's machine, when a cluster is first set up.
 
-    If the stores have lost their disks, use `restore-ledger` instead: a new ledger uses probe IDs again.
+    If the stores have lost their disks, use `restore-ledger` instead: a new ledger has no alerts, and lists no archive.
     """
     from hopsight.ledger.store.founding import allow_first_start
 
@@ -59,6 +59,30 @@ def restore_ledger(
     if archived is None:
         typer.echo("this machine can read no file of the archive, which would have shown the last probe IDs", err=True)
     typer.echo(f"{name} will serve the backup once all the stores are running; probe IDs go on from epoch {epoch}")
+
+
+@app.command(rich_help_panel=PANEL)
+def note_restore(config_file: ConfigFile) -> None:
+    """Tell hopsight that you have restored an etcd cluster of your own. Run it before you start the other nodes.
+
+    Readers and receivers are then told that the ledger went back.
+    """
+    from contextlib import closing
+
+    from hopsight.ledger.client import Ledger, LedgerUnavailable
+    from hopsight.ledger.rollback import note_loss
+    from hopsight.ledger.store.backup import RESTORED, last_archived_probe
+    from hopsight.records import LostWrites, epoch_of
+
+    config = load_config(config_file)
+    archived = epoch_of(last_archived_probe(config) or 0)
+    with closing(Ledger(config)) as ledger:
+        try:
+            last = note_loss(ledger.etcd, LostWrites(text=RESTORED, by_operator=True), archived)
+        except LedgerUnavailable as error:
+            typer.echo(str(error), err=True)
+            raise typer.Exit(1) from error
+    typer.echo(f"readers and receivers will be told that the ledger went back; probe IDs go on from epoch {last + 1}")
 
 
 @app.command(rich_help_panel=PANEL)

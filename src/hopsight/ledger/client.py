@@ -7,13 +7,13 @@ true: an intent allows probes but does not claim them, and a view carries its ag
 
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import structlog
 
 from hopsight.config import Config
-from hopsight.ledger import codec, keys
+from hopsight.ledger import codec, epochs, keys
 from hopsight.ledger.etcd import (
     Choice,
     Etcd,
@@ -62,10 +62,12 @@ class _Latest:
 class Ledger:
     """Blocking and thread-safe. Any method may raise LedgerUnavailable."""
 
-    def __init__(self, config: Config) -> None:
+    def __init__(self, config: Config, least_epoch: Callable[[], int] = int) -> None:
+        """A prober's `least_epoch` is `epochs.by_calendar`."""
         self.etcd = Etcd(config.etcd_endpoints, credentials(config.security.tls))
         self.rollbacks = Rollbacks(self.etcd)
         self._archive = config.archive
+        self._least_epoch, self._last_epoch = least_epoch, 0  # the last that was given to this client
         self._was_full = False
         self._room_checked_at = -math.inf
         self._latest = _Latest()  # replaced whole, so any thread's is good
@@ -75,23 +77,27 @@ class Ledger:
     def close(self) -> None:
         self.etcd.close()
 
-    def new_epoch(self, prober: str) -> int:
-        """Never repeats, across all probers. The prober's previous epoch can commit no more intents."""
+    def new_epoch(self, prober: str, used_up: int = 0) -> int:
+        """Never repeats, across all probers. The prober's earlier epochs can commit no more intents.
+
+        But an epoch that it has `used_up` stands, so that its last batches are not taken for abandoned.
+        """
         self.rollbacks.check()
         prober_key, deadline = keys.named(keys.PROBER, prober), self.etcd.deadline()
         while True:
-            counter, skipped, previous = self.etcd.read(
-                get(keys.EPOCH_COUNTER), get(keys.EPOCHS_SKIPPED), get(prober_key)
-            )
-            epoch = times_written(counter) + keys.number_held(skipped) + 1
+            own_last, last = self._last_epoch, epochs.LastEpoch.read(self.etcd)
+            held = [int(epoch) for epoch in keys.value_held(*self.etcd.read(get(prober_key))).split()]
+            known = last.number if last.number >= own_last else epochs.past_any_lost(own_last)
+            epoch = max(known + 1, self._least_epoch())
             take = [
-                put(keys.EPOCH_COUNTER),
-                put(prober_key, keys.digits(epoch)),
+                epochs.raising_to(epoch),
+                put(prober_key, b" ".join(keys.digits(own) for own in (epoch, used_up) if own)),
                 put(keys.numbered(keys.FENCE, epoch), b"0"),  # sorts before every batch
-                delete(keys.numbered(keys.FENCE, keys.number_held(previous))),
+                *(delete(keys.numbered(keys.FENCE, previous)) for previous in held if previous != used_up),
                 deadline,
             ]
-            if self.etcd.txn([written(keys.EPOCH_COUNTER, times_written(counter))], take).succeeded:
+            if self.etcd.txn([last.unchanged], take).succeeded:
+                self._last_epoch = max(self._last_epoch, epoch)
                 return epoch
 
     def commit_intent(self, intent: Intent) -> bool:

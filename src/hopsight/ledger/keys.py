@@ -7,10 +7,11 @@ from collections.abc import Sequence
 
 from hopsight.ledger.etcd import GENERATION_KEY, Message
 
-EPOCH_COUNTER = b"hopsight/epochs"
-EPOCHS_SKIPPED = b"hopsight/epochs-skipped"  # added to that count, since a restored ledger has forgotten some
-PROBER = b"hopsight/prober/"  # name -> its current epoch
-FENCE = b"hopsight/fence/"  # epoch -> its last committed batch; deleted when the prober takes a new epoch
+LAST_EPOCH = b"hopsight/last-epoch"  # that was given or skipped
+EPOCH_COUNTER = b"hopsight/epochs"  # this and the next are only read: their sum was the last while all were long
+EPOCHS_SKIPPED = b"hopsight/epochs-skipped"
+PROBER = b"hopsight/prober/"  # name -> its current epoch, and the one before if it used that up
+FENCE = b"hopsight/fence/"  # epoch -> its last committed batch; deleted when it is no longer its prober's
 OPEN = b"hopsight/open/"  # batch -> Intent, until it is sealed
 
 SEAL_COUNTER = b"hopsight/seals"  # the position of the last seal: positions count from 1, without gaps

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 import structlog
 
-from hopsight.ledger import keys
+from hopsight.ledger import epochs, keys
 from hopsight.ledger.etcd import (
     Etcd,
     LedgerUnavailable,
@@ -27,7 +27,6 @@ from hopsight.ledger.etcd import (
 from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.records import LostWrites
 
-LOSS_SKIPS_EPOCHS = 256  # lost writes may have included some; each prober takes one when it starts
 ID_SPREAD = 1_000_000  # if the clock is behind the last generation, chance keeps two that follow it apart
 
 log = structlog.get_logger()
@@ -39,36 +38,45 @@ def note_recovery(etcd: Etcd, occasion: str) -> None:
         current, recovered = etcd.read(get(keys.GENERATION), get(keys.GENERATION_OCCASION))
         if keys.value_held(recovered) == occasion.encode():
             return
-        _begin(etcd, current, [put(keys.GENERATION_OCCASION, occasion.encode())])
+        last = epochs.LastEpoch.read(etcd)
+        skip = [epochs.raising_to(epochs.past_any_lost(last.number))] if last.number else []
+        _begin(etcd, current, last, [put(keys.GENERATION_OCCASION, occasion.encode()), *skip])
 
 
-def note_loss(etcd: Etcd, loss: LostWrites, skip_epochs: int = LOSS_SKIPS_EPOCHS, last_epoch_at_least: int = 0) -> int:
+def note_loss(etcd: Etcd, loss: LostWrites, last_epoch_at_least: int = 0) -> int:
     """Returns the last epoch that will never be given. Raises LedgerUnavailable."""
     while True:
         (current,) = etcd.read(get(keys.GENERATION))
-        if last := _try_to_note(etcd, current, loss, skip_epochs, last_epoch_at_least):
+        if last := _try_to_note(etcd, current, loss, last_epoch_at_least):
             return last
 
 
 def _try_to_note(
-    etcd: Etcd, current: Sequence[Message], loss: LostWrites, skip_epochs: int, last_epoch: int = 0, after: int = 0
+    etcd: Etcd, current: Sequence[Message], loss: LostWrites, last_epoch: int = 0, after: int = 0
 ) -> int | None:
     """The ledger may have forgotten epochs, and so probe IDs. It cannot know how far each prober had got in its epoch,
     so all must take a new one. Its view of coverage is old, and must not pass for the present.
     """
-    counter, skipped = etcd.read(get(keys.EPOCH_COUNTER), get(keys.EPOCHS_SKIPPED))
-    last = max(times_written(counter) + keys.number_held(skipped), last_epoch) + skip_epochs
+    known = epochs.LastEpoch.read(etcd)
+    last = epochs.past_any_lost(max(known.number, last_epoch))
     changes = [
-        put(keys.EPOCHS_SKIPPED, keys.digits(last - times_written(counter))),
+        epochs.raising_to(last),
         delete_under(keys.FENCE),
         delete(keys.COVERAGE),
         put(keys.LOST, loss.model_copy(update={"at": time.time()}).model_dump_json().encode()),
     ]
-    return last if _begin(etcd, current, changes, lost=True, after=after) else None
+    return last if _begin(etcd, current, known, changes, lost=True, after=after) else None
 
 
-def _begin(etcd: Etcd, current: Sequence[Message], changes: list[Message], lost: bool = False, after: int = 0) -> bool:
-    """False if the generation is no longer `current`, or a feed grew meanwhile."""
+def _begin(
+    etcd: Etcd,
+    current: Sequence[Message],
+    epoch: epochs.LastEpoch,
+    changes: list[Message],
+    lost: bool = False,
+    after: int = 0,
+) -> bool:
+    """False if the generation is no longer `current`, or an epoch was taken or a feed grew meanwhile."""
     alerts, seals = map(times_written, etcd.read(get(keys.ALERT_COUNTER), get(keys.SEAL_COUNTER)))
     last, now_ms = max(_id_in(keys.value_held(current)), after), time.time_ns() // 1_000_000
     new_id = now_ms if now_ms > last else last + random.SystemRandom().randint(1, ID_SPREAD)
@@ -77,6 +85,7 @@ def _begin(etcd: Etcd, current: Sequence[Message], changes: list[Message], lost:
         holds(keys.GENERATION, current[0].value) if current else written(keys.GENERATION, 0),
         written(keys.ALERT_COUNTER, alerts),
         written(keys.SEAL_COUNTER, seals),
+        epoch.unchanged,
     ]
     begin = [put(keys.GENERATION, keys.digits(new_id)), put(keys.numbered(keys.LINEAGE, new_id), record)]
     return etcd.txn(unchanged, [*begin, *changes]).succeeded
@@ -118,7 +127,7 @@ class Rollbacks:
             if not (news := _unnoted_loss(lineage, seen)):
                 break
             generation, text = news
-            if _try_to_note(self._etcd, current, LostWrites(text=text), LOSS_SKIPS_EPOCHS, after=generation):
+            if _try_to_note(self._etcd, current, LostWrites(text=text), after=generation):
                 log.error(text)
         for generation_value in seen:
             self._etcd.seen.pop(generation_value, None)

@@ -14,7 +14,7 @@ from hopsight.deadlines import OPEN_S, REPORT_AFTER_S, SEND_WITHIN_S
 from hopsight.messages import ANALYZER, Clerk, Post, Report, RoundReport
 from hopsight.plan import Plan
 from hopsight.prober.rows import Round
-from hopsight.records import MAX_BATCH, NUMBER_BITS, Intent, batch_id, epoch_of
+from hopsight.records import MAX_BATCH, Intent, batch_id, epoch_of
 from hopsight.shards import owners
 from hopsight.wire.tokens import ROUNDS_PER_BATCH
 
@@ -53,6 +53,7 @@ class Batches:
         self._committed: list[Batch] = []
         self._for_follow_up: list[Batch] = []
         self._next_id: int | None = None
+        self._used_up = 0  # the last epoch in which it ran out of batch numbers
         self._asking, self._resting_until, self._report_at = False, 0.0, 0.0
         self._fenced_at, self._fenced_rest_s = -math.inf, REST_S
 
@@ -66,7 +67,7 @@ class Batches:
             return False
         if self._next_id is None:
             self._asking = True
-            self._clerk.ask("new_epoch", self._post.name, then=self._take_epoch)
+            self._clerk.ask("new_epoch", self._post.name, self._used_up, then=self._take_epoch)
         return not self._asking
 
     def _take_epoch(self, epoch: int | Exception) -> None:
@@ -78,8 +79,8 @@ class Batches:
         live = self._post.live(ANALYZER)
         batch = Batch(self._next_id, capacity, now, live, owners(live, self._prober, self._next_id))
         self._asking, self._next_id = True, batch.id + MAX_BATCH
-        if self._next_id // MAX_BATCH % (1 << NUMBER_BITS) == 0:
-            self._next_id = None
+        if epoch_of(self._next_id) != epoch_of(batch.id):
+            self._next_id, self._used_up = None, epoch_of(batch.id)
         self._clerk.ask(
             "commit_intent", Intent(batch.id, capacity, plan.encode()), then=partial(self._answered, batch, then)
         )

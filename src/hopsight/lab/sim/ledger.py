@@ -12,18 +12,21 @@ class MemoryLedger:
     def __init__(self, agenda: Agenda, sealed: Callable[[float, Seal], None]) -> None:
         self._agenda, self._sealed = agenda, sealed
         self.works: list[Maintenance] = []  # under way
-        self._epochs: dict[str, int] = {}
+        self.last_epoch = 0
+        self._epochs: dict[str, tuple[int, int]] = {}  # each prober's, and the one that it used up
         self._fences: dict[int, int] = {}  # for each epoch that stands, its last batch
         self._open: dict[int, Intent] = {}
         self._latest: dict[str, AlertEvent] = {}
         self.alerts: list[tuple[float, AlertEvent]] = []  # each with the moment at which it became durable
         self._newest = Publication(0, None)  # only views count as revisions
 
-    def new_epoch(self, prober: str) -> int:
-        self._fences.pop(self._epochs.get(prober, 0), None)
-        self._epochs[prober] = max(self._epochs.values(), default=0) + 1
-        self._fences[self._epochs[prober]] = 0
-        return self._epochs[prober]
+    def new_epoch(self, prober: str, used_up: int = 0) -> int:
+        for previous in self._epochs.get(prober, ()):
+            if previous != used_up:
+                self._fences.pop(previous, None)
+        self.last_epoch += 1
+        self._epochs[prober], self._fences[self.last_epoch] = (self.last_epoch, used_up), 0
+        return self.last_epoch
 
     def commit_intent(self, intent: Intent) -> bool:
         if not self.is_fenced(epoch := epoch_of(intent.batch)) and self._fences[epoch] < intent.batch:

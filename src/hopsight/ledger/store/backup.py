@@ -10,7 +10,7 @@ from pathlib import Path
 
 from hopsight.config import Config, Service
 from hopsight.inputs import BadInput
-from hopsight.ledger import archive_format, keys
+from hopsight.ledger import archive_format, epochs, keys
 from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole
 from hopsight.ledger.disk import sync
 from hopsight.ledger.etcd import LedgerUnavailable, Member, rpc
@@ -26,10 +26,6 @@ from hopsight.records import LostWrites, epoch_of
 from hopsight.security import tls
 
 READ_S, SNAPSHOT_S, START_S, POLL_S = 2.0, 600.0, 60.0, 0.05
-# A backup cannot know how many epochs were taken after it. A restored ledger goes on from a count that grows with
-# the calendar faster than probers are restarted, and then some. At this rate the 18 bits of an epoch last to 2070.
-EPOCHS_PER_DAY, FIRST_DAY = 16, 20_454  # 1 January 2026
-RESTORE_SKIPS_EPOCHS = 1024
 FAILED_START_S = 15.0
 UNSEEN_GENERATIONS = 1000  # a ledger goes on to the next at each loss
 NEWEST_FILES = 4  # of the archive: each has a batch of every prober that was running
@@ -102,8 +98,8 @@ def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
     try:
         with restores.open("a+") as earlier:
             earlier.seek(0)
-            by_calendar = int((time.time() / 86_400 - FIRST_DAY) * EPOCHS_PER_DAY)
-            known = max(by_calendar, epoch_of(after_probe), *map(int, earlier))
+            known = max([epoch_of(after_probe), *map(int, earlier)])
+            known += epochs.SKIPPED * (known > epochs.by_calendar())  # which then does not cover those taken since
             last = _amend(nodes, name, {peer_url(local, store): peer_url(config, store) for store in nodes}, known)
             earlier.write(f"{last}\n")
         sync(restores)
@@ -183,5 +179,5 @@ def _amend(nodes: dict[str, Node], name: str, true_urls: dict[str, str], last_ep
                     if url := true_urls.get(member.peerURLs[0]):
                         etcd.call("Cluster/MemberUpdate", rpc.MemberUpdateRequest(ID=member.ID, peerURLs=[url]))
                 # Last, since etcd saves that an entry is committed only along with a later one.
-                return note_loss(etcd, loss, RESTORE_SKIPS_EPOCHS, last_epoch_at_least)
+                return note_loss(etcd, loss, last_epoch_at_least)
     raise BadInput("etcd does not start on the backup")

@@ -1,0 +1,16 @@
+# S21: An epoch that the stores lose is given again, so probe IDs repeat
+
+- **State:** fixed
+- **Kind:** lost data
+- **Test:** `tests/ledger/test_probe_ids.py::test_an_epoch_that_is_lost_unnoticed_is_not_given_again`
+
+**Cause.** Epochs were skipped only once someone had noted the loss, and a prober could ask first.
+
+**Fix.** Epochs follow the calendar, one for each second (`ledger/epochs.py`). A prober takes none from the past, and every recovery, noticed
+or not, goes 64 s past the present before it serves. That also holds for a ledger that is founded anew. A running prober also
+goes past its own last epoch. If the record is far ahead of the calendar, a recovery skips 1,024 to 4,096 epochs, by chance.
+
+**Limits.** If the stores forget and every prober is restarted, only the clock is left. So in that case it rests on clocks that agree
+within a minute, and on epochs not being taken faster than one a second between one recovery and the next.
+
+**Attempts that failed.** A fixed skip at each recovery gives the same epochs twice if the ledger goes back to the same disks twice.
