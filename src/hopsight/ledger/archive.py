@@ -50,26 +50,32 @@ class Segment(BaseModel, frozen=True):
 
     first: int
     last: int
-    archived_at: float  # a wall clock, for retention, where seconds of skew do not matter
+    archived_at: float  # a wall clock, for its name and for queries
     spans: tuple[tuple[int, int], ...] = ()  # the lowest and highest batch of each epoch
+    kept_from: float | None = None  # by the archive's clock, for retention
+    written_to: int | None = None  # if the file goes on past `last`, with seals that the next file holds too
 
     @classmethod
-    def of(cls, first: int, batches: Sequence[int]) -> Self:
+    def of(cls, first: int, batches: Sequence[int], kept_from: float | None = None) -> Self:
         by_epoch: dict[int, list[int]] = {}
         for batch in batches:
             by_epoch.setdefault(epoch_of(batch), []).append(batch)
         spans = tuple((min(group), max(group)) for group in by_epoch.values())
-        return cls(first=first, last=first + len(batches) - 1, archived_at=time.time(), spans=spans)
+        return cls(
+            first=first, last=first + len(batches) - 1, archived_at=time.time(), spans=spans, kept_from=kept_from
+        )
 
     @property
     def file(self) -> str:
-        return f"outcomes/{time.strftime(_FILE_TIME, time.gmtime(self.archived_at))}-{self.first}-{self.last}.parquet"
+        moment = time.strftime(_FILE_TIME, time.gmtime(self.archived_at))
+        return f"outcomes/{moment}-{self.first}-{self.written_to or self.last}.parquet"
 
     def may_hold(self, batch: int) -> bool:
         return any(low <= batch <= high for low, high in self.spans)
 
     def is_older_than(self, days: float, now: float) -> bool:
-        return now - self.archived_at >= days * SECONDS_PER_DAY
+        """`now` is by the archive's clock."""
+        return now - (self.archived_at if self.kept_from is None else self.kept_from) >= days * SECONDS_PER_DAY
 
 
 def _as_archive_trouble(method):

@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator, Sequence
 
 from hopsight.config import Config
-from hopsight.ledger import keys
+from hopsight.ledger import archive_clock, keys
 from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.etcd import Etcd, LedgerUnavailable, Message, delete, get, get_under, put, rpc, written
 
@@ -91,7 +91,7 @@ class ArchiveIndex:
             return self.archive.read(segment)
         except Hole as hole:
             self.prove()
-            if segment.is_older_than(self._retention_days, time.time()):
+            if segment.is_older_than(self._retention_days, archive_clock.read(self._etcd) or time.time()):
                 raise Expired from hole
             with contextlib.suppress(LedgerUnavailable):  # the archivers' own checks will come to it
                 self._record(segment, hole)

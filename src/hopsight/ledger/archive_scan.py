@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 
 from hopsight.config import Config
 from hopsight.inputs import BadInput
+from hopsight.ledger import archive_clock
 from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive_format import SCHEMA
 from hopsight.ledger.archive_index import ArchiveIndex, Expired
@@ -36,10 +37,11 @@ class Scan:
     def __init__(self, config: Config, stack: contextlib.ExitStack) -> None:
         self.holes: dict[int, Hole] = {}  # by first position
         self.caveat: str | None = None  # what could not be checked, as a sentence
-        archive = Archive(config.archive)
+        archive, now = Archive(config.archive), time.time()
         present, listed, self._read = archive.segments(), [], archive.read
         try:
-            index = ArchiveIndex(config, stack.enter_context(contextlib.closing(Ledger(config))).etcd)
+            etcd = stack.enter_context(contextlib.closing(Ledger(config))).etcd
+            index, now = ArchiveIndex(config, etcd), archive_clock.read(etcd) or now
             if listed := list(index.segments()):
                 index.prove()
             self._read = index.read
@@ -58,7 +60,7 @@ class Scan:
         self._restored_twice = any(later[0] <= earlier[1] for earlier, later in by_position)
         self._batches: dict[str, list[int]] = {}  # by file
         ordered = sorted(self._segments.values(), key=lambda segment: segment.first)
-        self._find_gaps([s for s in ordered if not s.is_older_than(config.archive.retention_days, time.time())])
+        self._find_gaps([s for s in ordered if not s.is_older_than(config.archive.retention_days, now)])
         opener, self._let_go = _Opener(self._open), threading.Event()
         weakref.finalize(opener, self._let_go.set)
         self.table = ds.FileSystemDataset.from_paths(
@@ -87,6 +89,9 @@ class Scan:
         data = self._read_or_note(self._segments[file])
         if data is None:
             pq.write_table(SCHEMA.empty_table(), content)
+        elif self._segments[file].written_to:  # the next file has the rest
+            listed = self._segments[file].last + 1 - self._segments[file].first
+            pq.write_table(pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False).slice(0, listed), content)
         elif not self._segments[file].spans and (repeated := self._repeated(self._segments[file], _batches_in(data))):
             rows = pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False)
             pq.write_table(rows.filter([batch not in repeated for batch in rows["batch"].to_pylist()]), content)

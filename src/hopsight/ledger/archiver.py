@@ -16,7 +16,7 @@ from collections.abc import Sequence
 import structlog
 
 from hopsight.config import Config
-from hopsight.ledger import keys
+from hopsight.ledger import archive_clock, keys
 from hopsight.ledger.archive import Hole, Segment
 from hopsight.ledger.archive_index import ArchiveIndex, Expired, as_read
 from hopsight.ledger.backlog import Backlog, Trimmed
@@ -60,6 +60,7 @@ class Archiver:
         self._stopped, self._founded = threading.Event(), False
         self._failure: str | None = None
         self._pause_s, self._moved_at = self._settings.file_seconds / CHECKS_PER_FILE, time.monotonic()
+        self._clock = archive_clock.ArchiveClock(ledger.etcd, STUCK_S + 2 * self._pause_s)
         self._seen_segments, self._seen_at = -1, 0.0
         self._swept_at = 0.0
         self._checked: int | None = None  # the last position of the file that was last read for damage
@@ -103,6 +104,7 @@ class Archiver:
         self._founded, is_due = self._index.found(self._api), self._is_due()
         if not (self._founded or is_due):
             return  # the other api nodes may still be starting
+        self._clock.advance()
         self._index.prove()  # also with nothing to write, or a node with the wrong folder would never say so
         is_due |= self._failure is not None
         while is_due and self._archive_and_expire():
@@ -113,7 +115,7 @@ class Archiver:
         try:
             return self.archive_next()
         finally:  # in a full archive, nothing else makes room
-            self.expire(time.time())
+            self.expire(self._clock.advance())
 
     def archive_next(self) -> bool:
         """Finishes the file in hand, or makes the next one. False if there was nothing to do, or another did it."""
@@ -128,7 +130,8 @@ class Archiver:
         if segment is None or segment.last <= order.trimmed:
             if not order.entries:
                 return False
-            segment = Segment.of(order.trimmed + 1, order.batches_after(order.trimmed, SEALS_PER_FILE))
+            batches = order.batches_after(order.trimmed, SEALS_PER_FILE)
+            segment = Segment.of(order.trimmed + 1, batches, archive_clock.read(self._etcd))
             return self._agree(segment, order.trimmed, unchanged) and self.archive_next()
         left = segment.last - order.trimmed
         try:
@@ -160,7 +163,7 @@ class Archiver:
         self.holes = [hole.value.decode() for hole in holes]
 
     def expire(self, now: float) -> None:
-        """Drops the oldest files, if they were past their retention at the Unix time `now`."""
+        """Drops the oldest files, if they were past their retention at `now`, by the archive's clock."""
         oldest, trimmed = self._etcd.read(get_under(keys.SEGMENT, limit=SEGMENTS_PER_EXPIRY), get(keys.TRIMMED))
         for entry in oldest:
             segment = Segment.model_validate_json(entry.value)
@@ -179,8 +182,12 @@ class Archiver:
         """A ledger that was restored from a backup does not list the files that were written after that."""
         (oldest,) = self._etcd.read(get_under(keys.SEGMENT, limit=1))
         listed_since = Segment.model_validate_json(oldest[0].value).archived_at if oldest else now
-        for segment in self._index.archive.segments():
-            is_unlisted = segment.archived_at < int(listed_since)
+        present, (newest,) = self._index.archive.segments(), self._etcd.read(get(keys.LAST_SEGMENT))
+        # By name, since a listed file whose writer's clock was behind looks just as old.
+        in_hand = (Segment.model_validate_json(entry.value) for entry in newest)
+        listed = {segment.file for segment in (*in_hand, *self._index.segments())}
+        for segment in present:
+            is_unlisted = segment.archived_at < int(listed_since) and segment.file not in listed
             if is_unlisted and segment.is_older_than(self._settings.retention_days, now):
                 self._index.archive.remove(segment)
 
@@ -206,7 +213,7 @@ class Archiver:
 
     def _cut_short(self, segment: Segment, trimmed: int, unchanged: list[Message]) -> bool:
         """For a file that was lost while it was being trimmed. The seals that are still in etcd go in the next."""
-        lost = segment.model_copy(update={"last": trimmed})
+        lost = segment.model_copy(update={"last": trimmed, "written_to": segment.written_to or segment.last})
         no_further = holds_less_than(keys.TRIMMED, keys.digits(trimmed + 1))
         return self._etcd.txn([*unchanged, no_further], [*_unlisting(segment), *_listing(lost)]).succeeded
 

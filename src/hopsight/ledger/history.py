@@ -212,7 +212,7 @@ class History:
             return
         except Hole as hole:  # those of its seals that are not yet trimmed are not lost
             raise Hole(cursor + 1, min(hole.last, order.trimmed), hole.cause) from hole
-        for position, seal in enumerate(seals, cursor + 1):
+        for position, seal in zip(range(cursor + 1, segment.last + 1), seals, strict=False):
             yield position, seal if selection.wants(seal.intent.batch) else None
 
     def _find_archived(self, batch: int) -> Seal | None:
