@@ -9,6 +9,7 @@ import functools
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from itertools import takewhile
 from typing import TypeVar
 
 import pyarrow as pa
@@ -92,11 +93,14 @@ class History:
             left_s = give_up_at - time.monotonic()
             if events or left_s <= 0 or self._bell.closed:
                 return AlertPage(events, cursor + len(events))
-            self.await_alerts(cursor, min(left_s, ALERT_RECHECK_S))
+            self.await_alerts(cursor, min(left_s, ALERT_RECHECK_S), limit=1)
 
-    def await_alerts(self, cursor: int, wait_s: float) -> bool:
-        """Whether a watch has told of later events. Only a cue to read: it may miss some, or tell of lost ones."""
-        return bool(self._bell.wait(keys.numbered(keys.ALERT, cursor + 1), wait_s))
+    def await_alerts(self, cursor: int, wait_s: float, limit: int = ALERTS_PER_READ) -> list[AlertEvent]:
+        """The next events, straight from a watch. Only a cue to read: it may miss some, or tell of ones since lost."""
+        heard = self._bell.wait(keys.numbered(keys.ALERT, cursor + 1), wait_s)
+        wanted = (keys.numbered(keys.ALERT, cursor + 1 + offset) for offset in range(limit))
+        events = [codec.decode_alert(heard[key]) for key in takewhile(heard.__contains__, wanted)]
+        return events if events or not heard else self._ledger.alerts_after(cursor, limit)
 
     def alert_news(self, cursor: int) -> tuple[list[AlertEvent], int, Lineage]:
         """Events after the cursor, the feed's end and the lineage, all at one moment."""

@@ -3,6 +3,7 @@
 A ledger can go back only while its stores have no quorum. They cannot always know whether it did, so each time they
 begin a new generation, and record where each feed then ended. A position is used again only in another generation. So
 a cursor that names its generation can be judged by any api node, even if every node has been restarted since.
+The generation of a store's disk, in `store/disks.py`, is another count.
 """
 
 from dataclasses import dataclass
