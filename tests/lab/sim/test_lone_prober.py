@@ -8,13 +8,15 @@ from hopsight.lab.sim.simulation import Simulation
 FABRIC = {"pods": 2, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 4, "hosts_per_tor": 8}
 
 
-def named(missing: float, loss: dict) -> set[str]:
+def named(missing: float, loss: dict, **fabric: object) -> set[str]:
     events = [
         {"kind": "kill", "process": "prober-0", "at": 0, "for": 8},
         {"kind": "mirror_loss", "switch": "border-*", "rate": missing, "at": 0},
         {"direction": "up", "rate": 0.002, "at": 1, "for": 7} | loss,
     ]
-    record = Simulation(Scenario.model_validate({"duration": 8, "seed": 1, "fabric": FABRIC, "events": events})).run()
+    record = Simulation(
+        Scenario.model_validate({"duration": 8, "seed": 1, "fabric": FABRIC | fabric, "events": events})
+    ).run()
     return {alert.switch for alert in record.alerts}
 
 
@@ -25,3 +27,15 @@ def test_the_other_probers_own_loss_names_no_border(missing):
 
 def test_a_borders_own_loss_still_names_it():
     assert named(0.15, {"kind": "loss", "switch": "border-1"}) == {"border-1"}
+
+
+@pytest.mark.parametrize(
+    ("loss", "switches"),
+    [
+        ({"kind": "loss", "switch": "border-1", "stage": "egress"}, {"border-1"}),
+        ({"kind": "prober_loss", "prober": "prober-1"}, set()),
+    ],
+    ids=["the border's", "the prober's"],
+)
+def test_without_egress_copies_loss_on_the_way_to_the_other_prober_is_told_from_its_own(loss, switches):
+    assert named(0.01, loss | {"rate": 0.05}, mirror_egress=False) == switches

@@ -45,13 +45,15 @@ class State(IntEnum):
 
 # `deaths` are the runs of loopbacks since `died_at`, with none passing. `odds` are for dead against shut, from the
 # routed runs that are `dying`. `lost` is of loopbacks, in runs, fading. A death counts for each link that missing
-# copies leave possible; `shown_at` is the latest whose last copy was from this link's own switch.
+# copies leave possible; `shown_at` is the latest whose last copy was from this link's own switch. While there is none,
+# `eaten` counts the runs bound for it that vanished in that switch, without a copy though its mirror was working.
 LINK = np.dtype(
     [("state", "i8")]
     + [
         (name, "f8")
         for name in ("passed_at", "died_at", "deaths", "blocked_at", "dead_at", "shown_at", "dying", "odds", "lost")
     ]
+    + [("eaten", "f8")]
 )
 
 
@@ -91,6 +93,12 @@ class Links:
         ports = np.union1d(self.troubled, np.array([*self._fresh], np.int64))
         links, fade = self.table[ports], math.exp((self._reviewed_at - now) / RECENT_S)
         links["deaths"] *= (links["deaths"] >= FEW) | (now - links["died_at"] < ACTIVE_S)
+        # A shut link takes no copy from its switch, and carries nothing the other way. This one only seemed to stop
+        # loopbacks, while a mirror lagged. They are lost before it, and as long as it is in doubt they prove nothing.
+        is_up = self.table["passed_at"][self._site.graph.far_port[ports]] > links["died_at"]
+        is_eating = is_up & (links["eaten"] > 2 * FEW) & (links["state"] != State.dead)
+        links["deaths"][is_eating], links["blocked_at"][is_eating] = 0, 0
+        links["eaten"] *= links["deaths"] > 0
         is_blocked = (links["deaths"] >= FEW) & (now - links["died_at"] > SHUT_S)
         links["odds"] = (links["odds"] + self._odds(ports, links, tallies, now)).clip(-DEAD_ODDS, 2 * DEAD_ODDS)
         links["odds"] *= links["deaths"] > 0
@@ -271,6 +279,8 @@ def _note_deaths(graph, links, lost, ancestors, has_vanished, rows, sent_at, hit
                 row["path"][min(at + 1, row["hops"] - 2)]["ports"][LEAVING],
             )
             link = links[port]
+            if at == row["seen_at"] + 1 < row["hops"] - 1 and row["path"][at]["weights"][SHOWN] < 1 / FEW**2:
+                link["eaten"] += loss["runs"] * (link["deaths"] > 0 and link["shown_at"] < link["died_at"])
             if not _may_end_on_link(row, at) or link["passed_at"] >= sent_at:
                 continue
             is_doomed = onward != port and links[onward]["state"] == State.shut

@@ -122,6 +122,6 @@ def best_fault(places, node, rows, others, is_congestion):
                         faults[extent] = fault
     order = np.argsort(-faults["odds"][:3])
     best = faults[order[0] : order[0] + 1]
-    runner_up = faults[WIDE if order[0] == CHIP else LINK if order[0] == WIDE else order[1]]
+    runner_up = faults[LINK if order[0] == WIDE else order[1]]
     best[0]["precise"] = best[0]["odds"] - max(runner_up["odds"], 0.0)
     return best

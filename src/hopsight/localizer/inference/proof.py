@@ -33,6 +33,7 @@ from hopsight.localizer.tuning import (
     BACKGROUND,
     CRITICAL_ODDS,
     DEEP_DROP,
+    ENOUGH,
     FEW,
     FULL_SHARE,
     LOUD,
@@ -45,7 +46,7 @@ from hopsight.localizer.tuning import (
     STRAY_SHAPE,
     SURE,
 )
-from hopsight.messages import CORRUPTED, PINNED, SCATTERED
+from hopsight.messages import CORRUPTED, PINNED, SCATTERED, TAIL, WHOLE_RUN
 from hopsight.topology.graph import NONE, ports_of, side_of
 
 
@@ -116,7 +117,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure &= rows["at"] > now - ACTIVE_S - SILENT_S * (rate < site.alerting.critical)
     is_like_gear = not is_dead and _is_like_a_policer(rows["loss"][(weighing.shares > SURE) & ~_may_be_hosts(weighing)])
     if not len(best := _surest(evidence, weighing, is_sure)) or (
-        is_like_gear and _may_be_policed(evidence, weighing, now)
+        is_like_gear and _may_be_policed(evidence, weighing, now) and not _is_an_outage(evidence, weighing)
     ):
         return Wait.rival
     if is_like_gear and _may_be_flapping(evidence, weighing):
@@ -226,6 +227,9 @@ def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, s
     peers = peers[peers < evidence.site.nodes]
     peers = peers[evidence.can_loop[peers] & (evidence.known.faults["rate"][peers] == 0)]
     lossy = beside["node"][sides == side]
+    chips = graph.chip[ports[np.isin(graph.peer[ports], lossy)]]
+    if len(chips) > 1 and chips.min() == chips.max():  # a fault of one chip, in one direction, has no place of its own
+        peers = np.intersect1d(peers, graph.peer[ports[graph.chip[ports] == chips[0]]])
     return len(lossy) < (FEW - 1) * len(peers) or np.isin(peers, lossy).sum() >= (1 - 1 / FEW) * len(peers)
 
 
@@ -269,6 +273,26 @@ def _may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
     routed = routed_lost_at(graph, port, evidence.log.since(0), rows["at"][0])
     extent = extent_of(evidence.places, weighing)
     return bool(routed < FEW / 2 and extent.traffic == ANY and not extent.spares_small)
+
+
+def _is_an_outage(evidence: Evidence, weighing: Weighing) -> bool:
+    """Both take whole runs of loopbacks. But a policer that lets many through runs dry in mid-run about as often, and
+    it takes no routed probe. Those need not show whose fault they are: they may seem lost by hosts, or on any link."""
+    fault, rows = weighing.fault, take(weighing.rows, np.flatnonzero(weighing.shares > SURE))
+    if fault["pattern"] != OUTAGE or fault["rate"] > 1 - 1 / FEW:
+        return False
+    logged = evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
+    losses, every, nodes = logged["loss"], np.arange(len(logged)), logged["path"]["node"]
+    is_there = np.isin(nodes[every, logged["seen_at"]], rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]])
+    if fault["mode"] == EATEN:
+        ahead = nodes[every, np.minimum(logged["seen_at"] + 1, logged["hops"] - 1)]
+        is_there &= (losses["nic"] < 0) | (ahead == NONE) | (ahead == fault["node"])
+    whole, tails, routed = (
+        np.count_nonzero(is_there & ((losses["nic"] < 0) == is_looped) & (losses["flags"] & shape > 0))
+        for is_looped, shape in ((True, WHOLE_RUN), (True, TAIL), (False, WHOLE_RUN))
+    )
+    return bool(whole > ENOUGH + FEW**2 * tails and routed > ENOUGH / FEW)
 
 
 def _surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:

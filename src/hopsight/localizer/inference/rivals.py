@@ -8,6 +8,7 @@ it fits.
 import numpy as np
 
 from hopsight.jit import inner, kernel, signed
+from hopsight.localizer.evidence.known import is_hit
 from hopsight.localizer.evidence.losses import (
     ANY_SIZE,
     EATEN,
@@ -30,7 +31,7 @@ from hopsight.localizer.evidence.places import (
     LEAVING,
     SLOTS,
 )
-from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, POLICER, QUEUE, unit_of
+from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, POLICER, QUEUE, RANDOM, unit_of
 from hopsight.localizer.tuning import FAULT_COST, KNOWN_MARGIN, RARE_COST
 from hopsight.messages import LARGE, PINNED
 from hopsight.topology.graph import NONE, UPPER
@@ -75,7 +76,9 @@ def _put(entries, filled, place, kind, parent, number, node, chance, cost):
 @kernel
 def _put_faults(places, fault, row, number, at, chances, entries, filled):
     """Of other switches; and of the fault's own, if congestion is what is supposed. The far end of the fault's own link
-    is no rival, since an alert on either end names the link. Another switch is not held to any pattern of loss."""
+    is no rival, since an alert on either end names the link. Another switch is not held to any pattern of loss. But
+    its link to the suspect is held to the suspect's: a fault on each link would otherwise win by what chance does to
+    runs, which is more than a switch with two links can make up. Its queues and policers are rivals of their own."""
     hop, behind, graph = row["path"][at], row["path"][at - 1], places.graph
     far_port = graph.far_port[fault["port"]] if is_on_link(graph, fault) else NONE
     for slot in range(SLOTS):
@@ -87,7 +90,12 @@ def _put_faults(places, fault, row, number, at, chances, entries, filled):
         if at > row["seen_at"] and behind["node"] != NONE and stage == ENTERING and slot < BY_LAYER:
             link, layer = place_at(places, behind, BY_SIDE + LEAVING), layer_ahead(places, behind)
             parent = link * KINDS + SOME_LINK if is_port else layer * KINDS + EATEN
-        share = chances[ANY_FAULT if hop["node"] == fault["node"] else ANYTHING] / probed_at(row, at, slot, fault)
+        pattern = ANY_FAULT if hop["node"] == fault["node"] else ANYTHING
+        if is_port and hop["ports"][stage] != NONE and graph.peer[hop["ports"][stage]] == fault["node"]:
+            pattern = (
+                fault["pattern"] if fault["pattern"] in (RANDOM, FLOWS) and is_hit(fault, hop["cell"]) else pattern
+            )
+        share = chances[pattern] / probed_at(row, at, slot, fault)
         for mode in (SHOWN, EATEN):
             weight = hop["weights"][mode] * (hop["weights"][mode] > NEGLIGIBLE)
             node = NONE if slot >= BY_LAYER else signed(hop["node"])

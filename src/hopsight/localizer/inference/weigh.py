@@ -37,7 +37,7 @@ from hopsight.localizer.tuning import (
     RIVAL_ODDS,
 )
 from hopsight.messages import PINNED, SCATTERED
-from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, port_towards, ports_of, side_of, width
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, Graph, port_towards, ports_of, side_of, width
 
 MOST_TRIES = 3
 
@@ -100,7 +100,7 @@ def _only_link(known: Known, weighing: Weighing) -> list[np.void]:
     second link can then show that the loss is the switch's, but the rival's other links can show that it is the
     link's. A prober with one link is not told from that link."""
     fault, graph = np.array([weighing.fault])[0], known.places.graph
-    sides = (ports_of(graph, int(fault["node"]), side) for side in (UPPER, LOWER))
+    sides = (_in_use(known, ports_of(graph, int(fault["node"]), side)) for side in (UPPER, LOWER))
     port = next((ports[0] for ports in sides if len(ports) == 1 and graph.peer[ports[0]] == weighing.rival), NONE)
     if port == NONE or fault["slot"] >= BY_CHIP or graph.level[fault["node"]] < 0:
         return []
@@ -111,6 +111,17 @@ def _only_link(known: Known, weighing: Weighing) -> list[np.void]:
     lost = rows["loss"]["probes"][rows["path"]["ports"][np.arange(len(rows)), weighing.hops, stage] == port].sum()
     fault["rate"] = min(lost / max(probed_by(known.places, fault), 1), 1)
     return [fault] * (len(ports_of(graph, weighing.rival)) > 1)
+
+
+def _in_use(known: Known, ports: range) -> list[int]:
+    """All but those to probers that are down."""
+    places, graph = known.places, known.places.graph
+    is_used = places.total[places.of_port[ports, 0] + ENTERING].any(axis=(1, 2))
+    return [port for port, used in zip(ports, is_used, strict=True) if used or not _is_to_prober(graph, port)]
+
+
+def _is_to_prober(graph: Graph, port: int) -> bool:
+    return bool(graph.far_port[port] != NONE and graph.level[graph.peer[port]] < 0)
 
 
 def _worst_link(known: Known, weighing: Weighing) -> list[np.void]:

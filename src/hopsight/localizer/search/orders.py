@@ -15,6 +15,7 @@ from hopsight import messages
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
+from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.search.room import ZIGZAG_VISITS, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
@@ -23,7 +24,7 @@ from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
 from hopsight.messages import LARGE, SORTS
 from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
-from hopsight.topology.graph import NONE
+from hopsight.topology.graph import DOWN, NONE
 
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
 
@@ -140,7 +141,9 @@ class Dispatcher:
         for node, trial in self._trials.items():
             if (fault := trial.main_fault) is None or now - trial.lost_at > ACTIVE_S or node >= switches:
                 continue
-            port, rate = int(fault["port"]), fault["rate"]
+            port, rate, aim = int(fault["port"]), fault["rate"], trial.fault_aim or trial.aim
+            if fault["pattern"] == QUEUE and aim.way == DOWN and node >= self._site.fabric.first_tor:
+                continue  # no loopback meets its queues to the hosts, and only loopbacks test its uplinks in full
             if port != NONE:
                 ports |= {port} if graph.far_port[port] != NONE and rate > LOUD else set()
             elif rate > BACKGROUND * self._levels[graph.level[node]]:
