@@ -49,3 +49,13 @@ def test_switches_stay_healthy_when_the_leading_analyzer_is_killed_and_comes_bac
     reports = {at: picture.report() for at, picture in pictures.items() if at >= 5}
     shares = {at: report.healthy / report.switches for at, report in reports.items()}
     assert not {at: share for at, share in shares.items() if share < 0.9}
+
+
+@pytest.mark.parametrize("seconds", [4, 10])
+def test_switches_stay_healthy_when_the_leading_analyzer_is_cut_off_and_comes_back(seconds: int):
+    cut = {"at": 9, "for": seconds, "kind": "cut", "process": "analyzer-0"}
+    _, pictures = watch(
+        Scenario.model_validate({"seed": 1, "duration": seconds + 13, "fabric": FABRIC, "events": [cut]})
+    )
+    reports = {at: picture.report() for at, picture in pictures.items() if at >= 8}
+    assert not [at for at, report in reports.items() if report.healthy < 0.75 * report.switches]
