@@ -23,8 +23,8 @@ damage, since a damaged log that goes furthest may hold a confirmed write, and t
 | --- | --- |
 | checksums in values | done for alerts, intents, seals and coverage, but they miss keys and counts |
 | etcd's check at start-up | not tried: it compares only with peers that are already up |
-| etcd's hash of revisions | not tried: it depends on how far each member has compacted |
-| a digest of every key as a client reads it, at one revision | chosen |
+| a digest of every key as a client reads it, at one revision | used at first, but too slow for a large ledger: see [S2](bugs/S2.md) |
+| etcd's hash of revisions | chosen. It depends on how far each member has compacted, so all are asked at once, and again if that differs |
 
 After all stores have stopped, two start on a port that no client knows, compare digests, and restart on their own port.
 If they differ, the other pairs are tried. That costs one more start and election after every total outage.
@@ -64,4 +64,4 @@ The backup then restored onto three empty stores with every key. Over 64 failure
 at the median and 3.5 s at worst, against 2.1 and 3.0 s before.
 
 Not covered: the same flip in two databases, outside a value with a checksum; and a running store's keys and counts for the
-minute until the next comparison, which is skipped while the ledger holds over 128 MB.
+minute until the next comparison.

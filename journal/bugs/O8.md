@@ -13,3 +13,6 @@ of that, and three times as much as this store and a majority with it, the guard
 guard that stutters itself finds all alike, and does nothing.
 
 **Cost.** Two more reads a second on each store.
+
+**Measured.** In `drills/store-stutters.yaml`, on real processes, 17,724 outcomes were late before the fix, by up to 19.4 s. With it none
+was, and all five alerts came within 2.8 s. A leader whose every `fdatasync` was held up for 0.15 or 0.35 s also lost the lead, within 3 s.

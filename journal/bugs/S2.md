@@ -16,3 +16,6 @@ compactions would otherwise differ.
 
 **Cost.** A store's writes wait while it sums: 0.4 s for 390 MB on two busy cores, three times a minute. A store that cannot compare the
 others does not join until it can.
+
+**Checked.** 248 comparisons among 49 random failures of three stores, and of five with TLS, found no false difference. Not covered: a flip
+in the seconds between the comparison and the copy.

@@ -13,3 +13,5 @@ left 15.5 s.
 
 **Cost.** Damage in a revision that is replaced but not yet compacted now makes two stores differ too. Each store still loads its database
 twice, so the time grows with the ledger.
+
+**Measured.** With 100,000 seals in 390 MB, and all three stores on two shared cores, writes resumed in 8.0, 9.5 and 8.9 s.

@@ -1,5 +1,6 @@
 """One flipped bit in a running store's database, which then changes what it writes, or is copied to another store."""
 
+import mmap
 import random
 import re
 import time
@@ -12,7 +13,7 @@ import pytest
 from hopsight.lab.stores.trial import LONG_LOG
 from hopsight.ledger import codec, keys
 from hopsight.ledger.client import LedgerUnavailable
-from hopsight.ledger.etcd import get, put
+from hopsight.ledger.etcd import get, put, rpc
 from hopsight.ledger.store import backup, comparison, database
 from hopsight.ledger.transport import CallFailed
 
@@ -24,13 +25,18 @@ def database_of(stores, name: str) -> Path:
 
 
 def flip_last_byte_of(stores, name: str, pattern: bytes) -> None:
-    """In every copy of it, since all but one are in pages that are no longer used."""
-    file = database_of(stores, name)
-    matches = stores.eventually(lambda: list(re.finditer(pattern, file.read_bytes(), re.DOTALL)))
-    with file.open("r+b") as data:
-        for match in matches:
-            data.seek(match.end() - 1)
-            data.write(bytes([match[0][-1] ^ 2]))
+    """In every copy of it, since all but one are in pages that are no longer used. A commit under way may add one."""
+
+    def flip() -> int:
+        with database_of(stores, name).open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+            ends = [match.end() for match in re.finditer(pattern, data, re.DOTALL)]
+            for end in ends:
+                data[end - 1] ^= 2
+        return len(ends)
+
+    stores.eventually(flip)
+    while time.sleep(1) or flip():
+        pass
 
 
 def call_comparison(stores) -> None:
@@ -177,8 +183,10 @@ def test_no_backup_is_made_and_the_last_is_kept_if_no_store_is_sound(start_store
 
 def test_a_backup_is_read_as_etcd_serves_it(start_stores, tmp_path):
     stores, file = start_stores(how_many=1), tmp_path / "backup"
+    (member,) = stores.ledger.etcd.members
     for size in (0, 100, 5000, 100_000):  # which make a tree of several levels, and values of several pages
-        stores.ledger.etcd.write(*(put(b"%d/%d" % (size, n), random.randbytes(size)) for n in range(50)))
+        puts = [put(b"%d/%d" % (size, number), random.randbytes(size)) for number in range(50)]
+        member.call("KV/Txn", rpc.TxnRequest(success=puts), 30)
     backup.back_up(stores.config, file)
-    (served,) = stores.eventually(lambda: stores.ledger.etcd.read(get(b"\0", range_end=b"\0")))
-    assert sorted(database.entries(file), key=lambda entry: entry.key) == list(served)
+    served = member.call("KV/Range", rpc.RangeRequest(key=b"\0", range_end=b"\0"), 30).kvs
+    assert {entry.key: entry for entry in database.entries(file)} == {entry.key: entry for entry in served}

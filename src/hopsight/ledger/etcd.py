@@ -84,7 +84,8 @@ class Etcd:
             try:
                 reply = self.members[index].call(method, request, timeout_s)
             except CallFailed as error:
-                problem = str(error)
+                if not (problem and timeout_s == left_s):  # a last try that is cut short would hide the true reason
+                    problem = str(error)
                 index = self._preferred = (index + 1) % len(self.members)
                 if isinstance(error, CallTimedOut):
                     timeouts += 1
