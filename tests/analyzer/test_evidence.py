@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hopsight.analyzer.evidence import MOST_LOSSES, OUT_COUNTED, Summarizer
+from hopsight.analyzer.evidence import MOST_LOSSES, OUT_COUNTED, SPRAYED_S, Summarizer
 from hopsight.analyzer.join import Join
 from hopsight.analyzer.runs import NEARBY
 from hopsight.messages import (
@@ -141,6 +141,19 @@ def test_a_run_shows_a_lost_probes_path_unless_a_switch_sprays(site, sprayed):
     traced.look()
     expected = [NONE if hop in sprayed else switch for hop, switch in enumerate(PATH)]
     assert traced.evidence.losses["path"][0, :8].tolist() == expected
+
+
+@pytest.mark.parametrize(("spells", "spine"), [(1, NONE), (2, SPINE)])
+def test_one_run_that_was_rerouted_does_not_hide_its_hop_for_good(site, spells, spine):
+    rerouted, later = Traced(site), Traced(site)
+    rerouted.traces["path"][3, 1] += 1
+    rerouted.look()
+    later._summarizer = rerouted._summarizer
+    for _ in range(spells):
+        later._summarizer.fade(SPRAYED_S)
+    later.lose(0, 1)
+    later.look()
+    assert later.evidence.losses["path"][0, 1] == spine
 
 
 @pytest.mark.parametrize(("lost", "flags", "last"), [([], 0, HOME), ([0], 0, HOME), ([0, 1], DEAD_FLOW, INTO_LEAF)])

@@ -86,11 +86,21 @@ def test_the_probers_own_drops_are_not_the_networks(site, copies, kept):
     assert outcome_of(site, cut_short(copies, kept), sound=False) == Outcome.insufficient_evidence
 
 
-def test_a_change_that_keeps_the_checksum_is_found_at_its_boundary(site, copies):
-    def swapped(copy: bytes) -> bytes:
-        at = len(copy) - PAYLOAD + 4
-        return copy[:at] + copy[at + 2 : at + 4] + copy[at : at + 2] + copy[at + 4 :]
+def swapped(copy: bytes) -> bytes:
+    at = len(copy) - PAYLOAD + 4
+    return copy[:at] + copy[at + 2 : at + 4] + copy[at : at + 2] + copy[at + 4 :]
 
+
+def flipped(copy: bytes) -> bytes:
+    return copy[:-1] + bytes([copy[-1] ^ 1])
+
+
+@pytest.mark.parametrize(("change", "outcome"), [(flipped, Outcome.network_timeout), (swapped, Outcome.host_timeout)])
+def test_a_changed_probe_excuses_its_silent_host_only_if_its_checksum_fails(site, copies, change, outcome):
+    assert outcome_of(site, [*cut_short(copies, 3), *map(change, copies[VICTIM][3:6])]) == outcome
+
+
+def test_a_change_that_keeps_the_checksum_is_found_at_its_boundary(site, copies):
     own = copies[VICTIM]
     packets = [*cut_short(copies, 3), *map(swapped, own[3:6]), *own[6:]]
     traces, heard = traces_of(site, packets), Heard(BATCH, np.full(PROBES, PROMPT, np.uint8), 0.1, False)

@@ -106,6 +106,16 @@ def test_nor_do_those_of_large_loopbacks_which_are_shorter_at_the_tor(site) -> N
     assert judged(site, *round_of(site, ["to-tor to-tor"], large=True), mirrors) == [UNKNOWN] * 2
 
 
+def test_nor_do_large_ones_from_before_the_way_here_grew_too_narrow(site) -> None:
+    """The hosts ignore probes, so no later copy is ever known to have been due."""
+    mirrors = Mirrors(site.fabric)
+    judged(site, *round_of(site, ["to-host to-host"] * 3, large=True), mirrors)
+    mirrors.fade(0.5)
+    plan, sent = round_of(site, ["to-host to-host"] * 10)
+    mirrors.count(plan, sent.traces, sent.unanswered, False)
+    assert judged(site, *round_of(site, ["to-tor to-tor"], large=True), mirrors) == [UNKNOWN] * 2
+
+
 def test_large_copies_that_never_fit_cast_no_doubt_on_small_ones(site) -> None:
     mirrors = Mirrors(site.fabric)
     for _ in range(2):

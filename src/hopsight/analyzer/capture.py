@@ -5,13 +5,13 @@ from collections import Counter
 import numpy as np
 
 from hopsight.jit import hot, signed
-from hopsight.messages import COPY, EGRESS, LAYERS, REPLY, WHOLE
+from hopsight.messages import BAD_CHECKSUM, COPY, EGRESS, LAYERS, REPLY, WHOLE
 from hopsight.records import INDEX_BITS
 from hopsight.shards import ranking, shard_of
 from hopsight.site import Site
 from hopsight.topology.fabric import address_table, look_up
 from hopsight.wire.erspan import read_clock, read_erspan, read_frame, source_mac
-from hopsight.wire.probe import RST, digest, flow_check, read_segment
+from hopsight.wire.probe import RST, digest, flow_check, has_bad_checksum, read_segment
 from hopsight.wire.tokens import decipher
 from hopsight.wire.trains import Packets
 
@@ -84,7 +84,9 @@ def read_copies(data, trains, switches, macs, probers, closed_port, records, tok
             whole = kind != RST and start + payload <= end
             record = records[held]
             record["flow"], record["switch"], record["prober"] = flow_check(target, port), switch, prober
-            record["digest"], record["sequence"] = digest(data, start, payload) if whole else 0, sequence
+            record["sequence"] = sequence
+            record["digest"] = digest(data, start, payload) & ~BAD_CHECKSUM if whole else 0
+            record["digest"] |= BAD_CHECKSUM * (whole and has_bad_checksum(data, inner, start + payload))
             record["clock"] = read_clock(data, at) if erspan == 3 else 0
             record["flags"] = layers | REPLY * (kind == RST) | EGRESS * egress | WHOLE * whole
             tokens[held], held = token, held + 1

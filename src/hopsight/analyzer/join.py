@@ -11,7 +11,7 @@ import numpy as np
 
 from hopsight.jit import hot, signed, step
 from hopsight.memory import claim
-from hopsight.messages import EGRESS, LAYERS, REPLY, WHOLE
+from hopsight.messages import BAD_CHECKSUM, EGRESS, LAYERS, REPLY, WHOLE
 from hopsight.plan import Plan, aim, key_of, payload_of, port_of
 from hopsight.ring import Ring, find_row
 from hopsight.site import Site
@@ -36,7 +36,8 @@ TRACE = np.dtype(
         ("hops", "u1"),
         ("reply_beat", "u1"),  # when the latest new copy of its reply came
         ("told", "u1"),  # see hopsight.analyzer.evidence
-        ("sequences", "u1", 4),  # of its ingress and egress copies at its target's ToR
+        ("sequences", "u1", 2),  # of its ingress and egress copies at its target's ToR
+        ("spoilt", "u2"),  # a bit for each hop where it was changed so that its checksum failed
         ("clocks", "u1", 2 * MAX_HOPS),
         ("path", "i4", MAX_HOPS),  # NONE where neither the plan nor a copy says
     ]
@@ -93,7 +94,7 @@ def _start_traces(graph, is_open, is_usable, segments, first, prober_address, ni
                 trace["path"][levels - 1] = trace["path"][levels] = tor_of[nic]
             target = prober_address if layers else signed(nic_address[nic])
             trace["seen"], trace["changed"], trace["intact"], trace["told"], trace["nic"] = 0, 0, 0, 0, nic
-            trace["outward_hops"], trace["hops"] = layers or levels, layers or 2 * levels
+            trace["outward_hops"], trace["hops"], trace["spoilt"] = layers or levels, layers or 2 * levels, 0
             for place in range(row["run"]):
                 traces[index] = trace
                 traces[index]["flow"] = flow_check(target, port_of(row, key, place))
@@ -130,10 +131,11 @@ def join_copies(records, slots, traces, level, beat, tor_of, copies):
         trace["reply_beat"] = beat if is_new and flags & REPLY else trace["reply_beat"]
         trace["seen"] |= bit
         trace["clocks"][2 * hop + egress] = record["clock"]
-        if flags & WHOLE and record["digest"] == trace["digest"]:
+        if flags & WHOLE and record["digest"] | BAD_CHECKSUM == trace["digest"] | BAD_CHECKSUM:
             trace["intact"] |= bit
         elif flags & WHOLE:
             trace["changed"] |= bit
+            trace["spoilt"] |= (record["digest"] & BAD_CHECKSUM) << hop
         joined += 1
     return joined
 

@@ -150,6 +150,9 @@ def is_on(counts, switch):
 
 @step
 def copies_large(counts, switch):
-    """A full-sized packet's copy is longer than the packet, and may not fit the way here."""
+    """A full-sized packet's copy is longer than the packet, and may not fit the way here. Earlier ones do not show
+    that it still does: above hosts that never answer, no copy that is too long is ever known to have been due."""
     now, before = counts.batch[switch, LARGE], counts.lately[switch, LARGE]
+    if now[DUE] == now[MISSED]:
+        return False
     return 2 * now[MISSED] <= now[DUE] and 2 * (now[MISSED] + before[MISSED]) < now[DUE] + before[DUE]

@@ -18,7 +18,7 @@ from hopsight.topology.fabric import EGRESS_NONE
 CHANGED, AT_HOST, SHORT_OF_HOST, MAYBE_AT_HOST, ON_WAY_HOME, AT_PROBER, JUST_REPLIED, NEVER_ENTERED = range(8)
 OUTCOME_OF = np.array(
     [
-        Outcome.network_timeout,  # its payload changed, so the host rightly ignored it
+        Outcome.network_timeout,  # its checksum no longer held, so the host rightly ignored it
         Outcome.host_timeout,  # it left its ToR for the host, and nothing came back in
         Outcome.network_timeout,  # it never showed at a mirror that was working
         Outcome.insufficient_evidence,  # it, or its reply, may have passed the ToR unseen
@@ -142,7 +142,8 @@ def _ending(sent, counts, egress, index, start, stop, later, is_large, has_left)
     last, is_routed = last_point(trace["seen"]), trace["nic"] >= 0
     if last < 0 and not has_left:
         return NEVER_ENTERED
-    if last_point(trace["changed"]) > last_point(trace["intact"]):
+    # A host answers a probe whose change kept the checksum, so such a change does not explain its silence.
+    if last_point(trace["changed"]) > last_point(trace["intact"]) and (trace["spoilt"] or not is_routed):
         return CHANGED
     if is_routed and last < 2 * signed(trace["outward_hops"]):
         return _ending_near_host(sent, counts, egress, index, start, stop, later, is_large)

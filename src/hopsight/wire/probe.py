@@ -5,7 +5,7 @@ import hashlib
 import numpy as np
 
 from hopsight.jit import step
-from hopsight.wire.octets import copy_bytes, fold, get8, get16, get32, mix, put64, raw32
+from hopsight.wire.octets import copy_bytes, fold, get8, get16, get32, mix, put64, raw32, word_sum
 
 IP_BYTES, TCP_BYTES, ID_BYTES, MTU = 20, 20, 8, 1500
 MAX_PAYLOAD = MTU - IP_BYTES - TCP_BYTES
@@ -111,6 +111,12 @@ def digest(data, at, length):
     for word in range(length >> 2):
         total += raw32(data, at + 4 * word) * np.int64(DIGEST_WEIGHTS[word])
     return mix(total) & 0xFFFFFFFF
+
+
+@step
+def has_bad_checksum(data, at, end):
+    """Of the TCP segment in the IPv4 packet at `at`. The addresses lie just before it, so one sum covers them too."""
+    return fold(word_sum(data, at + 12, end - at - 12) + TCP + end - at - IP_BYTES) != 0xFFFF
 
 
 @step
