@@ -1,17 +1,17 @@
 # W6: An alert names a false class, packet size or direction
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_one_class_or_size_is_not_named_because_a_few_other_probes_happened_to_get_through`, `tests/localizer/test_what_is_said.py::test_large_packets_are_named_once_many_small_ones_have_got_through`
-- **Known issue:** An alert can still say that only one class of traffic, only large packets or only one direction is hit, when that is not so.
+- **Test:** `tests/localizer/test_what_is_said.py::test_one_class_or_size_is_not_named_because_a_few_other_probes_happened_to_get_through`, `tests/localizer/test_what_is_said.py::test_nor_because_the_others_got_through_before_the_fault_began`, `tests/localizer/test_what_is_said.py::test_loopbacks_that_turn_back_at_a_switch_show_no_direction`, `tests/localizer/test_what_is_said.py::test_across_is_not_said_of_a_switch_that_also_loses_on_the_way_up`
 
-**How it showed.** In 15 of 351 alerts of one sweep: 6 classes, 7 sizes and 2 directions. Examples are `production:400005`,
-`production:400000` and `real-gear:400003`. No check of the simulator looked at these fields.
+**How it showed.** In 15 of 351 alerts of one sweep: 6 classes, 7 sizes and 2 directions. After a first fix (f8e533e) there were still
+`real-gear:400004` and `loud:400000`, and a false `across` in `production:700017`.
 
-**Cause.** `events.of` printed whatever `fit.best_fault` had narrowed to, which takes odds of only 1.5.
+**Cause.** `events.of` printed whatever `fit.best_fault` had narrowed to, which takes odds of only 1.5. The first fix asked that enough other
+probes had crossed the switch. But it counted those from before the fault began, took a routed run for 24 chances though a black hole has one,
+and never looked whether the others had been lost too.
 
-**Fix.** They are named only where probes showed it. On the same 17 seeds, 7 false ones became 1. The part for directions has no
-test of its own; its seed came right. Still wrong then were `real-gear:400004` and `loud:400000`, where the count seems to begin
-before the fault. `loud:400002` and `production:400006` were not replayed. (Commit f8e533e.)
+**Fix.** `inference/extent.py` names a class, a size or `across` only on log odds of 5.5 that the other traffic loses next to nothing. It counts
+the probes and the losses of both, between the fault's first loss and its last; `evidence/history.py` keeps the counts for that.
 
 **Cost.** A true class or size is named less often.

@@ -2,10 +2,14 @@
 
 import pytest
 
+from hopsight.localizer.alerting import DOWN_S
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.extent import extent_of
 from hopsight.localizer.inference.proof import Proof
+from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim
+from hopsight.localizer.tuning import RECENT_S
 from hopsight.records import AlertEvent
 from hopsight.topology.graph import DOWN
 
@@ -28,6 +32,47 @@ def test_one_class_or_size_is_not_named_because_a_few_other_probes_happened_to_g
             bench.send(bench.to_hosts("tor-1-1"), 8)
         event = said_of(bench, "tor-1-1")
         assert (event.traffic_class, event.large_packets) == (None, False), seed
+
+
+def test_nor_because_the_others_got_through_before_the_fault_began(bench) -> None:
+    routes = bench.to_hosts("tor-1-1")
+    for _ in bench.rounds(1):
+        bench.send(routes, 100, large=True, traffic=1)
+        bench.send(routes, 100)
+    bench.drop("tor-1-1", 0.002, ahead="host")
+    bench.probe(routes, 1, large=True)
+    event = said_of(bench, "tor-1-1")
+    assert (event.traffic_class, event.large_packets) == (None, False)
+
+
+@pytest.mark.parametrize("large_runs", [10, 100])
+def test_the_rate_of_bit_errors_is_that_of_large_packets_however_many_small_ones_were_sent(bench, large_runs) -> None:
+    bench.drop("tor-1-1", 0.05, ahead="host", large_only=True)
+    bench.drop("tor-1-1", 0.005, ahead="host")
+    for _ in bench.rounds(1):
+        bench.send(bench.to_hosts("tor-1-1"), large_runs, large=True)
+        bench.send(bench.to_hosts("tor-1-1"), 400)
+    assert said_of(bench, "tor-1-1").loss.estimate == pytest.approx(0.055, rel=0.5)
+
+
+def test_loopbacks_that_turn_back_at_a_switch_show_no_direction(bench) -> None:
+    """They come down to it and go up from it, so loss either way would take them."""
+    bench.drop("tor-1-1", 0.005, behind="leaf-*")
+    bench.probe(bench.loopbacks("tor-1-*"), 2)
+    assert said_of(bench, "tor-1-1").direction == "any"
+    bench.probe(bench.to_hosts("tor-1-*"), 2)
+    assert said_of(bench, "tor-1-1").direction == "down"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_small_probes_of_another_class_show_neither_the_class_nor_the_size(new_bench, seed: int) -> None:
+    bench = new_bench(seed=seed)
+    bench.drop("tor-1-1", 0.004, ahead="host", large_only=True)
+    for _ in bench.rounds(1):
+        bench.send(bench.to_hosts("tor-1-1"), 100, large=True, traffic=1)
+        bench.send(bench.to_hosts("tor-1-1"), 100)
+    event = said_of(bench, "tor-1-1")
+    assert (event.traffic_class, event.large_packets) == (None, False)
 
 
 def test_large_packets_are_named_once_many_small_ones_have_got_through(bench) -> None:
@@ -64,3 +109,28 @@ def test_outages_whose_rate_is_understated_are_no_black_hole(bench, monkeypatch,
     monkeypatch.setattr(bench, "_trace", lambda *route_and_more: trace(*route_and_more[:-1], True))
     bench.lose_unmarked(routes, 200)
     assert said_of(bench, "tor-1-1").kind == kind
+
+
+def test_a_lossy_switch_is_not_called_down_between_two_rounds_of_the_census(bench) -> None:
+    """Only the census's small probes still get through it, and news of those is up to two rounds old."""
+    bench.probe(bench.to_hosts("tor-1-*") + bench.loopbacks("tor-1-*"), 1)
+    bench.drop("tor-1-1", 1, behind="leaf-*", eats_copy=True, large_only=True)
+    bench.probe(bench.to_hosts("tor-1-*") + bench.loopbacks("tor-1-*"), 4, run=2, large=True)
+    proof, events, kinds = bench.verdict("tor-1-1"), Events(bench.evidence), []
+    for rounds in (2.5, 3.5):
+        bench.evidence.mirrors.passed_at[bench.number["tor-1-1"]] = proof.lost_at - rounds * RECENT_S
+        kinds.append(events.of(proof, Aim(DOWN, 0), bench.now, DOWN_S).kind)
+    assert kinds == ["loss", "down"]
+
+
+@pytest.mark.parametrize(("lost_going_up", "is_across"), [(0, True), (0.002, False)])
+def test_across_is_not_said_of_a_switch_that_also_loses_on_the_way_up(bench, lost_going_up, is_across: bool) -> None:
+    """Whatever the fit supposed."""
+    leaf, tors = bench.number["leaf-1-1"], [f"tor-1-{number}" for number in range(4)]
+    routes = [[*way[:4], "leaf-1-1", tor, *way[4:]] for way in bench.loopbacks("leaf-1-1") for tor in tors]
+    bench.drop("leaf-1-1", 0.004, behind="tor-*", ahead="tor-*")
+    bench.drop("leaf-1-1", lost_going_up, behind="tor-*", ahead="spine-*")
+    bench.probe(routes)
+    rows = bench.rows_near("leaf-1-1")
+    weighing = best_weighing(bench.evidence.known, leaf, rows[rows["seen_at"] == 5])
+    assert extent_of(bench.evidence, weighing).is_across == is_across

@@ -7,16 +7,17 @@ import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
-from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, PROBES, WAY
+from hopsight.localizer.evidence.losses import EATEN, take
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, ENTERING
+from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
-from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S
+from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S, SILENT_S
 from hopsight.messages import CORRUPTED, LARGE, SCATTERED, WHOLE_RUN
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
-from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, WAYS, ports_of, side_of
+from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, ports_of, side_of
 
 SIGNED = ("place", "slot", "port", "mode", "traffic", "sort", "pattern")  # a signature has these, and then its aim
 WIDEST = {"direction": "any", "traffic_class": None, "large_packets": False}
@@ -29,10 +30,9 @@ class Events:
 
     def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:
         site, graph, fault, node = self._site, self._site.graph, proof.fault, int(proof.fault["node"])
-        interval, hop = (
-            Loss.measured(fault["events"], fault["events"] / fault["rate"]),
-            proof.rows[-1]["path"][proof.hops[-1]],
-        )
+        worst, hop = proof.extent.worst, proof.rows[-1]["path"][proof.hops[-1]]
+        interval = Loss.measured(worst["events"], worst["events"] / worst["rate"])
+        listed, hops = self._listed(proof, now)
         event = AlertEvent(
             switch=site.name_of(node),
             seq=0,
@@ -45,22 +45,22 @@ class Events:
             large_packets=proof.extent.spares_small,
             congestion_ruled_out=bool(fault["pattern"] != QUEUE),
             loss=interval.model_copy(
-                update={"lost": round(fault["rate"] * fault["probed"]), "of": round(fault["probed"])}
+                update={"lost": round(worst["rate"] * worst["probed"]), "of": round(worst["probed"])}
             ),
-            evidence=[self._lost_probe(row, at) for row, at in zip(proof.rows, proof.hops.tolist(), strict=True)],
-            ruled_out=self._ruled_out(proof),
+            evidence=[self._lost_probe(row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
+            ruled_out=self._ruled_out(proof.fault, listed),
             signature=[*(int(fault[name]) for name in SIGNED), aim.way, aim.cell, aim.port, site.fabric.fingerprint],
         )
         event.direction = self._direction(proof)  # type: ignore[assignment]
         if BY_CHIP <= fault["slot"] < BY_PORT and fault["precise"] > 2 * PRECISE_ODDS:
             event.chip = int(graph.chip[hop["ports"][fault["slot"] & 1]])
         if (port := int(fault["port"])) != NONE:
-            peer, listed = int(graph.peer[port]), int(site.listed[port])
+            peer, number = int(graph.peer[port]), int(site.listed[port])
             event.peer, event.servers_affected = (
                 site.name_of(peer),
                 self._servers_below(peer if side_of(graph, port) else node),
             )
-            event.interface = site.fabric.port_name[listed] or f"port {listed - site.fabric.port_start[node]}"
+            event.interface = site.fabric.port_name[number] or f"port {number - site.fabric.port_start[node]}"
         return event
 
     def of_whole_switch(self, event: AlertEvent, node: int) -> AlertEvent:
@@ -68,10 +68,26 @@ class Events:
         whole = {"peer": None, "interface": None, "chip": None, "servers_affected": self._servers_below(node)}
         return event.model_copy(update=WIDEST | whole)
 
-    def _ruled_out(self, proof: Proof) -> list[str]:
+    def _listed(self, proof: Proof, now: float) -> tuple[np.ndarray, np.ndarray]:
+        """Its rows, and the hop at which each was lost. Loopbacks bound for a dead ToR never left a leaf that ends no
+        IP-in-IP. What showed the ToR dead are then the probes for its hosts, which got no further than its links."""
+        evidence, rows, fault = self._evidence, proof.rows, proof.fault
+        last = rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]]
+        is_policed = (rows["loss"]["nic"] < 0) & np.isfinite(evidence.policers.limits[LOOPBACKS, last])
+        if fault["mode"] == EATEN and fault["rate"] > 0.5 and is_policed.any():
+            routed = evidence.short_of_tor.since(0)
+            hops = routed["loss"]["outward_hops"]
+            at_tor = routed["path"][np.arange(len(routed)), hops]
+            is_own = (at_tor["node"] == fault["node"]) & (routed["at"] > now - SILENT_S)
+            is_own &= (fault["port"] == NONE) | (at_tor["ports"][:, ENTERING] == fault["port"])
+            if len(latest := np.flatnonzero(is_own)[-2 * FEW :]) >= FEW - 1:
+                return take(routed, latest), hops[latest]
+        return rows, proof.hops
+
+    def _ruled_out(self, fault: np.void, listed: np.ndarray) -> list[str]:
         """What `proof.check` set against the fault. Each is a cause, a colon and why not. The far end of a link is no
         rival, even where several dead links have been made one fault; and a policer is one only for loopbacks."""
-        fault, is_loopback, worse = proof.fault, proof.rows["loss"]["nic"] < 0, "these losses far worse"
+        is_loopback, worse = listed["loss"]["nic"] < 0, "these losses far worse"
         is_link = fault["port"] != NONE and self._site.graph.far_port[fault["port"]] != NONE
         but = ", unless it is at the far end of a link that loses them" * bool(is_link or np.isinf(fault["precise"]))
         by_hosts = "the probes listed are loopbacks, which go to no host" if is_loopback.all() else f"they fit {worse}"
@@ -80,7 +96,7 @@ class Events:
             f"Other switches and the probers: a fault there fits {worse}{but}",
             f"Full queues{' at other switches' * bool(fault['pattern'] == QUEUE)}: they fit {worse}",
         ]
-        if (is_loopback & ~proof.rows["is_on_dead_link"].astype(bool)).any():
+        if (is_loopback & ~listed["is_on_dead_link"].astype(bool)).any():
             causes.append(f"Policers of IP-in-IP: they fit {worse}")
         return [*causes, "Background loss: this is far more than a sound switch loses"]
 
@@ -103,8 +119,7 @@ class Events:
             is_down = (way & 1 if stage else way >> 1) == stage
             is_shown = fault["port"] != NONE or proof.extent.lost[DOWN if is_down else UP].sum() >= FEW / 2
             return "any" if not is_shown else "down" if is_down else "up"
-        probed = self._evidence.places.own(int(fault["node"]))[WAY : WAY + WAYS, :, PROBES].sum(axis=1)
-        is_told_apart = min(probed[DOWN], probed[UP]) * fault["rate"] > 2 * FEW or way != ACROSS
+        is_told_apart = proof.extent.is_across or way != ACROSS
         return {DOWN: "down", UP: "up", ACROSS: "across"}.get(way, "any") if fault["slot"] and is_told_apart else "any"
 
     def kind(self, proof: Proof, silent_since: float, now: float) -> Kind:
@@ -124,8 +139,10 @@ class Events:
                 return "loss"  # it passes nothing, and will soon be called down
         is_pinned, flags = proof.rows["loss"]["nic"] < 0, proof.rows["loss"]["flags"]
         # Only loopbacks have a flow for each probe, and a short run of them may be lost whole by chance.
-        is_telling = (proof.rows["loss"]["arrived"] >= FEW) | (fault["pattern"] == OUTAGE)
-        is_unlike = (flags & np.where(is_pinned, WHOLE_RUN * is_telling, SCATTERED)).any()
+        # A run that was sprayed has `arrived` 1, since the others took other ways. One loss may be background.
+        arrived = proof.rows["loss"]["arrived"]
+        is_telling = np.where(is_pinned, (arrived >= FEW) | (fault["pattern"] == OUTAGE), arrived > 1)
+        is_unlike = np.count_nonzero(flags & np.where(is_pinned, WHOLE_RUN, SCATTERED) * is_telling) > 1
         is_black_hole = evidence.flows.is_black_hole(fault, fault["pattern"] != RANDOM, now)
         return "blackhole" if is_black_hole and (fault["rate"] > 0.5 or not is_unlike) else "loss"
 

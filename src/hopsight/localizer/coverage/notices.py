@@ -9,6 +9,7 @@ import numpy as np
 from hopsight.jit import hot, signed
 from hopsight.localizer.evidence.baseline import MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
@@ -17,14 +18,15 @@ from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, QUIET_SHARE, SHUT_S, SILENT_S
-from hopsight.messages import DELIVERED, SCATTERED, SLOW_HOST, UNDELIVERED, UNMARKED
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, KNOWN_MARGIN, QUIET_SHARE, SHUT_S, SILENT_S
+from hopsight.messages import DELIVERED, SCATTERED, SLOW_HOST, UNDELIVERED, UNMARKED, WHOLE_RUN
 from hopsight.records import Reason
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, NONE, ports_of
 
 Found = Iterator[tuple[str, int, str]]  # the kind, node and text of each
 OFF, NOT_ANSWERING = "off, so those ports are not tested", "reached, and not answering"
+OFF_OR_SILENT = "off or not answering, which a ToR without egress copies cannot tell apart"
 
 
 class Notices:
@@ -35,11 +37,13 @@ class Notices:
         # Fading: the loopbacks that each prober lost to each border and back, from amid their runs as no policer would.
         self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
         self._lossy_at = np.full(self._site.nodes, -np.inf)  # when its mirror last lost most of its copies
+        self._cut_at = self._lossy_at.copy()  # when it was last dead, away or losing most of its probes
         self._off_at = np.full(len(self._site.graph.nic_port), -np.inf)  # when each NIC was last called off
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
 
     def add(self, rows: np.ndarray) -> None:
-        _count_at_hosts(rows, self._evidence.mirrors.shares, self._at_hosts)
+        evidence, quiet = self._evidence, QUIET_SHARE * self._site.promise.loss
+        _count_at_hosts(evidence.known, rows, evidence.mirrors.shares, quiet, self._at_hosts)
         _count_bounced(rows, self._bounced)
 
     def has_last_hop_loss(self, now: float) -> np.ndarray:
@@ -120,7 +124,8 @@ class Notices:
                 continue
             if not is_heard[node] and reasons[node] != Reason.alert_open:
                 by_hosts = is_slow[node] or np.isfinite(evidence.policers.limits[REPLIES, node])
-                if trial.is_active(now) or (is_stuck and trial.rival == node and not by_hosts):
+                # One that was only read from the ledger, as after a long pause, may have ended long ago.
+                if (trial.is_active(now) and trial.was_seen) or (is_stuck and trial.rival == node and not by_hosts):
                     yield "unobserved_loss", node, "probes are being lost here, but no mirror shows by which switch"
             elif is_stuck and trial.rival == NONE and trial.aim.side != NONE and trial.lead is not None:
                 is_random = trial.lead["pattern"] == RANDOM
@@ -143,8 +148,9 @@ class Notices:
                 yield "prober_loss", node, "its own NIC or machine loses probes"
 
     def _of_hosts(self) -> Found:
-        fabric = self._site.fabric
-        for node in (fabric.first_tor + np.flatnonzero(self._evidence.baselines.is_overloaded())).tolist():
+        fabric, sizes = self._site.fabric, np.diff(self._site.fabric.rack_start)
+        strays = np.bincount(fabric.nic_switch[[*self._moved()]] - fabric.first_tor, minlength=len(sizes)) / sizes
+        for node in (fabric.first_tor + np.flatnonzero(self._evidence.baselines.is_overloaded(strays))).tolist():
             yield (
                 "hosts_overloaded",
                 node,
@@ -166,11 +172,15 @@ class Notices:
         )
         nics = evidence.baselines.silent_nics(now)
         self._lossy_at[evidence.mirrors.shares[:, 0, LONE_COPY] > 0.5] = now
+        self._cut_at[(evidence.known.faults["rate"] > 0.5) | ~evidence.mirrors.is_heard(now)] = now
         for nic, tor in zip(nics.tolist(), fabric.nic_switch[nics].tolist(), strict=True):
             silent[moved.get(nic, tor)].append(nic)
         for tor, own in silent.items():
             delivered, undelivered = evidence.mirrors.tallies[tor, DELIVERED : UNDELIVERED + 1].tolist()
-            if delivered + undelivered < len(own) or evidence.known.faults["rate"][tor] > 0.5:
+            if delivered + undelivered < len(own) or now - self._cut_at[tor] < SILENT_S:
+                continue  # its hosts have had no chance to answer
+            if fabric.egress[tor] == EGRESS_NONE:
+                yield "hosts_silent", tor, f"{self._hosts_of(np.array(own))}: {OFF_OR_SILENT}"
                 continue
             # A ToR makes no egress copy for a port that is down.
             is_off = evidence.links.table["passed_at"][self._site.graph.nic_port[own]] < now - ACTIVE_S
@@ -178,23 +188,30 @@ class Notices:
                 continue  # nor does a mirror that is losing most of its copies
             # One that has just come on is called silent no sooner than any other, since it may only be stalled.
             is_reached = ~is_off & (self._off_at[own] < now - 2 * SILENT_S)
-            is_off &= undelivered > 2 * np.count_nonzero(is_off) or fabric.egress[tor] == EGRESS_NONE
+            is_off &= undelivered > 2 * np.count_nonzero(is_off)
             self._off_at[np.array(own)[is_off]] = now
             for kind, which, text in (("hosts_off", is_off, OFF), ("hosts_silent", is_reached, NOT_ANSWERING)):
-                if hosts := list(dict.fromkeys(fabric.nic_host[nic] for nic in np.array(own)[which].tolist())):
-                    yield kind, tor, ", ".join(hosts[:FEW]) + " and more" * (len(hosts) > FEW) + f": {text}"
+                if which.any():
+                    yield kind, tor, f"{self._hosts_of(np.array(own)[which])}: {text}"
+
+    def _hosts_of(self, nics: np.ndarray) -> str:
+        hosts = list(dict.fromkeys(self._site.fabric.nic_host[nic] for nic in nics.tolist()))
+        return ", ".join(hosts[:FEW]) + " and more" * (len(hosts) > FEW)
 
 
 @hot
-def _count_at_hosts(rows, shares, at_hosts):
+def _count_at_hosts(known, rows, shares, quiet, at_hosts):
     """Less the replies that were lost further on, and only seem not to have left their hosts since copies are
-    missing."""
+    missing. Where known faults leave such copies too, each counts for so little that the sum is above the `quiet` rate
+    only if the hosts' own share is."""
     for row in rows:
         loss, tor = row["loss"], row["path"][row["loss"]["outward_hops"]]["node"]
         if loss["nic"] >= 0 and loss["flags"] < SLOW_HOST and not loss["flags"] & UNMARKED:
             hops_back, missing = row["seen_at"] - signed(loss["outward_hops"]), shares[tor, 0, ANY_COPY]
-            at_hosts[tor, 0] += loss["events"] * (row["path"][row["seen_at"]]["weights"][HOST] == 1)
-            at_hosts[tor, 0] -= loss["events"] * (hops_back > 0) * min(FEW * missing ** max(hops_back, 1), 1.0)
+            own = quiet / (quiet + KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row)))
+            at_hosts[tor, 0] += loss["events"] * own * (row["path"][row["seen_at"]]["weights"][HOST] == 1)
+            apart = loss["events"] if loss["flags"] & WHOLE_RUN else loss["probes"]  # each may lack its copies alone
+            at_hosts[tor, 0] -= apart * (hops_back > 0) * min(FEW * missing ** max(hops_back, 1), 1.0)
 
 
 @hot

@@ -93,11 +93,12 @@ class Baselines:
     def is_slow(self) -> np.ndarray:
         return self.is_short_of_replies() | self.has_late_replies()
 
-    def is_overloaded(self) -> np.ndarray:
-        """A fault near the probers leaves every rack short of replies, and then one busy host is not enough."""
+    def is_overloaded(self, strays: np.ndarray) -> np.ndarray:
+        """A fault near the probers leaves every rack short of replies, and then one busy host is not enough. `strays`
+        is the share of each rack's NICs that are really in another; their late replies come in bursts."""
         answered, slow = (self.hosts[:, what] / (self.hosts[:, SENT] + 1) for what in (ANSWERED, ANSWERED_SLOWLY))
         is_own = (answered < ANSWERING_SHARE * np.median(answered)) | (slow > 1 - ANSWERING_SHARE)
-        return self.is_short_of_replies() & (slow > SLOW_SHARE) & is_own
+        return self.is_short_of_replies() & (slow > SLOW_SHARE + 2 * strays) & is_own
 
     def silent_nics(self, now: float) -> np.ndarray:
         return np.concatenate([np.zeros(0, np.int32), *(baseline.silent_nics for baseline in self.fresh(now).values())])

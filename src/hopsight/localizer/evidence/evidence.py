@@ -6,6 +6,7 @@ from hopsight import messages
 from hopsight.jit import hot, kernel
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.flows import Flows
+from hopsight.localizer.evidence.history import History
 from hopsight.localizer.evidence.known import Known, explain
 from hopsight.localizer.evidence.links import Links, State, worst_link
 from hopsight.localizer.evidence.losses import HOST, LossLog, near_hops, observe, take, weight_of
@@ -29,7 +30,9 @@ class Evidence:
         self.links = Links(site, self.baselines.multipath, self.places, now)
         self.policers = Policers(site, self.baselines, self.mirrors, self.places, now)
         self.known = Known.of(site, self.places, self.links.table)
-        self.flows = Flows(self.known)
+        self.flows, self.history = Flows(self.known), History(self.places)
+        # Marked probes for silent hosts that were last seen just above their ToR. They are not weighed, only listed.
+        self.short_of_tor = LossLog(ROWS_KEPT // 32)
         self.news = np.zeros(site.nodes)  # the logged losses that each node may have had, since it was last cleared
         self._background = np.zeros(2)  # unmarked losses that no known fault explains, and their probes' crossings
         self.can_loop = np.ones(site.nodes, bool)  # whether loopbacks can get to each node and back
@@ -56,6 +59,9 @@ class Evidence:
             kept = take(rows, _may_be_evidence(self.links.table, rows))
             note_probing(self.places, self.links.table, kept, now)
             self.log.add(kept)
+            is_silent = rows["loss"]["flags"] & (SILENT_HOST | UNMARKED) == SILENT_HOST
+            is_short = is_silent & (rows["seen_at"] + 1 == rows["loss"]["outward_hops"])
+            self.short_of_tor.add(take(rows, np.flatnonzero(is_short)))
             _count_news(kept, self.news)
         return rows
 
@@ -105,6 +111,7 @@ class Evidence:
         return self._background.tolist()
 
     def review(self, now: float) -> None:
+        self.history.note(now)
         levels = self.site.fabric.level[: self.site.fabric.first_tor]
         dying = (self.known.faults["rate"].clip(max=1) * self.is_dead(now))[: len(levels)]
         self.dying = np.bincount(levels, dying, self.site.fabric.levels) / np.bincount(

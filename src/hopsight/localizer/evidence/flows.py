@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from hopsight.jit import kernel
+from hopsight.jit import inner, kernel
 from hopsight.localizer.evidence.known import Known, acts_at, known_rate, unnamed_rate
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, take
@@ -16,6 +16,7 @@ from hopsight.topology.graph import NONE
 ROWS_KEPT = 1 << 13
 NEARLY_ALL = 0.9  # chosen: of the repeats. Random loss takes so many only if it is of nearly every packet
 HINDSIGHT_S = 1.0  # measured: a loud neighbour, which kills flows in the same places, is known by then
+MOMENT_S = 0.125  # chosen: a policer, or a link as it is shut, kills many flows within this long
 
 
 @dataclass
@@ -23,10 +24,13 @@ class _Tally:
     until: float
     asks_until: float = 0.0
     loudest: float = 0.0  # of the fault's estimates. One that takes in the pauses of a flapping fault is far too low
-    repeated: float = 0.0
+    passed: float = 0.0  # repeats that got through it
+    survived: float = 0.0  # the same, each by the chance that it was this fault that had lost its flow
     died: float = 0.0
-    halved: float = 0.0  # of whose repeat some probes were lost and some not, which no black hole does
+    halved: float = 0.0  # of whose repeat it lost one probe and not the other, which no black hole does
     links: set[int] = field(default_factory=set)  # that they died on
+    moments: set[int] = field(default_factory=set)  # and when
+    is_black_hole: bool = False
 
 
 class Flows:
@@ -42,7 +46,8 @@ class Flows:
         self._tallies[node] = _Tally(since, now + ACTIVE_S, last.loudest if last and last.until > since else 0.0)
 
     def needs_repeats(self, node: int, now: float) -> bool:
-        return node in self._tallies and now < self._tallies[node].asks_until and self._tallies[node].died < 2 * FEW
+        tally = self._tallies.get(node)
+        return tally is not None and now < tally.asks_until and len(tally.moments) < 2 * FEW
 
     def is_black_hole(self, fault: np.void, by_runs: bool, now: float) -> bool:
         """Unless the fault takes whole runs, flows that all die on one link may be dying at its far end."""
@@ -51,25 +56,54 @@ class Flows:
         fault = np.array([fault])[0]
         fault["sort"] &= ~PINNED  # the trial may have sent only loopbacks
         until = max(tally.until, now - HINDSIGHT_S * (rate < LOUD))
-        repeated, died, halved, links = _count(self._known, fault, rows, tally.until, until)
-        tally.until, tally.repeated, tally.died = until, tally.repeated + repeated, tally.died + died
-        tally.halved += halved
+        passed, survived, halved, links, times = _count(self._known, fault, rows, tally.until, until)
+        tally.until, tally.passed, tally.survived = until, tally.passed + passed, tally.survived + survived
+        tally.died, tally.halved, tally.loudest = (
+            tally.died + len(links),
+            tally.halved + halved,
+            max(tally.loudest, rate),
+        )
         tally.links.update(links.tolist())
-        tally.loudest = max(tally.loudest, rate)
-        if tally.died < FEW**2 * tally.halved:
-            return False
+        tally.moments.update((times // MOMENT_S).astype(int).tolist())
         is_located = len(tally.links) > 1 or by_runs or fault["port"] != NONE
-        # A count that began before a loud fault understates it; but then few of the repeats are of others' losses.
-        share = max(1 / FEW**2 + 2 * tally.loudest, (1 - 1 / FEW) * (by_runs and rate > LOUD))
-        return bool(is_located and tally.died > 1 + min(share, NEARLY_ALL) * tally.repeated)
+        tally.is_black_hole = bool(is_located and _kills_flows(tally, rate, by_runs))
+        return tally.is_black_hole
+
+
+def _kills_flows(tally: _Tally, rate: float, by_runs: bool) -> bool:
+    if tally.died < FEW**2 * tally.halved:
+        return False
+    # A quiet fault kills flows one at a time, so all that die in one moment count as one.
+    died = len(tally.moments) if rate < LOUD else tally.died
+    if rate < LOUD and died < FEW - 1:
+        return False
+    # The flows that survive may all be another fault's, which is not yet known. But chance alone kills hardly any.
+    # Once that many have died no more are sought, so the survivors that follow take nothing back.
+    if rate < LOUD and died >= 2 * FEW + FEW * tally.loudest * tally.passed * (not tally.is_black_hole):
+        return True
+    # A count that began before a loud fault understates it; but then few of the repeats are of others' losses.
+    slack = 1 / FEW**2 / (1 + tally.is_black_hole)  # or one that is at the bar would go to and fro
+    share = max(slack + 2 * tally.loudest, (1 - 1 / FEW) * (by_runs and rate > LOUD))
+    return died > 1 + min(share, NEARLY_ALL) * (died + tally.survived)
+
+
+@inner
+def _is_halved(known, fault, row):
+    """Whether it lost one probe of the repeat, and the other came home or got further than missing copies explain."""
+    loss = row["loss"]
+    seen_at = (loss["first_lost_after"] >> 1) + 1
+    at = seen_at + (fault["mode"] == EATEN)
+    is_apart = row["seen_at"] > seen_at + 1 if loss["flags"] & DEAD_FLOW else loss["arrived"] > 1
+    is_own = loss["nic"] < 0 or 0 <= at - loss["outward_hops"] <= 1  # and no far rack's
+    return is_apart and is_own and at < row["hops"] and acts_at(known.places, fault, row["path"][at])
 
 
 @kernel
 def _count(known, fault, rows, since, until):
-    """Of the lost flows that it may have lost: how many were sent again, how many died there, how many were lost
-    in part, and on which links they died."""
-    repeated, died, links, stage = 0.0, 0, np.zeros(len(rows), np.int64), int(fault["mode"] != EATEN)
-    halved = 0
+    """Of the lost flows that it may have lost: how many passed when sent again, survived and were halved, as in
+    `_Tally`; and on which link, and when, each of the rest died there."""
+    passed, survived, halved, died, stage = 0, 0.0, 0, 0, int(fault["mode"] != EATEN)
+    links, times = np.zeros(len(rows), np.int64), np.zeros(len(rows))
     for number in range(len(rows) - 1, -1, -1):
         row = rows[number]
         if row["at"] <= since:
@@ -77,14 +111,13 @@ def _count(known, fault, rows, since, until):
         if row["at"] > until:
             continue
         is_dead, others = row["loss"]["flags"] & DEAD_FLOW != 0, known_rate(known, row, fault["node"])
+        halved += _is_halved(known, fault, row) and others < fault["rate"] / FEW
         for at in range(row["hops"]):
             hop, last = row["path"][at], row["path"][row["seen_at"]]
             if not acts_at(known.places, fault, hop) or (is_dead and at != row["seen_at"] + 1 - stage):
                 continue
             if not is_dead:
-                repeated += fault["rate"] / (fault["rate"] + others)
-                is_own = row["loss"]["nic"] < 0 or 0 <= at - row["loss"]["outward_hops"] <= 1  # and no far rack's
-                halved += row["loss"]["arrived"] > 1 and is_own and others < fault["rate"] / FEW
+                passed, survived = passed + 1, survived + fault["rate"] / (fault["rate"] + others)
                 break
             port = last["ports"][LEAVING]
             is_troubled = fault["rate"] < LOUD and port != NONE and known.links[port]["state"] != State.passing
@@ -92,5 +125,5 @@ def _count(known, fault, rows, since, until):
             if is_here and max(others + unnamed_rate(known, row), row["explained"] / FEW) < max(
                 fault["rate"], LOUD / FEW
             ):
-                repeated, links[died], died = repeated + 1, hop["ports"][stage], died + 1
-    return repeated, died, halved, links[:died]
+                links[died], times[died], died = hop["ports"][stage], row["at"], died + 1
+    return passed, survived, halved, links[:died], times[:died]

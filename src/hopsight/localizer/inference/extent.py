@@ -4,44 +4,99 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
-from hopsight.localizer.evidence.places import PROBES, RUNS, WAY, Places
+from hopsight.localizer.evidence.losses import EATEN, HOST
+from hopsight.localizer.evidence.places import PROBES, RUNS, Places
 from hopsight.localizer.inference.fit import probed_by
-from hopsight.localizer.inference.patterns import OUTAGE
+from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import PRECISE_ODDS, SURE
-from hopsight.messages import LARGE, SORTS
-from hopsight.topology.graph import WAYS
+from hopsight.localizer.tuning import FEW, NARROW_COST, PRECISE_ODDS, RIVAL_ODDS, SURE
+from hopsight.messages import LARGE, PINNED, SCATTERED, SORTS
+from hopsight.topology.graph import ACROSS, DOWN, UP, WAYS
+
+SPARED_ODDS = PRECISE_ODDS + NARROW_COST
+SPARED_SHARE = 0.05  # derived: of the loss of large probes, what bit errors take of small ones
 
 
 class Extent(NamedTuple):
     lost: np.ndarray  # the events that are surely its own, by way, class and whether large
     traffic: int  # the one class that it hits, or ANY
     spares_small: bool
+    is_across: bool  # it spares what goes down through it, and what goes up
+    worst: np.void  # the fault; but fitted to the large probes alone, if it loses far more of those
 
 
-def extent_of(places: Places, weighing: Weighing) -> Extent:
-    """Other probes were spared only if it would have lost several of them, at its place and on the same ways."""
-    fault, rows = weighing.fault, weighing.rows
-    hops = rows["path"][np.arange(len(rows)), weighing.hops]
-    by_cell = np.zeros((WAYS, places.total.shape[1]))
-    np.add.at(by_cell, (hops["way"], hops["cell"]), rows["loss"]["events"] * (weighing.shares > SURE))
-    probed = places.own(int(fault["node"]))[WAY : WAY + WAYS, :, RUNS if fault["pattern"] == OUTAGE else PROBES]
-    # By way, class, whether pinned and whether large.
-    lost, probed = (counts.reshape(WAYS, -1, SORTS // 2, 2) for counts in (by_cell, probed))
+def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
+    """Other probes were spared only if it would have lost several of them, and did not: at its place, on the same ways,
+    and between its first loss and its last."""
+    places, fault, rows, is_sure = evidence.places, weighing.fault, weighing.rows, weighing.shares > SURE
+    hops, times = rows["path"][np.arange(len(rows)), weighing.hops], rows["at"][is_sure]
+    began, counts = evidence.history.between(int(fault["node"]), times.min(), times.max())
+    own, meanwhile = np.zeros((2, WAYS, places.total.shape[1]))
+    np.add.at(own, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_sure)
+    np.add.at(meanwhile, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_sure * (rows["at"] > began))
+    besides, events = _lost_besides(weighing, evidence.log.since(0), began)
+    np.add.at(meanwhile, (besides["way"], besides["cell"]), events)
+    # Lost and probed; by way, class, whether pinned and whether large.
+    seen = np.stack([meanwhile, _chances(weighing, counts)]).reshape(2, WAYS, -1, 2, 2)
+    seen, by_size = seen.sum(axis=3), own.reshape(WAYS, -1, SORTS // 2, 2).sum(axis=2)
     classes = slice(None) if fault["traffic"] == ANY else slice(fault["traffic"], fault["traffic"] + 1)
-    sizes = slice(int(fault["sort"]) & LARGE, None)
-    own = probed[:, classes, :, sizes].sum(axis=(1, 3))
+    # Small probes of another class may get through for their size, unless it mostly takes small ones.
+    is_large = bool(fault["sort"] & LARGE or by_size[..., LARGE].sum() > by_size[..., 0].sum())
+    by_class = seen[..., int(is_large) :].sum(axis=3)
+    hit = by_class[:, :, classes].sum(axis=2)
 
-    def is_spared(wider: np.ndarray, field: str, value: int) -> bool:
+    def is_spared(odds: np.ndarray, field: str, value: int) -> bool:
         other = np.array([fault])[0]
         other[field] = value
-        at_place = fault["events"] * (probed_by(places, other) / max(probed_by(places, fault), 1) - 1)
-        on_ways = (lost.sum(axis=(1, 3)) * (wider.sum(axis=(1, 3)) - own) / own.clip(1)).sum()
-        return bool(min(at_place, on_ways) > PRECISE_ODDS)
+        at_place = fault["events"] * np.log(max(probed_by(places, other), 1) / max(probed_by(places, fault), 1))
+        return bool(min(at_place, odds.sum()) > SPARED_ODDS)
 
     return Extent(
-        lost.sum(axis=2),
-        int(fault["traffic"]) if is_spared(probed[..., sizes], "traffic", ANY) else ANY,
-        is_spared(probed[:, classes], "sort", fault["sort"] & ~LARGE),
+        by_size,
+        int(fault["traffic"]) if is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY) else ANY,
+        is_spared(_odds_of_sparing(seen[..., LARGE], seen[..., 0]), "sort", fault["sort"] & ~LARGE),
+        all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
+        _at_its_worst(places, weighing, hops["cell"] & LARGE != 0),
     )
+
+
+def _odds_of_sparing(hit: np.ndarray, others: np.ndarray) -> np.ndarray:
+    """That the others lose next to nothing, against as much as those that are hit. Each has its losses and probes."""
+    ratio = others[1].clip(0) / hit[1].clip(1)
+    alike = (hit[0] + others[0]) * np.log((1 + ratio) / (1 + SPARED_SHARE * ratio))
+    return (hit[1] > 0) * (alike + others[0] * np.log(SPARED_SHARE))
+
+
+def _lost_besides(weighing: Weighing, logged: np.ndarray, began: float) -> tuple[np.ndarray, np.ndarray]:
+    """The hop and events of each loss at its switch that is not surely its own. A narrow fault is never weighed with
+    those that would belie it."""
+    fault, rows = weighing.fault, logged[np.searchsorted(logged["at"], began, "right") :]
+    beside_copy = np.minimum(rows["seen_at"] + (fault["mode"] == EATEN), rows["hops"] - 1)
+    hops = rows["path"][np.arange(len(rows)), beside_copy]
+    is_here = (hops["node"] == fault["node"]) & (hops["weights"][:, fault["mode"]] == 1) & (rows["is_deniable"] == 0)
+    is_here &= (hops["weights"][:, HOST] < 0.5) & (rows["explained"] <= FEW * fault["rate"])
+    own = weighing.rows["loss"]["probe_id"][weighing.shares > SURE]
+    is_here[is_here] = ~np.isin(rows["loss"]["probe_id"][is_here], own)
+    return hops[is_here], rows["loss"]["events"][is_here]
+
+
+def _chances(weighing: Weighing, counts: np.ndarray) -> np.ndarray:
+    """That it had to lose a probe, by way and cell. A routed run is one flow, and so one chance for a black hole."""
+    losses = weighing.rows["loss"][weighing.shares > SURE]
+    is_random = np.count_nonzero((losses["nic"] >= 0) & (losses["flags"] & SCATTERED > 0) & (losses["arrived"] > 1)) > 1
+    by_probes = (is_random | (np.arange(counts.shape[1]) & PINNED > 0)) & (weighing.fault["pattern"] != OUTAGE)
+    return np.where(by_probes, counts[..., PROBES], counts[..., RUNS])
+
+
+def _at_its_worst(places: Places, weighing: Weighing, is_large: np.ndarray) -> np.void:
+    """Bit errors take some small probes too, and a mean over both sizes would follow whichever the trial last sent."""
+    fault, large, losses = weighing.fault, np.array([weighing.fault])[0], weighing.rows["loss"]
+    large["sort"] |= LARGE
+    large["probed"], lost = probed_by(places, large), losses["probes"] * weighing.shares
+    times_mean = lost[is_large].sum() / lost.sum() * probed_by(places, fault) / max(large["probed"], 1)
+    large["events"] *= np.average(is_large, weights=losses["events"] * weighing.shares)
+    large["rate"] = min(fault["rate"] * times_mean, 1)
+    is_worse = times_mean > 1 and large["events"] * (np.log(times_mean) - 1 + 1 / times_mean) > RIVAL_ODDS
+    return large if is_worse and fault["pattern"] == RANDOM else fault

@@ -143,7 +143,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         is_covered,
         now,
         float(times[-1]),
-        extent_of(evidence.places, weighing),
+        extent_of(evidence, weighing),
     )
 
 
@@ -271,7 +271,7 @@ def _may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
     if weighing.fault["pattern"] != OUTAGE or not is_on_one or port == NONE or graph.far_port[port] == NONE:
         return False
     routed = routed_lost_at(graph, port, evidence.log.since(0), rows["at"][0])
-    extent = extent_of(evidence.places, weighing)
+    extent = extent_of(evidence, weighing)
     return bool(routed < FEW / 2 and extent.traffic == ANY and not extent.spares_small)
 
 

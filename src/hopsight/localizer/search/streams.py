@@ -68,6 +68,8 @@ class Streams:
         run = SHORT_RUN if is_whole else RUN
         if trial.stage is not Stage.quiet or not trial.is_promising:  # other probes show whether it spares them
             cell = self._random.randrange(self._site.classes) * SORTS + (not aim.cell & LARGE)
+            if trial.is_promising and lead is not None and lead["traffic"] == cell // SORTS:
+                cell = (cell // SORTS + 1) % self._site.classes * SORTS + LARGE  # is it really in that class alone?
             other = Aim(BOUNCE if aim.way != BOUNCE and self._is_tor(trial.node) else ACROSS, cell)
             other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
             streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)

@@ -1,0 +1,99 @@
+"""A quiet black hole is told from random loss by the lost flows that die again, whatever else is lost beside it."""
+
+import numpy as np
+import pytest
+
+from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.known import ANY, FAULT
+from hopsight.localizer.inference.proof import Proof
+from hopsight.messages import SCATTERED
+from hopsight.topology.graph import NONE
+
+LEAF, BORDERS = "leaf-1-1", ("border-0", "border-1")
+
+
+class Repeats:
+    """A fault of 0.1% at LEAF has been proved, and lost flows are sent again."""
+
+    def __init__(self, bench) -> None:
+        self._bench, self._routes = bench, bench.loopbacks(LEAF)
+        bench.drop(LEAF, 0.001, behind="spine-*")
+        bench.probe(bench.loopbacks("leaf-1-*"), 2)
+        self.proof, trace = bench.verdict(LEAF), bench._trace
+        assert isinstance(self.proof, Proof)
+        bench._trace, bench.drops = lambda *route_and_more: trace(*route_and_more[:-1], True), []
+
+    def survive(self, flows: int) -> None:
+        self._bench.lose_unmarked(self._routes, flows)
+
+    def die(self, flows: int) -> None:
+        self._bench.drop(LEAF, 1, behind="spine-*")
+        self.survive(flows)
+        self._bench.drops.clear()
+
+    def are_halved(self, switch: str, behind: str) -> None:
+        dropped = self._bench._dropped
+        self._bench._dropped = lambda _, runs, run: np.tile([False, True], (runs, 1))
+        self._bench.drop(switch, 0.5, behind=behind)
+        self.survive(2)
+        self._bench._dropped, self._bench.drops = dropped, []
+
+    def die_now_and_then(self, survivors: int = 0) -> None:
+        for _ in self._bench.rounds(1.5):
+            self.die(1)
+            self.survive(survivors)
+            self._bench.send(self._routes, 50, 2)
+
+    def kind(self) -> str:
+        for _ in self._bench.rounds(1.25):  # they are counted in hindsight
+            self._bench.send(self._routes, 50, 2)
+        return Events(self._bench.evidence).kind(self.proof, -np.inf, self._bench.now)
+
+
+@pytest.fixture
+def repeats(bench) -> Repeats:
+    return Repeats(bench)
+
+
+def test_flows_that_die_in_one_burst_as_at_a_policer_show_no_black_hole(repeats) -> None:
+    repeats.die(60)
+    assert repeats.kind() == "loss"
+
+
+def test_the_flows_that_an_unknown_fault_loses_elsewhere_do_not_hide_one(repeats) -> None:
+    repeats.die_now_and_then(survivors=30)
+    assert repeats.kind() == "blackhole"
+
+
+def test_nor_do_they_take_it_back(repeats) -> None:
+    repeats.die_now_and_then()
+    assert repeats.kind() == "blackhole"
+    repeats.survive(2000)
+    assert repeats.kind() == "blackhole"
+
+
+@pytest.mark.parametrize(("switch", "behind", "kind"), [("tor-1-*", "*", "blackhole"), (LEAF, "spine-*", "loss")])
+def test_a_repeat_that_is_lost_in_part_speaks_only_for_the_switch_that_lost_it(repeats, switch, behind, kind) -> None:
+    repeats.die_now_and_then()
+    repeats.are_halved(switch, behind)
+    assert repeats.kind() == kind
+
+
+@pytest.mark.parametrize(("arrived", "kind"), [(1, "blackhole"), (24, "loss")])
+def test_a_sprayed_run_that_is_lost_in_part_is_no_sign_of_random_loss(repeats, arrived: int, kind: str) -> None:
+    repeats.die_now_and_then()
+    losses = repeats.proof.rows["loss"]
+    losses["nic"], losses["flags"], losses["arrived"] = 0, SCATTERED, arrived
+    assert repeats.kind() == kind
+
+
+def test_heavy_loss_that_takes_both_probes_of_a_repeat_at_different_crossings_is_no_black_hole(bench, monkeypatch):
+    routes = [[top, *["spine-0-0", f"leaf-{pod}-0"] * 4, "spine-0-0", top] for top in BORDERS for pod in range(4)]
+    bench.drop("spine-0-0", 0.8, behind="leaf-*", ahead="leaf-*")
+    fault, trace = np.zeros(1, FAULT)[0], bench._trace
+    fault["node"], fault["rate"], fault["port"], fault["traffic"] = bench.number["spine-0-0"], 0.8, NONE, ANY
+    fault["place"] = bench.evidence.places.first[fault["node"]]
+    monkeypatch.setattr(bench, "_trace", lambda *route_and_more: trace(*route_and_more[:-1], True))
+    for _ in bench.rounds(0.25):
+        bench.lose_unmarked(routes, 100)
+    assert not bench.evidence.flows.is_black_hole(fault, False, bench.now)

@@ -1,0 +1,75 @@
+"""A notice is not given for what another cause explains."""
+
+import numpy as np
+import pytest
+
+from hopsight import messages
+from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.plan import Avoided
+from hopsight.topology.graph import DOWN
+
+TOR = "tor-1-1"
+
+
+def noticed(bench) -> set[tuple[str, str]]:
+    view = bench.watch.surveyor.report([], [], {}, Avoided(), bench.now)
+    return {(notice.kind, notice.switch) for notice in view.notices}
+
+
+def report(bench, silent_nics: tuple[int, ...] = (), answered: float = 1, slow: float = 0) -> None:
+    """One round of the baseline, in which TOR's hosts alone are in trouble."""
+    fabric = bench.site.fabric
+    hosts = np.tile(np.array([[1000, 1000, 0]], np.int32), (len(fabric) - fabric.first_tor, 1))
+    hosts[bench.number[TOR] - fabric.first_tor] = 1000, 1000 * answered, 1000 * slow
+    racks, loopbacks = np.ones((len(hosts), bench.site.classes, 2), np.float32), np.zeros(0, messages.COUNT)
+    baseline = messages.Baseline(0.125, 0, racks, loopbacks, hosts, np.array(silent_nics, np.int32), False, {})
+    bench.watch.read("prober-0", baseline, bench.now)
+
+
+def first_nic(bench) -> int:
+    return int(bench.site.fabric.rack_start[bench.number[TOR] - bench.site.fabric.first_tor])
+
+
+def of_a_silent_host(bench, seconds: float) -> set[tuple[str, str]]:
+    """The census reaches the ToR, which shows no probe leaving for that host."""
+    found = set()
+    for _ in bench.rounds(seconds):
+        report(bench, (first_nic(bench),))
+        bench.evidence.mirrors.tallies[bench.number[TOR], messages.UNDELIVERED] += 1
+        found |= noticed(bench)
+    return found
+
+
+def test_a_tor_without_egress_copies_cannot_show_that_a_host_is_off(new_bench) -> None:
+    assert of_a_silent_host(new_bench(mirror_egress=False), 6) == {("hosts_silent", TOR)}
+
+
+def test_hosts_have_time_to_answer_once_their_tor_is_back(bench) -> None:
+    dead = np.zeros(1, FAULT)[0]
+    dead["rate"] = 1
+    bench.evidence.known.set(bench.number[TOR], dead)
+    assert not of_a_silent_host(bench, 6)
+    bench.evidence.known.set(bench.number[TOR], None)
+    assert not of_a_silent_host(bench, 2)
+    assert of_a_silent_host(bench, 2) == {("hosts_off", TOR)}
+
+
+def test_a_dead_rack_is_not_called_overloaded_for_a_slow_host_that_is_really_in_another(bench) -> None:
+    for _ in bench.rounds(4):
+        report(bench, answered=0.1, slow=0.15)
+    assert ("hosts_overloaded", TOR) in noticed(bench)
+    bench.watch.surveyor.notices.moved["analyzer-0"] = [(first_nic(bench), bench.number["tor-1-2"])]
+    assert noticed(bench) == {("host_moved", "tor-1-2")}
+
+
+@pytest.mark.parametrize("was_seen", [False, True])
+def test_a_fault_that_was_only_read_from_an_old_alert_is_no_unobserved_loss(bench, was_seen: bool) -> None:
+    bench.missing[TOR] = 1
+    for _ in bench.rounds(1):
+        report(bench)
+    node, fault = bench.number[TOR], np.zeros(1, FAULT)[0]
+    fault["node"], fault["rate"] = node, 0.001
+    trial = Trial(node, Stage.followed, Aim(DOWN, 0), bench.now, fault=fault, lost_at=bench.now, was_seen=was_seen)
+    bench.watch.trials[node] = trial
+    assert (("unobserved_loss", TOR) in noticed(bench)) == was_seen
