@@ -9,6 +9,7 @@
 **Fix.** From epoch 16,384 on, an epoch has 1,024 batches, which gives 1.9 billion: one for each second until 2085, as [S21](S21.md) needs.
 Earlier epochs keep their IDs. A ledger that had got further goes on from the first ID above all that its long epochs could hold
 (`epochs.LastEpoch`). An epoch that is used up keeps its fence until the next, so the change abandons no batch (`tests/prober/test_epochs.py`).
+A drill on real processes, with epochs cut to 64 batches and every process killed once, kept every promise.
 
 **Cost.** A prober takes an epoch every 1,024 batches, which holds its next commit up by five calls to the ledger. New IDs are above 2^60,
 so a reader that kept them as floating-point numbers breaks. Nodes from before this change cannot run beside later ones.

@@ -12,5 +12,6 @@ goes past its own last epoch. If the record is far ahead of the calendar, a reco
 
 **Limits.** If the stores forget and every prober is restarted, only the clock is left. So in that case it rests on clocks that agree
 within a minute, and on epochs not being taken faster than one a second between one recovery and the next.
+A prober whose clock was once far ahead leaves the record ahead of the calendar, and until that catches up only the skipping protects.
 
 **Attempts that failed.** A fixed skip at each recovery gives the same epochs twice if the ledger goes back to the same disks twice.
