@@ -64,3 +64,19 @@ def test_a_tors_limit_on_loopbacks_is_learned_though_the_mirrors_above_it_are_ov
         bench.evidence.mirrors.add = lambda *_: None
         bench.send(bench.loopbacks(TOR), 100)
     assert np.flatnonzero(np.isfinite(bench.evidence.policers.limits[LOOPBACKS])).tolist() == [bench.number[TOR]]
+
+
+def test_a_loud_fault_is_weighed_before_the_neighbours_that_it_makes_suspects_of(new_bench):
+    bench = new_bench(searching=True, tors_per_pod=30)
+    trials = {name: Trial(bench.number[name], Stage.suspect, Aim(DOWN, 0), bench.now) for name in bench.number}
+    for trial in trials.values():
+        bench.watch.trials.count_afresh(trial, bench.now)
+    overrun(bench)
+    bench.probe(bench.loopbacks(), seconds=1, rate=50_000)
+    culprit = trials["leaf-0-0"]
+    for trial in trials.values():  # all have just had their turn, and the culprit's was the last and the dearest
+        trial.weighed, trial.weighed_at, trial.cost_s = bench.evidence.news[trial.node], bench.now - 1, 0.02
+    culprit.weighed, culprit.weighed_at, culprit.cost_s, since = 0, bench.now - 0.9, MOST_WORK, bench.now
+    bench.drop("leaf-0-0", 1)
+    bench.probe(bench.loopbacks(), seconds=1, rate=50_000)
+    assert culprit.weighed_at > since

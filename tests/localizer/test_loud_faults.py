@@ -7,6 +7,7 @@ import pytest
 
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.mirrors import RUN_END
+from hopsight.localizer.evidence.places import BY_PORT, ENTERING, LEAVING
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.fit import best_fault
 from hopsight.localizer.inference.patterns import QUEUE
@@ -141,3 +142,13 @@ def test_loopbacks_still_test_the_uplinks_of_a_tor_whose_queues_to_its_hosts_are
     bench.probe(bench.to_hosts(TOR), seconds=3)
     assert trial.fault["pattern"] == QUEUE and trial.fault["rate"] > LOUD
     assert bench.watch.dispatcher.orders([], bench.now).avoided == Avoided()
+
+
+def test_a_probers_link_is_taken_to_carry_what_its_far_end_sent_over_it(new_bench):
+    """Or, probed harder than the prober's others, it would seem to lose more than all, and beat the border."""
+    bench = new_bench(borders=4, mirror_egress=False)
+    bench.drop("border-1", 0.05, ahead="prober-0")
+    bench.probe(bench.loopbacks("border-1") * 20 + bench.loopbacks(), seconds=1)
+    rows = bench.evidence.log.since(0)
+    probed = rows["probed"][rows["seen_at"] == rows["hops"] - 2]
+    assert len(probed) and np.allclose(probed[:, 1, BY_PORT + ENTERING], probed[:, 0, BY_PORT + LEAVING], rtol=0.1)

@@ -49,3 +49,18 @@ def test_a_dead_tor_is_paged_in_time(events: list[dict]) -> None:
 )
 def test_what_looks_like_it_is_not(events: list[dict]) -> None:
     assert not [str(alert) for alert in run(*events).firing]
+
+
+@pytest.mark.parametrize(
+    ("events", "named"),
+    [
+        pytest.param([DIES], {TOR}, id="it dies"),
+        pytest.param([DIES | {"kind": "switch_off"}], set(), id="it is drained"),
+        pytest.param([STALL, MIRROR_STOPS], set(), id="its hosts stall as its mirror stops"),
+        pytest.param([{"at": 1, "kind": "host_off", "rack": TOR}, MIRROR_STOPS], set(), id="its rack was off before"),
+    ],
+)
+def test_where_no_switch_ends_ip_in_ip_routed_probes_show_whether_a_tor_died(events: list[dict], named: set) -> None:
+    record = run(NO_IP_IN_IP | {"switch": "*"}, *events)
+    assert {alert.switch for alert in record.firing} == named
+    assert not any(timing.late for timing in findings_of(record).timings)

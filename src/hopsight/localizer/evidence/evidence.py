@@ -40,6 +40,8 @@ class Evidence:
         self.unreachable: list[int] = []  # switches whose links from above are all shut
         self.refusing: list[int] = []  # switches that loopbacks reach, and never leave upwards
         self._has_vanished = np.zeros(site.nodes, bool)
+        # For each node: a ToR that has vanished where no loopback could show it. Its hosts' silence is then evidence.
+        self.is_missed = np.zeros(site.nodes, bool)
 
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
         """Returns its rows. Those that may be evidence against a switch are also logged."""
@@ -56,7 +58,7 @@ class Evidence:
             explain(self.known, rows)
             self.flows.add(rows)
             self._background[0] += np.count_nonzero((rows["loss"]["flags"] == UNMARKED) & (rows["explained"] == 0))
-            kept = take(rows, _may_be_evidence(self.links.table, rows))
+            kept = take(rows, _may_be_evidence(self.links.table, self.is_missed, rows))
             note_probing(self.places, self.links.table, kept, now)
             self.log.add(kept)
             is_silent = rows["loss"]["flags"] & (SILENT_HOST | UNMARKED) == SILENT_HOST
@@ -94,7 +96,7 @@ class Evidence:
     def would_show_death(self) -> np.ndarray:
         """For each node: whether it could be named, were it to fall silent. Where no loopback returns from a ToR and
         its hosts do not answer, a mirror that stops would look just the same."""
-        has_replied = self.links.has_replied(self.mirrors.copied_at - SILENT_S / 2)
+        has_replied = self.links.has_replied(self.mirrors.copied_at)
         return self.mirrors.were_working() & (self.can_loop | has_replied)
 
     def _vanished(self, now: float) -> np.ndarray:
@@ -128,13 +130,18 @@ class Evidence:
         self.can_loop[self.unreachable + self.refusing] = False
         if not self.can_loop[: self.site.fabric.first_tor].all():
             self.can_loop = open_ports(self.site.graph, np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))[1]
+        self.is_missed = self._has_vanished & ~self.can_loop
+        self.is_missed[: self.site.fabric.first_tor] = False
 
 
 @kernel
-def _may_be_evidence(links, rows):
+def _may_be_evidence(links, is_missed, rows):
     is_kept = np.zeros(len(rows), np.bool_)
     for number, row in enumerate(rows):
-        is_kept[number] = not row["loss"]["flags"] & (UNMARKED | SILENT_HOST) and worst_link(links, row) != State.shut
+        at_tor = row["loss"]["outward_hops"]
+        is_at_missed = row["seen_at"] + 1 == at_tor and is_missed[row["path"][at_tor]["node"]]
+        left_out = UNMARKED if is_at_missed else UNMARKED | SILENT_HOST
+        is_kept[number] = not row["loss"]["flags"] & left_out and worst_link(links, row) != State.shut
         is_kept[number] &= row["beyond"] < 1 or row["path"][row["seen_at"]]["weights"][HOST] > 0
     return np.flatnonzero(is_kept)
 

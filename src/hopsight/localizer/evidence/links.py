@@ -72,8 +72,10 @@ class Links:
     def note_racks(self, tallies: np.ndarray, sent_at: float) -> None:
         _note_racks(tallies, self._replied_at, self._reached_at, self._reached_since, sent_at)
 
-    def has_replied(self, since: np.ndarray) -> np.ndarray:
-        """For each node: whether its hosts have answered since then. It is so for one that has no hosts."""
+    def has_replied(self, copied_at: np.ndarray) -> np.ndarray:
+        """For each node: whether its hosts answered until about its last copy. It is so for one that has no hosts.
+        A copy may be seconds late, so what counts is when the last probe was sent that it copied."""
+        since = np.minimum(copied_at, self._reached_at) - SILENT_S / 2
         is_tor = self._site.graph.level[: self._site.nodes] == self._site.fabric.levels - 1
         return ~is_tor | (self._replied_at > since)
 

@@ -26,7 +26,7 @@ from hopsight.localizer.evidence.places import (
     note_recent,
 )
 from hopsight.localizer.tuning import SILENT_S
-from hopsight.messages import LARGE
+from hopsight.messages import LARGE, SILENT_HOST
 from hopsight.topology.graph import NONE, UP, width
 
 
@@ -68,12 +68,32 @@ def _note_choices(places, links, row, now):
             add_at(places, peer, UP, ENTERING, far_port, signed(hop["cell"]), probes, runs, 0.0, now)
 
 
+@inner
+def _note_probers_link(places, row):
+    """A prober's probes are not counted by port, and a trial sends most of them over one. Its far end has the count."""
+    for at in near_hops(row):
+        node, other = row["path"][at]["node"], at + 1 if at == 0 else at - 1
+        if node == NONE or places.graph.level[node] >= 0 or other < row["seen_at"]:
+            continue
+        if row["path"][other]["node"] != NONE and heaviest(row["path"][other]) >= NEGLIGIBLE:
+            stage, probed = LEAVING if at == 0 else ENTERING, row["probed"]
+            own, theirs = (
+                probed[at - row["seen_at"], BY_PORT + stage],
+                probed[other - row["seen_at"], BY_PORT + 1 - stage],
+            )
+            for pinned in range(2):
+                for unit in (PROBES, RUNS):
+                    own[pinned, unit] = max(own[pinned, unit], theirs[pinned, unit])
+
+
 @hot
 def note_probing(places, links, rows, now):
     for row in rows:  # the analyzers count a lost probe only as far as it is known to have got
         loss, counted = row["loss"], row["seen_at"] + 1
         if loss["nic"] >= 0 and row["seen_at"] <= loss["outward_hops"]:
             counted = min(counted, signed(loss["outward_hops"]))
+        is_uncounted = loss["flags"] & SILENT_HOST != 0  # and one to a silent host nowhere
+        counted = row["seen_at"] - 1 if is_uncounted else counted
         for hop in row["path"][counted + 1 : min(row["seen_at"] + NEAR_HOPS, row["hops"])]:
             for stage in range(2 * (hop["node"] != NONE and heaviest(hop) >= NEGLIGIBLE)):
                 node, way, port, cell = (
@@ -82,7 +102,7 @@ def note_probing(places, links, rows, now):
                     signed(hop["ports"][stage]),
                     signed(hop["cell"]),
                 )
-                add_at(places, node, way, stage, port, cell, loss["probes"], loss["runs"], 0.0, now)
+                add_at(places, node, way, stage, port, cell, loss["probes"], loss["runs"], 1.0 * is_uncounted, now)
         last = row["seen_at"]
         if last + 1 < row["hops"] and row["path"][last + 1]["node"] == NONE != row["path"][last]["node"]:
             _note_choices(places, links, row, now)
@@ -97,3 +117,4 @@ def note_probing(places, links, rows, now):
                     note_recent(places, place_at(places, hop, slot), cell, probed[slot], now)
                 if at + 1 < row["hops"] and row["path"][at + 1]["node"] == NONE:
                     _note_any_link(places, links, hop, probed, now)
+        _note_probers_link(places, row)

@@ -363,6 +363,8 @@ def _is_covered(evidence: Evidence, node: int, now: float) -> bool:
     """A dead switch takes its mirror with it. One whose mirror had stopped before, while it still passed probes, was
     not covered. Loopbacks may have been going round it, so the first of them to die can be seconds late."""
     links, mirrors = evidence.links, evidence.mirrors
+    if evidence.is_missed[node]:
+        return True
     into = links.having(State.dead)[evidence.site.graph.peer[links.having(State.dead)] == node]
     since, worked_at = links.table["died_at"][into].min(initial=now), mirrors.copied_at[node]
     if len(into):

@@ -172,6 +172,9 @@ class Streams:
                 streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))
             if not aim.cell & PINNED and lower == node and self._can_loop(node):
                 streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
+        if self._evidence.is_missed[node]:  # no loopback can show that its leaves still reach their other ToRs
+            leaf = int(self._random.choice(graph.peer[ports_of(graph, node, UPPER)]))
+            streams.append(Stream(ROUTED, self._tor_below(leaf), rate, aim.cell, run))
         if run == SHORT_RUN and not self._is_tor(node):  # no policer or shut link takes routed probes
             is_down_a_link = aim.port != NONE and side_of(graph, aim.port) == LOWER
             below = int(graph.peer[aim.port]) if is_down_a_link else node

@@ -49,7 +49,7 @@ class Trial:
     stage: Stage
     aim: Aim
     staged_at: float
-    cost_s: float = 0.0  # of its last weighing; more if it is in no hurry
+    cost_s: float = 0.0  # the work of its last weighing
     spent: float = 0.0  # marked probes a second, lately
     # Since its counts began
     began_at: float = 0.0

@@ -67,12 +67,12 @@ class Trials(dict[int, Trial]):
         self.changes = 0  # of what is known
 
     def advance(self, now: float, is_review: bool) -> None:
-        """Once a pass has run out of work, the next begins with those that have waited longest for what they cost."""
+        """Once a pass has run out of work, the next begins with those that have the best claim."""
         self._work_left, self._passed_at = min(self._work_left + WORK_SHARE * (now - self._passed_at), PASS_WORK), now
         is_crowded, by_news = self.is_crowded, self._evidence.news
         order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
         if self._was_late:
-            order.sort(key=lambda trial: (trial.weighed_at - now) / (trial.cost_s + PASS_WORK / ENOUGH))
+            order.sort(key=lambda trial: -_claim(trial, by_news[trial.node], now))
         self._is_short, self._was_late = self._was_late, False
         for trial in order:
             if self.get(trial.node) is not trial:
@@ -94,10 +94,8 @@ class Trials(dict[int, Trial]):
                     self._was_late = True
                     continue
                 self._weigh(trial, now, work := allowance())
-                self._work_left -= (spent := MOST_WORK - float(work[0]))
-                # The culprit's weighing is the dearest, and must not be put last for that.
-                trial.cost_s = min(spent, PASS_WORK / FEW) * (1 if is_urgent and trial.fault is None else FEW)
-                trial.cost_s /= FEW if trial.is_promising and not trial.is_congested else 1
+                trial.cost_s = MOST_WORK - float(work[0])
+                self._work_left -= trial.cost_s
             if is_due:
                 self._follow(trial, now) if trial.fault is not None else self._clear(trial, now)
         if self._blocked < (blocked := len(self._evidence.links.having(State.blocked, State.shut, State.dead))):
@@ -145,6 +143,8 @@ class Trials(dict[int, Trial]):
         for port in dead[~explained[graph.owner[dead]] & ~explained[graph.peer[dead]]].tolist():
             for end in (port, int(graph.far_port[port])):
                 self._suspect(int(graph.owner[end]), Aim(DOWN, PINNED), now)
+        for node in np.flatnonzero(self._evidence.is_missed & ~explained).tolist():
+            self._suspect(node, Aim(DOWN, 0), now)
         for trial in [trial for trial in self.values() if trial.wait is Wait.far_end and trial.lead is not None]:
             if (far_port := int(graph.far_port[trial.aim.port])) != NONE and not explained[graph.owner[far_port]]:
                 way = BOUNCE if side_of(graph, far_port) == UPPER else DOWN
@@ -414,6 +414,15 @@ class Trials(dict[int, Trial]):
         )
         if trial.odds < -CLEAR_ODDS or is_old or self._has_enough(trial, now):
             self.count_afresh(trial, now)
+
+
+def _claim(trial: Trial, news: float, now: float) -> float:
+    """To be weighed next: its wait, for what it costs. A loud fault makes suspects of all its neighbours. Its own
+    weighing is the dearest and must not be put last for that; it stands out by how its losses have grown."""
+    signs = int(trial.stage is Stage.suspect) + int(trial.is_promising) - int(trial.is_congested)
+    growth = min(max(news / (trial.weighed + ENOUGH), 1), FEW**2)
+    waited_s = now - (trial.weighed_at if trial.cost_s else trial.staged_at - RECENT_S)
+    return waited_s * growth * FEW**signs / min(max(trial.cost_s, PASS_WORK / ENOUGH), PASS_WORK / FEW)
 
 
 def _odds(trial: Trial, probed: float, sought: float) -> float:
