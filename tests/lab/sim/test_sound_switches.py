@@ -1,5 +1,6 @@
 """Settings in which a sound switch was once paged."""
 
+from itertools import permutations
 from pathlib import Path
 
 import pytest
@@ -39,3 +40,52 @@ def test_a_link_that_is_shut_for_moments_at_a_time_pages_nobody(peer: str, shut_
 def test_one_that_drops_everything_for_moments_at_a_time_does() -> None:
     loss = {"at": 0.5, "kind": "loss", "rate": 1, "stage": "egress", "every": 0.9, "active": 0.3}
     assert alerts(6, loss | {"switch": "leaf-0-1", "peer": "tor-0-1"})
+
+
+def named(first: dict, second: dict) -> set[str]:
+    """Where each leaf has three spines, and each ToR three leaves."""
+    fabric = FABRIC | {"pods": 2, "leaves_per_pod": 3, "spines_per_plane": 3, "hosts_per_tor": 12, "spine_chips": 2}
+    noise = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+    fields = {"duration": 7, "seed": 1, "fabric": fabric, "cluster": {"analyzers": 1}, "noise": noise}
+    record = Simulation(Scenario.model_validate(fields | {"events": [first, second]})).run()
+    return {alert.switch for alert in record.alerts}
+
+
+@pytest.mark.parametrize(
+    ("fault", "off", "off_at"),
+    [
+        ({"kind": "switch_down", "switch": "spine-0-1"}, "spine-0-0", 4),
+        ({"kind": "switch_down", "switch": "spine-0-1"}, "spine-0-0", 2),
+        ({"kind": "loss", "switch": "leaf-0-1", "rate": 0.6, "eats_mirror": True}, "leaf-0-0", 0),
+    ],
+    ids=["after the other died", "just before", "long before the other became lossy"],
+)
+def test_a_switch_that_is_off_is_not_named_for_what_its_twin_loses(fault: dict, off: str, off_at: float) -> None:
+    """No copy shows which of the two a lost routed probe was sent to."""
+    assert named({"at": off_at, "kind": "switch_off", "switch": off}, fault | {"at": 2.5}) == {fault["switch"]}
+
+
+def test_a_twin_that_dies_too_is_named() -> None:
+    first, second = ({"at": 2 + 2 * number, "kind": "switch_down", "switch": f"spine-0-{number}"} for number in (0, 1))
+    assert named(first, second) == {"spine-0-0", "spine-0-1"}
+
+
+def test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named() -> None:
+    for off, dead in permutations(["spine-0-0", "spine-0-1"]):
+        events = {"at": 2.5, "kind": "switch_off", "switch": off}, {"at": 2.5, "kind": "switch_down", "switch": dead}
+        assert named(*events) == {dead}
+
+
+def is_only_top_switch_named(loss: dict) -> bool:
+    """In a fabric with one prober."""
+    events, cluster = [{"at": 1, "direction": "down", "rate": 0.01} | loss], {"analyzers": 1, "probers": 1}
+    fields = {"duration": 12, "seed": 1, "fabric": FABRIC | {"borders": 1}, "cluster": cluster, "events": events}
+    return bool(Simulation(Scenario.model_validate(fields)).run().alerts)
+
+
+def test_the_only_top_switch_is_not_named_for_the_only_probers_own_loss() -> None:
+    assert not is_only_top_switch_named({"kind": "prober_loss", "prober": "prober-0"})
+
+
+def test_the_only_top_switch_is_named_for_what_it_eats_on_its_way_in() -> None:
+    assert is_only_top_switch_named({"kind": "loss", "switch": "border-0", "eats_mirror": True})

@@ -9,7 +9,7 @@ from hopsight.localizer.evidence.flows import Flows
 from hopsight.localizer.evidence.history import History
 from hopsight.localizer.evidence.known import Known, explain
 from hopsight.localizer.evidence.links import Links, State, worst_link
-from hopsight.localizer.evidence.losses import HOST, LossLog, near_hops, observe, take, weight_of
+from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, observe, take, weight_of
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
 from hopsight.localizer.evidence.places import add_crossings, build_places
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
@@ -121,7 +121,9 @@ class Evidence:
         ).clip(1)
         self.baselines.passing = float(np.prod(1 - self.dying) ** 2)
         self._has_vanished = self._vanished(now)
-        self.links.review(self.mirrors.tallies, self.baselines.has_late_replies(), now)
+        faults = self.known.faults
+        eaten = faults["rate"] * ((faults["mode"] == EATEN) & (faults["port"] == NONE))
+        self.links.review(self.mirrors.tallies, self.baselines.has_late_replies(), eaten, now)
         self.unreachable = self.links.cut_off(LOWER)
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
         self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)

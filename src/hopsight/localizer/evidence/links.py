@@ -12,7 +12,7 @@ from enum import IntEnum
 
 import numpy as np
 
-from hopsight.jit import hot, inner, signed
+from hopsight.jit import hot, inner, kernel, signed
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, near_hops
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
 from hopsight.localizer.tuning import ACTIVE_S, DEAD_ODDS, DEAD_SHARE, FEW, RECENT_S, SHUT_S, SILENT_S
@@ -56,12 +56,18 @@ LINK = np.dtype(
     + [("eaten", "f8")]
 )
 
+# Of the `links` that share a link's routed probes, with itself: routing is known to use the `working` ones, whose
+# shares of loss add up to `lossy`, and the `unsettled` ones may be shut or dead. `dying` is of all, and `claimed` is
+# of those over which this link has the first claim.
+BESIDE = np.dtype([(name, "f8") for name in ("links", "working", "lossy", "unsettled", "dying", "claimed")])
+
 
 class Links:
     def __init__(self, site: Site, multipath: Multipath, places: Places, now: float) -> None:
         self._site, self._multipath, self._places, self._reviewed_at = site, multipath, places, now
         self.table, self.ancestors = np.zeros(len(site.graph.peer), LINK), ancestry(site.graph, site.fabric.first_tor)
         self._lost = np.zeros(2 * site.nodes)  # loopbacks lost on leaving each side of each node, as in LINK
+        self._lost_by_port = np.zeros(len(self.table))  # the same, for links that pass others too
         self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
         self._fresh: set[int] = set()
         self._ways = site.ways
@@ -85,13 +91,17 @@ class Links:
         hits = np.zeros(len(rows) * rows["path"].shape[1] + 1, np.int32)
         graph = self._site.graph
         found = _note_deaths(graph, self.table, self._lost, self.ancestors, has_vanished, rows, sent_at, hits)
+        is_looped = (rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED == 0)
+        ports = rows["path"]["ports"][np.arange(len(rows)), rows["seen_at"], LEAVING]
+        np.add.at(self._lost_by_port, ports, rows["loss"]["runs"] * (is_looped & (ports != NONE)))
         self._fresh.update(hits[:found].tolist())
 
     def having(self, *states: State) -> np.ndarray:
         return self.troubled[np.isin(self.table["state"][self.troubled], states)]
 
-    def review(self, tallies: np.ndarray, has_late_replies: np.ndarray, now: float) -> None:
-        """It clears the columns of `tallies` that it reads. `has_late_replies` is for each rack."""
+    def review(self, tallies: np.ndarray, has_late_replies: np.ndarray, faults: np.ndarray, now: float) -> None:
+        """It clears the columns of `tallies` that it reads. `has_late_replies` is for each rack. `faults` is for each
+        node: the share of probes that it is known to drop with their copies."""
         ports = np.union1d(self.troubled, np.array([*self._fresh], np.int64))
         links, fade = self.table[ports], math.exp((self._reviewed_at - now) / RECENT_S)
         links["deaths"] *= (links["deaths"] >= FEW) | (now - links["died_at"] < ACTIVE_S)
@@ -102,7 +112,7 @@ class Links:
         links["deaths"][is_eating], links["blocked_at"][is_eating] = 0, 0
         links["eaten"] *= links["deaths"] > 0
         is_blocked = (links["deaths"] >= FEW) & (now - links["died_at"] > SHUT_S)
-        links["odds"] = (links["odds"] + self._odds(ports, links, tallies, now)).clip(-DEAD_ODDS, 2 * DEAD_ODDS)
+        links["odds"] = (links["odds"] + self._odds(ports, links, tallies, faults, now)).clip(-DEAD_ODDS, 2 * DEAD_ODDS)
         links["odds"] *= links["deaths"] > 0
         was_dead, was_shut = links["state"] == State.dead, links["state"] == State.shut
         is_quiet = (links["odds"] <= -DEAD_ODDS) | ((links["odds"] < -1) & (now - links["died_at"] > ACTIVE_S))
@@ -119,6 +129,7 @@ class Links:
         links["dying"], links["lost"] = 0, links["lost"] * fade * (links["deaths"] > 0)
         self.table[ports], self.troubled, self._reviewed_at = links, ports[links["deaths"] > 0], now
         self._lost *= fade
+        self._lost_by_port *= fade
         self._fresh.clear()
         tallies[:, [ROUTED, REPLIED]] = 0
 
@@ -139,7 +150,9 @@ class Links:
             is_so[tors == tor] &= np.isin(ports_of(graph, tor, UPPER), upward[is_blocked]).all()
         return is_so
 
-    def _odds(self, ports: np.ndarray, links: np.ndarray, tallies: np.ndarray, now: float) -> np.ndarray:
+    def _odds(
+        self, ports: np.ndarray, links: np.ndarray, tallies: np.ndarray, faults: np.ndarray, now: float
+    ) -> np.ndarray:
         """Of the routed runs that have just died: if each link is dead, against what else is lost beside it."""
         if not len(ports):
             return np.zeros(0)
@@ -156,7 +169,18 @@ class Links:
         on_these = np.bincount(2 * owner + side, links["lost"], len(self._lost))[2 * owner + side]
         elsewhere = (self._lost[2 * owner + side] - on_these) / np.maximum(looped - on_these, FEW)
         share = np.minimum(DEAD_SHARE + elsewhere.clip(0) * ways, 1)
-        return -links["dying"] * np.log(share) - (1 - share) * expected
+        beside = _sum_up_beside(places, self.table, self.ancestors, self._lost_by_port, faults, ports, now)
+        odds = -(links["dying"] + beside["claimed"]) * np.log(share) - (1 - share) * expected
+        # Beside a loud fault: were it shut, its routed probes would go by the other links, and die as theirs do.
+        lossy, working, unsettled = beside["lossy"], beside["working"], beside["unsettled"]
+        if_dead, if_shut = (lossy + unsettled) / (working + unsettled), lossy / working.clip(1)
+        share = np.where(share < 1, 1 - (1 - DEAD_SHARE) * (1 - if_shut / if_dead), 1)
+        beside_loud = -beside["dying"] * np.log(share) - (1 - share) * if_dead * expected * beside["links"]
+        beside_loud[links["state"] == State.shut] = 0  # it is not likely to have come back dead just now
+        is_beside_loud = (lossy > DEAD_SHARE / FEW) & (lossy < working)
+        # A death may be told of a review or two after its probe was counted, so no one review may turn a link.
+        most = np.where(is_beside_loud | (links["state"] >= State.shut), DEAD_ODDS / 2, np.inf)
+        return np.where(is_beside_loud, beside_loud, odds).clip(-most, most)
 
     def has_newly_blocked(self, node: int, now: float) -> bool:
         ports = self.having(State.blocked, State.shut)
@@ -189,6 +213,61 @@ class Links:
             states = down if side == LOWER else np.maximum(up, down)
             found += [node] * bool(states.min() >= State.blocked and max(up.max(), down.max()) < State.dead)
         return sorted(found)
+
+
+@inner
+def _lead_alike(graph, ancestors, port, other):
+    """Whether routing spreads the same probes over both, of two links on one side."""
+    peer, other_peer = graph.peer[port], graph.peer[other]
+    is_alike = side_of(graph, port) == UPPER or peer == other_peer
+    if not is_alike and max(peer, other_peer) < len(ancestors):
+        for word in range(ancestors.shape[1]):
+            is_alike |= ancestors[peer, word] & ancestors[other_peer, word] != 0
+    return is_alike
+
+
+@inner
+def _has_first_claim(link, other):
+    """On the routed probes that die, of two links on which loopbacks do: it was dead well before the other stopped, or
+    the other had stopped earlier and no routed probes died then."""
+    if not (link["deaths"] and other["deaths"]) or link["state"] == State.shut:
+        return False
+    if link["died_at"] < other["died_at"]:
+        return link["state"] == State.dead and link["died_at"] < other["died_at"] - SHUT_S
+    return other["odds"] < 0 and other["died_at"] < link["died_at"] - RECENT_S / 2
+
+
+@inner
+def _share_lost(places, lost, faults, port, now):
+    """Of the loopbacks on that link, lately. Those go round a fault once it is known, and then its rate must do."""
+    place, looped = places.of_port[port, 0] + LEAVING, 0.0
+    for cell in range(places.recent.shape[1]):
+        looped += places.recent[place, cell, RUNS] * (cell & PINNED != 0)
+    looped *= math.exp((places.updated_at[place] - now) / RECENT_S)
+    return min((lost[port] + FEW * faults[places.graph.peer[port]]) / (looped + FEW), 1.0)
+
+
+@kernel
+def _sum_up_beside(places, links, ancestors, lost, faults, ports, now):
+    graph, found = places.graph, np.zeros(len(ports), BESIDE)
+    for number, port in enumerate(ports):
+        side, own, sums = 2 * graph.owner[port] + side_of(graph, port), links[port], found[number]
+        sums["links"], sums["unsettled"], sums["dying"] = 1, 1, own["dying"]
+        for other in range(graph.sides[side], graph.sides[side + 1]):
+            link = links[other]
+            if other == port or not _lead_alike(graph, ancestors, port, other):
+                continue
+            sums["links"], sums["dying"] = sums["links"] + 1, sums["dying"] + link["dying"]
+            is_second = _has_first_claim(own, link)
+            if _has_first_claim(link, own):
+                sums["lossy"], sums["working"] = sums["lossy"] + 1, sums["working"] + 1
+            elif is_second or (link["deaths"] >= FEW and link["passed_at"] < now - RECENT_S):
+                sums["unsettled"] += link["state"] != State.shut
+                sums["claimed"] += link["dying"] * is_second
+            else:
+                sums["lossy"] += _share_lost(places, lost, faults, other, now)
+                sums["working"] += 1
+    return found
 
 
 @hot
