@@ -35,10 +35,14 @@ def rehearse_and_run() -> None:
     from hopsight.lab.network import model
     from hopsight.lab.scenario import Scenario
     from hopsight.lab.sim.simulation import Simulation
+    from hopsight.localizer.inference import controls, neighbours
 
     rehearsal.compile_kernels()
     model.compile_kernels()
     rehearsed = compiled()
+    for module in (controls, neighbours):  # some of their loops are needed only by rare faults
+        loops = (loop for loop in vars(module).values() if isinstance(loop, Dispatcher) and loop.stats.cache_path)
+        assert not [loop for loop in loops if not loop.signatures and not loop.__name__.startswith("_")]
     record = Simulation(Scenario.model_validate(SCENARIO)).run()
     assert record.alerts, "the run must get as far as deciding"
     assert not (missed := compiled() - rehearsed), "\n".join(sorted(missed))

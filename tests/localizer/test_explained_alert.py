@@ -20,8 +20,8 @@ LEAF, TOR = "leaf-0-0", "tor-0-0"
 class Desk:
     """Writes the alerts for the proofs that a test asks for."""
 
-    def __init__(self, bench) -> None:
-        self.bench, self.ledger, self._calls = bench, MemoryLedger(Agenda(0), lambda at, seal: None), []
+    def __init__(self, bench, ledger: MemoryLedger | None = None) -> None:
+        self.bench, self.ledger, self._calls = bench, ledger or MemoryLedger(Agenda(0), lambda at, seal: None), []
         self._writer = AlertWriter(self, Counter())
         self._alerting = Alerting(bench.evidence, bench.watch.trials, Events(bench.evidence), self._writer)
         self.write()
@@ -63,3 +63,13 @@ def test_a_links_alert_ends_when_its_far_end_is_alerted_for_the_same_losses(new_
     alerts = desk.ledger.latest_alerts()
     assert (alerts[LEAF].state, alerts[LEAF].peer, alerts[TOR].peer) == ("firing", None, LEAF)
     assert (alerts[TOR].state == "resolved" and LEAF in alerts[TOR].note) == is_ended
+
+
+def test_a_localizer_that_takes_over_does_not_page_a_link_from_its_other_end(bench):
+    bench.drop(LEAF, 0.05, ahead=TOR)
+    bench.probe(bench.to_hosts("tor-0-*"), rate=48_000)
+    proofs, first = bench.named(), Desk(bench)
+    first.prove(TOR, proofs[TOR])
+    bench.watch.trials.clear()
+    Desk(bench, first.ledger).prove(LEAF, proofs[LEAF])
+    assert [(event.switch, event.peer) for _, event in first.ledger.alerts] == [(TOR, LEAF)]

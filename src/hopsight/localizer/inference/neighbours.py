@@ -28,7 +28,7 @@ def is_apart(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray, now: f
     dead spines would clear each other, since every leaf below them loses probes too."""
     fault, rows, logged = weighing.fault, weighing.rows, evidence.log.since(0)
     logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
-    nodes, rates = _neighbours_rates(evidence.known, int(fault["node"]), rows, logged, now)
+    nodes, rates = rates_beside(evidence.known, int(fault["node"]), rows, logged, now)
     own = fault["rate"] * rows["path"]["weights"][np.arange(len(rows)), weighing.hops, fault["mode"]]
     is_theirs = FEW * rates > own[:, None]
     events = np.bincount(nodes.ravel() + 1, (is_theirs * (rows["loss"]["events"] * is_sure)[:, None]).ravel())
@@ -119,7 +119,7 @@ def _share_lost(places, accused, hop, mode, lost, now):
 
 
 @kernel
-def _neighbours_rates(known, accused, rows, logged, now):
+def rates_beside(known, accused, rows, logged, now):
     """For each row and hop from its last copy on: the node there, and the rate at which it would lose such a probe and
     leave such copies."""
     nodes, rates = np.full((len(rows), NEAR_HOPS), NONE), np.zeros((len(rows), NEAR_HOPS))
