@@ -23,7 +23,8 @@ def random_topology(seed):
         links = [(chance.choice(above), lower) for lower in below] + [(upper, chance.choice(below)) for upper in above]
         for upper, lower in links + [pair for pair in itertools.product(above, below) if chance.random() < 0.4]:
             ports[upper].append(lower), ports[lower].append(upper)
-    addresses = (str(IPv4Address(number)) for number in chance.sample(range(1 << 24, 224 << 24), 100))
+    drawn = map(IPv4Address, chance.sample(range(1 << 24, 224 << 24), 100))
+    addresses = (str(address) for address in drawn if not address.is_loopback)  # no switch routes those
     hosts = {f"server of {tor}": [next(addresses)] for tor in levels[-1]}
     for tor in levels[-1]:
         ports[tor].append(f"server of {tor}")
