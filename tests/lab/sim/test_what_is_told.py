@@ -1,5 +1,7 @@
 """Evidence and notices that were false beside a loud fault."""
 
+import pytest
+
 from hopsight.lab.drill.checks.evidence import alert_evidence
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim.simulation import Simulation
@@ -26,3 +28,27 @@ def test_replies_that_a_lossy_border_took_are_no_loss_at_the_last_hop() -> None:
     run = simulation(6, {"at": 2, "kind": "loss", "switch": "border-1", "rate": 0.12}, fabric=fabric, noise=noise)
     assert {alert.switch for alert in run.run().claims} == {"border-1"}
     assert not run.noticed
+
+
+@pytest.mark.parametrize(
+    ("fault", "notices"),
+    [
+        ({"kind": "prober_loss", "prober": "prober-0"}, {("prober_loss", "prober-0")}),
+        ({"kind": "loss", "switch": "border-1"}, set()),
+    ],
+)
+def test_the_only_probers_own_loss_gets_its_notice(fault: dict, notices: set) -> None:
+    fault = fault | {"at": 0.5, "rate": 0.002, "direction": "up"}
+    fabric = FABRIC | {"levels": 2, "pods": 1, "tors_per_pod": 6}
+    run = simulation(6, fault, fabric=fabric, cluster={"analyzers": 1, "probers": 1})
+    run.run()
+    assert run.noticed == notices
+
+
+def test_racks_that_are_off_or_silent_get_their_notices_while_the_probers_fail_in_turn() -> None:
+    racks = [{"at": 1, "kind": "host_off", "rack": "tor-0-1"}, {"at": 1, "kind": "host_down", "rack": "tor-1-1"}]
+    pauses = [{"at": 2 + 3 * turn, "for": 2, "kind": "pause", "process": f"prober-{turn % 2}"} for turn in range(3)]
+    record = simulation(11, *racks, *pauses, fabric=FABRIC | {"leaves_per_pod": 2}).run()
+    assert {("hosts_off", "tor-0-1"), ("hosts_silent", "tor-1-1")} <= next(
+        reading.notices for reading in record.coverage if reading.seen_at == 11
+    )

@@ -17,6 +17,7 @@ from hopsight.localizer.evidence.places import PROBES, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Wait
+from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, KNOWN_MARGIN, QUIET_SHARE, SHUT_S, SILENT_S
 from hopsight.messages import DELIVERED, SCATTERED, SLOW_HOST, UNDELIVERED, UNMARKED, WHOLE_RUN
@@ -38,6 +39,7 @@ class Notices:
         self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
         self._lossy_at = np.full(self._site.nodes, -np.inf)  # when its mirror last lost most of its copies
         self._cut_at = self._lossy_at.copy()  # when it was last dead, away or losing most of its probes
+        self._alone_at = self._lossy_at.copy()  # when it last lost probes as the only prober
         self._off_at = np.full(len(self._site.graph.nic_port), -np.inf)  # when each NIC was last called off
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
 
@@ -142,10 +144,22 @@ class Notices:
         has_peers = len(self._evidence.baselines.fresh(now)) == len(self._bounced) > 1
         for node, lost in enumerate(self._bounced, len(self._site.fabric)):
             excess = np.sort(lost - (FEW - 1) * (self._bounced.sum(axis=0) - lost) / max(len(self._bounced) - 1, 1))
-            if (trial := self._trials.get(node)) and trial.fault is not None and trial.is_active(now):
+            if (trial := self._trials.get(node)) and self._is_alone_in_losing(trial, lost, now):
+                self._alone_at[node] = now
+            if trial and trial.fault is not None and trial.is_active(now):
                 yield "prober_loss", node, f"its own NIC or machine loses about {trial.fault['rate']:.2%} of probes"
             elif has_peers and excess.sum() > 2 * FEW and excess[:-1].sum() > FEW / 2:
                 yield "prober_loss", node, "its own NIC or machine loses probes"
+            elif now - self._alone_at[node] < ACTIVE_S:  # its trial comes and goes, and the notice should not
+                yield "prober_loss", node, "probes are lost alike on all its links, likely by its own NIC or machine"
+
+    def _is_alone_in_losing(self, trial: Trial, bounced: np.ndarray, now: float) -> bool:
+        """With no other prober to clear the borders, its only rival is that all of them lose alike on their links to
+        it. No proof can rule that out."""
+        is_stuck = trial.wait is Wait.rival and trial.rival == NONE and now - trial.promising_since > SILENT_S
+        is_alike = np.count_nonzero(bounced > max(FEW, bounced.max() / FEW)) > 1
+        is_explained = self._evidence.known.faults["rate"][: len(bounced)].any()
+        return bool(len(self._evidence.baselines.fresh(now)) == 1 and is_stuck and is_alike and not is_explained)
 
     def _of_hosts(self) -> Found:
         fabric, sizes = self._site.fabric, np.diff(self._site.fabric.rack_start)

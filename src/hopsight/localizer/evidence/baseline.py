@@ -15,6 +15,7 @@ from hopsight.topology.multipath import Multipath
 ANSWERING_SHARE = 0.75  # chosen: of a rack's probes; with fewer prompt replies its hosts are in trouble
 MUTE_SHARE = 1 / 3  # chosen: with fewer than this, its ToR is never called healthy
 SLOW_SHARE = 0.02  # measured: and with more slow ones than this, they are overloaded rather than off
+LONGEST_STALL_S = 5.0  # derived: the 6 s after which a prober calls a NIC silent, less the 1 s before it lists it
 
 
 class Baselines:
@@ -23,6 +24,8 @@ class Baselines:
         self._latest: dict[str, tuple[float, Baseline]] = {}
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
         self.hosts = np.zeros((len(site.fabric) - site.fabric.first_tor, 3))  # as in Baseline, fading
+        self._unheard_s = np.zeros(len(site.fabric.nic_switch))  # for each NIC, for how long it was probed in vain
+        self._reported_at = np.full(site.nodes, -np.inf)  # when a prober last told of each ToR's hosts
         self.is_probed = np.zeros(site.nodes, bool)
         self.passing = 1.0  # the share of routed probes that get past dead switches, both ways
         self.looped = np.zeros(site.nodes)  # loopbacks a second
@@ -37,6 +40,17 @@ class Baselines:
             self.counts.ravel()[baseline.loopbacks["key"]] += baseline.loopbacks["probes"]
             self.counts[self._tors][racks, DOWN] += baseline.racks
             self.counts[self._tors][racks, UP, :, 0] += baseline.racks.sum(axis=-1)
+            self._note_silence(baseline, racks, now)
+
+    def _note_silence(self, baseline: Baseline, racks: slice, now: float) -> None:
+        """A prober waits afresh after each gap, and whenever a rack changes hands. Here the spells add up."""
+        starts = self._site.fabric.rack_start[racks.start : racks.stop + 1]
+        nics, sizes, hosts = np.arange(starts[0], starts[-1]), np.diff(starts), baseline.hosts
+        runs_each = hosts[:, SENT] / sizes / self._site.rates.census_run * hosts[:, ANSWERED].any()
+        unheard_s = self._unheard_s[nics] + np.repeat(runs_each.clip(max=baseline.seconds), sizes)
+        unheard_s[~np.isin(nics, baseline.unheard_nics)] = 0
+        unheard_s[np.isin(nics, baseline.silent_nics)] = np.inf
+        self._unheard_s[nics], self._reported_at[self._tors][racks] = unheard_s, now
 
     def note_boosts(self, crossings: np.ndarray) -> tuple[tuple[np.ndarray, ...], np.ndarray]:
         """Returns where each is, as an index of `counts`, and how many of its probes can have been answered."""
@@ -101,4 +115,5 @@ class Baselines:
         return self.is_short_of_replies() & (slow > SLOW_SHARE + 2 * strays) & is_own
 
     def silent_nics(self, now: float) -> np.ndarray:
-        return np.concatenate([np.zeros(0, np.int32), *(baseline.silent_nics for baseline in self.fresh(now).values())])
+        nics = np.flatnonzero(self._unheard_s > LONGEST_STALL_S)
+        return nics[now - self._reported_at[self._site.fabric.nic_switch[nics]] < SILENT_S]
