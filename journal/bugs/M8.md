@@ -13,5 +13,9 @@ run, and the switch one pattern for all, so they gained from whatever chance did
 Queues and policers there are still rivals of their own. That fault alone is now alerted in 0.6 s. `every-kind` still fails, but only
 for too many `partial` switches.
 
+**A second cause.** A border that dropped all for both probers lost in the same way (`beside-loud:910012`). Loopbacks that were bound for its dead
+links and lacked a copy counted for those links' far ends, and never for the border. They now count for neither; it is alerted in 1.8 s.
+Test: `tests/lab/sim/test_total_loss.py -k both_probers`.
+
 **Left as it was.** Against outages the links keep their choice, since a deep queue on each would look much like one.
 Three such faults, each alone, were alerted in about a second.

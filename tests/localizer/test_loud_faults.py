@@ -10,7 +10,8 @@ from hopsight.localizer.evidence.mirrors import RUN_END
 from hopsight.localizer.evidence.places import BY_PORT, ENTERING, LEAVING
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.fit import best_fault
-from hopsight.localizer.inference.patterns import QUEUE
+from hopsight.localizer.inference.patterns import QUEUE, RANDOM
+from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import LOUD, PRECISE_ODDS
 from hopsight.plan import Avoided
@@ -152,3 +153,28 @@ def test_a_probers_link_is_taken_to_carry_what_its_far_end_sent_over_it(new_benc
     rows = bench.evidence.log.since(0)
     probed = rows["probed"][rows["seen_at"] == rows["hops"] - 2]
     assert len(probed) and np.allclose(probed[:, 1, BY_PORT + ENTERING], probed[:, 0, BY_PORT + LEAVING], rtol=0.1)
+
+
+def test_a_tor_with_no_egress_copies_that_drops_most_from_above_has_random_loss_and_not_outages(new_bench):
+    """Chance takes most short runs whole. Read as outages, the rest are left to its policer and its hosts."""
+    bench = new_bench(mirror_egress=False)
+    bench.drop(TOR, 0.81, behind="leaf-*")
+    bench.probe(bench.to_hosts(TOR) + bench.loopbacks(TOR), rate=4000, run=2)
+    assert best_weighing(bench.evidence.known, bench.number[TOR], bench.rows_near(TOR)).fault["pattern"] == RANDOM
+    bench.probe(bench.to_hosts(TOR) + bench.loopbacks(TOR), rate=4000)  # so its trial orders long runs
+    assert set(bench.named()) == {TOR}
+
+
+def test_the_only_tor_below_the_only_leaf_is_named(new_bench):
+    counts = ("pods", "tors_per_pod", "leaves_per_pod", "spines_per_plane", "borders", "spine_chips")
+    bench = new_bench(**dict.fromkeys(counts, 1))
+    bench.drop("tor-0-0", 0.05)
+    bench.probe(30 * bench.loopbacks() + bench.to_hosts())
+    assert parts_named(bench) == {"tor-0-0": NONE}
+
+
+def test_two_lossy_links_into_one_tor_are_named(new_bench):
+    bench = new_bench(leaves_per_pod=4)
+    bench.drop("leaf-1-[01]", 0.04, ahead=TOR)
+    bench.probe(bench.to_hosts("tor-1-*") + bench.loopbacks("tor-1-*"))
+    assert {"leaf-1-0", "leaf-1-1"} <= set(bench.named())

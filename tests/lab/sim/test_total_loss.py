@@ -67,3 +67,10 @@ def test_sound_tors_are_healthy_beside_a_dead_border_though_a_spine_has_no_mirro
     readings = [reading for reading in record.coverage if 6 <= reading.seen_at <= 10]
     doubted = sum(switch.startswith("tor") for reading in readings for switch in reading.partial)
     assert doubted < len(record.layout.tiers["tor"]) * len(readings) / 4
+
+
+def test_a_border_that_drops_all_for_both_probers_is_not_taken_for_a_fault_on_each_link() -> None:
+    fault = OUT | {"switch": "border-1", "direction": "up"}
+    assert_is_alerted(
+        run(fault, pods=1, tors_per_pod=14, borders=4, levels=2, parallel_links=2, spine_chips=1, mirror_egress=False)
+    )

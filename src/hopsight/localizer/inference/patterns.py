@@ -36,7 +36,8 @@ def chances_of(loss, rate, chances):
     flags, rate = loss["flags"], min(max(rate, 1e-6), 1 - 1e-6)
     is_alone = not flags & (SCATTERED | TAIL | WHOLE_RUN)
     chances[RANDOM], chances[QUEUE] = _if_each_drops(rate, loss), 0.0
-    chances[OUTAGE] = 1.0 if is_alone or flags & WHOLE_RUN else chances[RANDOM] * rate
+    # It takes part of a run only as it begins or ends, which is as rare when it is nearly always on as nearly never.
+    chances[OUTAGE] = 1.0 if is_alone or flags & WHOLE_RUN else chances[RANDOM] * rate * (1 - rate)
     chances[FLOWS] = chances[RANDOM] if loss["nic"] < 0 else chances[OUTAGE]
     for drop in QUEUE_DROPS:
         excess = max(rate / (FULL_SHARE * drop), 1.0)  # over what such a queue can drop

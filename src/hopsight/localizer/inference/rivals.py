@@ -92,6 +92,8 @@ def _put_faults(places, fault, row, number, at, chances, entries, filled):
             parent = link * KINDS + SOME_LINK if is_port else layer * KINDS + EATEN
         pattern = ANY_FAULT if hop["node"] == fault["node"] else ANYTHING
         if is_port and hop["ports"][stage] != NONE and graph.peer[hop["ports"][stage]] == fault["node"]:
+            if row["is_deniable"] and is_hit(fault, hop["cell"]):
+                continue  # the suspect may not claim it, though on this link it could have lost it just as well
             pattern = (
                 fault["pattern"] if fault["pattern"] in (RANDOM, FLOWS) and is_hit(fault, hop["cell"]) else pattern
             )
