@@ -18,9 +18,11 @@ switch became a suspect, and each was weighed several times a second among all t
 - While work is short, promising suspects go first, and congestion is supposed only where full queues explained something.
 - A ToR's limit is learned from the loopbacks that turn there, whatever the mirrors above it do.
 
-`benchmarks/localizer_cpu.py` measures it.
+`benchmarks/localizer_cpu.py` measures it. On a busy machine the three now take 0.65, 0.78 and 0.75 CPU seconds for a simulated one, and
+about 1.2 in their worst second.
 
-**Cost.** In such a flood a suspect is weighed about once a second, and some faults in those three runs are late or missed.
+**Cost.** In such a flood a suspect is weighed about once a second, and only 24 of the 36 due faults in those three runs were in time.
+The first order of suspects starved a dead switch: see [N21](N21.md).
 A large fleet's localizer now weighs with half a core, where it could take nearly a whole one.
 
 **An attempt that failed.** Proving from the small sample paged a sound leaf in `loud:700005`, where one lost run stood for a hundred.
