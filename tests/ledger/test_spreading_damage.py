@@ -58,7 +58,8 @@ def test_a_store_whose_damage_made_it_miss_a_write_is_replaced(stores):
 def spoil_a_value_with_no_checksum(stores, name: str) -> None:
     flip_last_byte_of(stores, name, rb"10\.0\.0\.1:7")
     alone = stores.connect(name)
-    stores.eventually(lambda: alone.members() != {"node": "10.0.0.1:7"})
+    # An idle etcd serves its last writes from memory.
+    stores.eventually(lambda: alone.etcd.write(put(b"filler")) or alone.members() != {"node": "10.0.0.1:7"})
 
 
 def write_a_long_log(stores) -> None:

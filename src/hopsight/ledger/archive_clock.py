@@ -44,4 +44,4 @@ class ArchiveClock:
 
 
 def _value(seconds: float) -> bytes:
-    return keys.digits(int(seconds * 1000))
+    return keys.checked_digits(int(seconds * 1000))

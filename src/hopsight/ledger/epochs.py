@@ -51,4 +51,4 @@ class LastEpoch(NamedTuple):
 
 
 def raising_to(epoch: int) -> Message:
-    return put(keys.LAST_EPOCH, keys.digits(epoch))
+    return put(keys.LAST_EPOCH, keys.checked_digits(epoch))

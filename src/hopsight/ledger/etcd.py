@@ -4,6 +4,7 @@ import contextlib
 import queue
 import threading
 import time
+import zlib
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -24,7 +25,9 @@ ATTEMPT_S = (0.2, 0.2, 0.2, 0.3, 0.3, 0.8)
 ELECTION_POLL_S = 0.025
 LEASE_S = 2  # as long as a call is tried. etcd looks for expired leases twice a second
 LEASED_KEY = b"hopsight/leased"
-GENERATION_KEY = b"hopsight/generation"
+# Clients act on the values under this, and write them back to every store. So each ends with a checksum.
+CHECKED = b"hopsight/checked/"
+GENERATION_KEY = CHECKED + b"generation"
 
 
 class LedgerUnavailable(Exception):
@@ -110,11 +113,21 @@ class Etcd:
     def txn(self, when: Sequence[Message], then: Sequence[Message], otherwise: Sequence[Message] = ()) -> Message:
         """It also reads the generation, so that every client is a witness to what was confirmed: see `rollback`."""
         also = get(GENERATION_KEY)
-        reply = self.call("KV/Txn", rpc.TxnRequest(compare=when, success=[*then, also], failure=[*otherwise, also]))
+        reply = self._sound_reply(rpc.TxnRequest(compare=when, success=[*then, also], failure=[*otherwise, also]))
         generation = b"".join(stored.value for stored in reply.responses.pop().response_range.kvs)
         with self._seeing:
             self.seen[generation] = max(self.seen.get(generation, 0), reply.header.revision)
         return reply
+
+    def _sound_reply(self, request: Message) -> Message:
+        """From the next store, if one gives a value that fails its checksum."""
+        for _ in self.members:
+            reply = self.call("KV/Txn", request)
+            checked = (stored for stored in found(reply) if stored and stored[0].key.startswith(CHECKED))
+            if not any(fails_checksum(entry) for stored in checked for entry in stored):
+                return reply
+            self._preferred = (self._preferred + 1) % len(self.members)
+        raise LedgerUnavailable("a store gave a damaged record")
 
     def first_of(self, choices: Sequence[Choice], otherwise: Sequence[Message]) -> Message:
         """One commit, in which the first choice whose conditions hold is carried out. The reply is as from `txn`."""
@@ -135,6 +148,19 @@ class Etcd:
     def close(self) -> None:
         for member in self.members:
             member.close()
+
+
+def with_checksum(value: bytes) -> bytes:
+    """It sorts as the value does, among values of one length."""
+    return b"%b#%08x" % (value, zlib.crc32(value))
+
+
+def without_checksum(value: bytes) -> bytes:
+    return value.partition(b"#")[0]
+
+
+def fails_checksum(entry: Message) -> bool:
+    return entry.key.startswith(CHECKED) and entry.value != with_checksum(without_checksum(entry.value))
 
 
 def found(txn_reply: Message) -> list[Sequence[Message]]:

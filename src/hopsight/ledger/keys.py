@@ -5,9 +5,9 @@ A counter has no value: its count is the number of times that it was put, which 
 
 from collections.abc import Sequence
 
-from hopsight.ledger.etcd import GENERATION_KEY, Message
+from hopsight.ledger.etcd import CHECKED, GENERATION_KEY, Message, with_checksum, without_checksum
 
-LAST_EPOCH = b"hopsight/last-epoch"  # that was given or skipped
+LAST_EPOCH = CHECKED + b"last-epoch"  # that was given or skipped
 EPOCH_COUNTER = b"hopsight/epochs"  # this and the next are only read: their sum was the last while all were long
 EPOCHS_SKIPPED = b"hopsight/epochs-skipped"
 PROBER = b"hopsight/prober/"  # name -> its current epoch, and the one before if it used that up
@@ -22,7 +22,7 @@ TRIMMED = b"hopsight/trimmed"  # the position up to which seals are only in the 
 SEGMENT = b"hopsight/segment/"  # last position -> Segment, the archive's table of contents
 LAST_SEGMENT = b"hopsight/last-segment"  # a copy of the newest Segment
 ARCHIVE = b"hopsight/archive"  # the ID that the one true archive holds
-ARCHIVE_CLOCK = b"hopsight/archive-clock"  # milliseconds: see archive_clock.py
+ARCHIVE_CLOCK = CHECKED + b"archive-clock"  # milliseconds: see archive_clock.py
 ARCHIVE_OFFER = b"hopsight/archive-offer/"  # api node -> the ID that it left in its folder, before one was adopted
 HOLE = b"hopsight/hole/"  # last position -> a sentence, while that Segment's file is missing or damaged
 
@@ -42,7 +42,7 @@ COMPARED = b"hopsight/compared"  # its revision is the one at which the stores c
 RECOVERED = b"hopsight/recovered"  # a new value whenever the stores start again without a quorum
 GENERATION = GENERATION_KEY  # the ID of the present one: see lineage.py
 GENERATION_OCCASION = b"hopsight/generation-occasion"  # the recovery for which the stores last began one
-LINEAGE = b"hopsight/lineage/"  # ID -> Generation, as JSON
+LINEAGE = CHECKED + b"lineage/"  # ID -> Generation, as JSON
 LOST = b"hopsight/lost"  # the last LostWrites, as JSON
 NOTHING = b"hopsight/nothing"  # never put
 
@@ -50,6 +50,11 @@ NOTHING = b"hopsight/nothing"  # never put
 def digits(number: int) -> bytes:
     """Sorts as the number does, and can be read in etcdctl."""
     return b"%020d" % number
+
+
+def checked_digits(number: int) -> bytes:
+    """For a key under CHECKED."""
+    return with_checksum(digits(number))
 
 
 def numbered(prefix: bytes, number: int) -> bytes:
@@ -74,7 +79,7 @@ def name_in(prefix: bytes, key: bytes) -> str:
 
 def number_held(key_values: Sequence[Message]) -> int:
     """The value of a key that holds `digits`; 0 if it does not exist."""
-    return int(key_values[0].value) if key_values else 0
+    return int(without_checksum(key_values[0].value)) if key_values else 0
 
 
 def value_held(key_values: Sequence[Message]) -> bytes:

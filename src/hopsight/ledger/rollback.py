@@ -22,6 +22,8 @@ from hopsight.ledger.etcd import (
     holds,
     put,
     times_written,
+    with_checksum,
+    without_checksum,
     written,
 )
 from hopsight.ledger.lineage import Generation, Lineage
@@ -78,28 +80,22 @@ def _begin(
 ) -> bool:
     """False if the generation is no longer `current`, or an epoch was taken or a feed grew meanwhile."""
     alerts, seals = map(times_written, etcd.read(get(keys.ALERT_COUNTER), get(keys.SEAL_COUNTER)))
-    last, now_ms = max(_id_in(keys.value_held(current)), after), time.time_ns() // 1_000_000
+    last, now_ms = max(keys.number_held(current), after), time.time_ns() // 1_000_000
     new_id = now_ms if now_ms > last else last + random.SystemRandom().randint(1, ID_SPREAD)
-    record = Generation(id=new_id, alerts=alerts, seals=seals, lost=lost).model_dump_json().encode()
+    record = with_checksum(Generation(id=new_id, alerts=alerts, seals=seals, lost=lost).model_dump_json().encode())
     unchanged = [
         holds(keys.GENERATION, current[0].value) if current else written(keys.GENERATION, 0),
         written(keys.ALERT_COUNTER, alerts),
         written(keys.SEAL_COUNTER, seals),
         epoch.unchanged,
     ]
-    begin = [put(keys.GENERATION, keys.digits(new_id)), put(keys.numbered(keys.LINEAGE, new_id), record)]
+    begin = [put(keys.GENERATION, keys.checked_digits(new_id)), put(keys.numbered(keys.LINEAGE, new_id), record)]
     return etcd.txn(unchanged, [*begin, *changes]).succeeded
 
 
 def in_generation(generation: int) -> Message:
     """The condition for a write that was decided on what that generation held."""
-    return holds(keys.GENERATION, keys.digits(generation)) if generation else written(keys.GENERATION, 0)
-
-
-def _id_in(value: bytes) -> int:
-    if value and not value.isdigit():
-        raise LedgerUnavailable("a store gave a damaged generation")
-    return int(value or 0)
+    return holds(keys.GENERATION, keys.checked_digits(generation)) if generation else written(keys.GENERATION, 0)
 
 
 class Rollbacks:
@@ -117,7 +113,7 @@ class Rollbacks:
     def lineage_of(self, current: Sequence[Message]) -> Lineage:
         """As `check`, for one who has just read `keys.GENERATION`. If that has changed since, it is a later one."""
         lineage = self.lineage
-        if lineage.current.id == _id_in(keys.value_held(current)) and len(self._etcd.seen) <= 1:
+        if lineage.current.id == keys.number_held(current) and len(self._etcd.seen) <= 1:
             return lineage
         while True:
             seen = dict(self._etcd.seen)
@@ -138,7 +134,8 @@ class Rollbacks:
 def _decode(records: Sequence[Message], noted: Sequence[Message]) -> tuple[Lineage, LostWrites | None]:
     try:
         later = [
-            Generation.model_validate_json(r.value).model_copy(update={"revision": r.mod_revision}) for r in records
+            Generation.model_validate_json(without_checksum(r.value)).model_copy(update={"revision": r.mod_revision})
+            for r in records
         ]
         return Lineage((Generation(), *later)), LostWrites.model_validate_json(noted[0].value) if noted else None
     except ValueError as error:
@@ -148,7 +145,7 @@ def _decode(records: Sequence[Message], noted: Sequence[Message]) -> tuple[Linea
 def _unnoted_loss(lineage: Lineage, seen: dict[bytes, int]) -> tuple[int, str] | None:
     """The generation in which a client saw more than the ledger now has of it, and a sentence."""
     for value, revision in seen.items():
-        generation = int(value or 0) if value.isdigit() or not value else lineage.current.id  # a store's damage
+        generation = int(without_checksum(value) or 0)
         later = lineage.after(generation)
         if any(each.lost for each in later):
             continue

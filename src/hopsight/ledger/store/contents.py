@@ -6,7 +6,7 @@ etcd's database has no checksums, so a flipped bit there shows only as a differe
 from collections.abc import Iterable, Iterator
 
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd import Member, Message, put, rpc
+from hopsight.ledger.etcd import Member, Message, fails_checksum, put, rpc
 
 CALL_S, READ_S = 1.0, 10.0
 SLOWEST_BYTES_PER_S = 10 * 2**20  # at which a database is summed, from a busy disk
@@ -51,7 +51,7 @@ def digest(member: Member, revision: int) -> str:
 
 def is_damaged_record(entry: Message) -> bool:
     """Only some kinds have a checksum."""
-    return entry.key.startswith(WITH_CHECKSUM) and not codec.is_intact(entry.value)
+    return not codec.is_intact(entry.value) if entry.key.startswith(WITH_CHECKSUM) else fails_checksum(entry)
 
 
 def entries(member: Member) -> Iterator[Message]:
