@@ -199,12 +199,12 @@ class Bench:
 
     # What the two checks say
 
-    def rows_near(self, switch: str) -> np.ndarray:
-        return rows_near(self.evidence.known, self.number[switch], self.evidence.log.since(0))
+    def rows_near(self, switch: str, since: int = 0) -> np.ndarray:
+        return rows_near(self.evidence.known, self.number[switch], self.evidence.log.since(since))
 
-    def verdict(self, switch: str, is_congestion: bool = False) -> Proof | Wait:
+    def verdict(self, switch: str, is_congestion: bool = False, since: int = 0) -> Proof | Wait:
         """On the fault in it that fits best."""
-        rows, known = self.rows_near(switch), self.evidence.known
+        rows, known = self.rows_near(switch, since), self.evidence.known
         weighing = best_weighing(known, self.number[switch], rows, is_congestion) if len(rows) else None
         return check(self.evidence, weighing, self.now) if weighing else Wait.losses
 

@@ -120,3 +120,16 @@ def test_a_switchs_own_policer_is_still_a_rival_when_one_of_its_copies_is_missin
         bench.send([["border-0"]], 100, run=2)
         bench.send(bench.loopbacks("border-0"), 100, run=2)
     assert not is_proved(bench, "border-0", first_place(bench, "border-0") + WAY + BOUNCE, slot=BY_WAY, mode=SHOWN)
+
+
+@pytest.mark.parametrize(("from_above", "is_named"), [(State.shut, False), (State.dead, True)])
+def test_a_spine_whose_links_from_above_are_shut_is_off_though_those_from_below_seem_dead(bench, from_above, is_named):
+    bench.drop(SPINE, 1, eats_copy=True)
+    up = [[*route[:5], SPINE, route[0]] for route in bench.loopbacks("spine-0-1")]
+    bench.probe(up + bench.loopbacks("spine-0-1"), 1, run=2)
+    for pod in range(4):
+        set_state(bench, f"leaf-{pod}-0", SPINE, State.dead)
+    for border in ("border-0", "border-1"):
+        set_state(bench, border, SPINE, from_above)
+    place = first_place(bench, SPINE) + SIDE + 2 * ENTERING + LOWER
+    assert is_proved(bench, SPINE, place, slot=BY_SIDE + ENTERING, mode=EATEN) == is_named

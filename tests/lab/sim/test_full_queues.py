@@ -14,3 +14,9 @@ def test_a_queue_that_drops_most_of_a_run_is_not_taken_for_an_outage(drop: float
     simulation = Simulation(Scenario.model_validate(fields))
     simulation.run()
     assert not [(event.switch, event.kind) for _, event in simulation.ledger.alerts if event.kind != "congestion"]
+
+
+def test_nor_is_one_that_drops_all_of_it() -> None:
+    events = [{"at": 1, "kind": "congestion", "switch": "tor-*", "direction": "down", "rate": 0.005, "drop": 1}]
+    fields = {"seed": 1, "duration": 6, "fabric": FABRIC | {"erspan": 2}, "cluster": {"analyzers": 1}, "events": events}
+    assert {alert.kind for alert in Simulation(Scenario.model_validate(fields)).run().alerts} <= {"congestion"}

@@ -117,7 +117,7 @@ class Links:
         was_dead, was_shut = links["state"] == State.dead, links["state"] == State.shut
         is_quiet = (links["odds"] <= -DEAD_ODDS) | ((links["odds"] < -1) & (now - links["died_at"] > ACTIVE_S))
         is_quiet |= (links["odds"] <= 0) & (self.table["state"][self._site.graph.far_port[ports]] == State.shut)
-        is_shut = (is_quiet & (now - links["died_at"] > SILENT_S / 2)) | (was_shut & (links["odds"] < DEAD_ODDS))
+        is_shut = (is_quiet & (now - links["died_at"] > SILENT_S / 2)) | was_shut
         is_dead = (links["odds"] >= DEAD_ODDS * (1 + was_shut)) | (was_dead & (links["odds"] > 0))
         is_dead |= self._stopped_with_replies(ports, links, is_blocked, has_late_replies, now)
         links["state"] = np.select(
@@ -177,7 +177,7 @@ class Links:
         share = np.where(share < 1, 1 - (1 - DEAD_SHARE) * (1 - if_shut / if_dead), 1)
         beside_loud = -beside["dying"] * np.log(share) - (1 - share) * if_dead * expected * beside["links"]
         beside_loud[links["state"] == State.shut] = 0  # it is not likely to have come back dead just now
-        is_beside_loud = (lossy > DEAD_SHARE / FEW) & (lossy < working)
+        is_beside_loud = (lossy > 0) & (lossy < working)
         # A death may be told of a review or two after its probe was counted, so no one review may turn a link.
         most = np.where(is_beside_loud | (links["state"] >= State.shut), DEAD_ODDS / 2, np.inf)
         return np.where(is_beside_loud, beside_loud, odds).clip(-most, most)
@@ -234,17 +234,20 @@ def _has_first_claim(link, other):
         return False
     if link["died_at"] < other["died_at"]:
         return link["state"] == State.dead and link["died_at"] < other["died_at"] - SHUT_S
-    return other["odds"] < 0 and other["died_at"] < link["died_at"] - RECENT_S / 2
+    return other["odds"] < -DEAD_ODDS / 2 and other["died_at"] < link["died_at"] - RECENT_S / 2
 
 
 @inner
 def _share_lost(places, lost, faults, port, now):
-    """Of the loopbacks on that link, lately. Those go round a fault once it is known, and then its rate must do."""
+    """Of the loopbacks on that link, lately. Those go round a fault once it is known, and then its rate must do. Small
+    shares count as none: on dozens of links, missing copies alone would add up to a loud fault."""
     place, looped = places.of_port[port, 0] + LEAVING, 0.0
     for cell in range(places.recent.shape[1]):
         looped += places.recent[place, cell, RUNS] * (cell & PINNED != 0)
     looped *= math.exp((places.updated_at[place] - now) / RECENT_S)
-    return min((lost[port] + FEW * faults[places.graph.peer[port]]) / (looped + FEW), 1.0)
+    known = faults[places.graph.peer[port]]
+    share = min((lost[port] + FEW * known) / (looped + FEW), 1.0)
+    return share * (share > DEAD_SHARE / 2 and (lost[port] > FEW or known > 0))
 
 
 @kernel

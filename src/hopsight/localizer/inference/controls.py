@@ -1,17 +1,19 @@
 """Direct tests of the probes that should have been spared if a supposed fault is what it seems. They read the whole
 log, with the losses of known faults, so they hold even where those faults are not as they were thought to be."""
 
+import math
+
 import numpy as np
 
 from hopsight.jit import inner, kernel, signed
-from hopsight.localizer.evidence.known import is_hit, known_rate
+from hopsight.localizer.evidence.known import acts_at, is_hit, known_rate
 from hopsight.localizer.evidence.links import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, place_of, total_at
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
-from hopsight.localizer.tuning import FEW, LOUD, RECENT_S
-from hopsight.messages import LARGE, PINNED, SORTS
+from hopsight.localizer.tuning import DEEPEST_DROP, FEW, LOUD, RECENT_S, STRAY_SHAPE
+from hopsight.messages import LARGE, PINNED, SCATTERED, SORTS
 from hopsight.topology.graph import NONE, port_towards, side_of, width
 
 
@@ -104,6 +106,25 @@ def routed_lost_at(graph, port, logged, since):
             is_there = last["node"] == graph.owner[port] and last["way"] & 1 == side_of(graph, port)
             lost += loss["events"] * (is_there and not NONE != last["ports"][LEAVING] != port)
     return lost
+
+
+@kernel
+def outage_odds(known, fault, logged, since):
+    """Against a queue that drops DEEPEST_DROP, by the runs that were lost whole and those that were lost for the most
+    part. It reads past the start of the trial's count, or a queue that lasts would get chance after chance."""
+    odds = 0.0
+    for row in logged:
+        loss, hop = row["loss"], row["path"][row["seen_at"]]
+        if row["at"] < since or not acts_at(known.places, fault, hop) or hop["weights"][HOST] > 0.5:
+            continue
+        if hop["weights"][SHOWN] < 0.5 or known_rate(known, row, fault["node"]):
+            continue
+        whole = DEEPEST_DROP ** loss["arrived"] / (1 - (1 - DEEPEST_DROP) ** loss["arrived"])
+        if loss["together"] == loss["arrived"]:
+            odds -= loss["events"] * math.log(whole)
+        elif 2 * loss["together"] >= loss["arrived"] and (loss["nic"] >= 0 or loss["flags"] & SCATTERED):
+            odds += loss["events"] * math.log(STRAY_SHAPE / (1 + STRAY_SHAPE - whole))
+    return odds
 
 
 @inner

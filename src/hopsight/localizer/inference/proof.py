@@ -21,7 +21,13 @@ from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, LEAVING, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.inference.controls import is_far_end_clear, is_side_clear, lost_at_hosts, routed_lost_at
+from hopsight.localizer.inference.controls import (
+    is_far_end_clear,
+    is_side_clear,
+    lost_at_hosts,
+    outage_odds,
+    routed_lost_at,
+)
 from hopsight.localizer.inference.extent import Extent, extent_of
 from hopsight.localizer.inference.neighbours import is_apart, policed_apart
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
@@ -32,6 +38,7 @@ from hopsight.localizer.tuning import (
     ALERT_ODDS,
     BACKGROUND,
     CRITICAL_ODDS,
+    DEAD_ODDS,
     DEEP_DROP,
     ENOUGH,
     FEW,
@@ -47,7 +54,7 @@ from hopsight.localizer.tuning import (
     SURE,
 )
 from hopsight.messages import CORRUPTED, PINNED, SCATTERED, TAIL, WHOLE_RUN
-from hopsight.topology.graph import NONE, ports_of, side_of
+from hopsight.topology.graph import NONE, UPPER, ports_of, side_of
 
 
 class Wait(Enum):
@@ -108,7 +115,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_at_host = fault["port"] != NONE and site.graph.far_port[fault["port"]] == NONE
     if weighing.margin < RIVAL_ODDS * (1 + is_at_host) or (not is_congestion and weighing.supposed_rate > FEW * rate):
         return Wait.rival
-    if _is_like_a_deep_queue(weighing):
+    if _is_like_a_deep_queue(evidence, weighing, now):
         return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing)  # the rest may be errors in others' rates
     is_sure &= is_apart(evidence, weighing, is_sure, now)
@@ -120,7 +127,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         is_like_gear and _may_be_policed(evidence, weighing, now) and not _is_an_outage(evidence, weighing)
     ):
         return Wait.rival
-    if is_like_gear and _may_be_flapping(evidence, weighing):
+    if (is_like_gear and _may_be_flapping(evidence, weighing)) or (is_dead and _is_switched_off(evidence, fault)):
         return Wait.link
     least_s = (
         SILENT_S / 2
@@ -147,12 +154,16 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     )
 
 
-def _is_like_a_deep_queue(weighing: Weighing) -> bool:
+def _is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) -> bool:
     """One that drops most of what meets it takes many short runs whole, as an outage does; but it spares some
     probes."""
     fault, losses = weighing.fault, weighing.rows["loss"]
     if fault["pattern"] != OUTAGE or fault["mode"] == EATEN or fault["rate"] > FULL_SHARE:
         return False
+    # Only many runs tell a yet deeper one from an outage, so that is asked where they come fast.
+    is_fast = fault["events"] > ENOUGH / FEW * (now - weighing.rows["at"][0])
+    if is_fast and outage_odds(evidence.known, fault, evidence.log.since(0), now - 2 * ACTIVE_S) < PRECISE_ODDS:
+        return True
     sizes = losses["arrived"].astype(float)
     whole = DEEP_DROP**sizes / (1 - (1 - DEEP_DROP) ** sizes)
     is_whole = losses["together"] == losses["arrived"]
@@ -293,6 +304,18 @@ def _is_an_outage(evidence: Evidence, weighing: Weighing) -> bool:
         for is_looped, shape in ((True, WHOLE_RUN), (True, TAIL), (False, WHOLE_RUN))
     )
     return bool(whole > ENOUGH + FEW**2 * tails and routed > ENOUGH / FEW)
+
+
+def _is_switched_off(evidence: Evidence, fault: np.void) -> bool:
+    """Routing goes round nearly all the links from above to the switch, or to the far end of its link. Those carry
+    many routed probes. Each of its other links carries few, and beside a loud fault some seem dead by chance."""
+    graph = evidence.site.graph
+    for end in [int(fault["node"])] + [int(graph.peer[fault["port"]])] * bool(is_on_link.py_func(graph, fault)):
+        links = evidence.links.table[graph.far_port[ports_of(graph, end, UPPER)]]
+        is_avoided = (links["odds"] < -DEAD_ODDS / 2) & (links["state"] != State.dead)
+        if (is_avoided | (links["state"] == State.shut)).sum() > (1 - 1 / FEW) * len(links):
+            return True
+    return False
 
 
 def _surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:

@@ -1,0 +1,17 @@
+# W2: Congestion pages as loss if a full queue drops most of what meets it
+
+- **State:** partly fixed
+- **Kind:** wrong answer
+- **Test:** `tests/lab/sim/test_full_queues.py::test_a_queue_that_drops_most_of_a_run_is_not_taken_for_an_outage`, `tests/localizer/test_deep_queue.py`; expected to fail: `tests/lab/sim/test_full_queues.py::test_nor_is_one_that_drops_all_of_it`
+- **Known issue:** A full queue that drops nine packets in ten or more while it is full can page as loss.
+
+**How it showed.** In the simulator, queues that dropped 75% paged 5 ToRs of 6.
+
+**Cause.** A lead that looks like an outage gets only runs of two probes, which such a queue mostly takes whole.
+
+**Fix.** An outage is proved only once a queue that drops 75% is ruled out, by the runs that it would have spoiled in part. Where runs are lost fast
+enough, a queue that drops 90% must be ruled out too, on the last 10 s and not only on the trial's count. At 85% no ToR of 6 was paged.
+At 92% the second part took it from 5 ToRs of 12 to 2 of 24. Six outages were alerted, or in one case missed, just as without it.
+
+**What is left.** The runs that tell the two apart grow rarer as the share nears one, and a queue that drops everything leaves the very
+copies that an outage does. Longer runs would tell sooner at 92%, but would find quiet outages later. That was not tried.
