@@ -182,3 +182,15 @@ def test_a_fit_is_given_up_only_if_it_would_have_lost(seed):
     score = settle(mixture, np.ones(causes), used, rates, -np.inf)
     assert settle(mixture, np.ones(causes), used, rates, score - 1e-6) == score
     assert settle(mixture, np.ones(causes), used, rates, score + 20) == -np.inf
+
+
+@pytest.mark.parametrize(("eats_copy", "is_policed"), [(True, True), (True, False), (False, True)])
+def test_quiet_suspicions_wait_while_a_fault_needs_the_copies_of_a_policed_neighbour(new_bench, eats_copy, is_policed):
+    bench = new_bench(searching=True)
+    trial, quiet = suspect(bench, "leaf-0-0"), suspect(bench, NEW)
+    bench.drop("leaf-0-0", 0.002, eats_copy=eats_copy)
+    bench.probe(bench.loopbacks("leaf-0-0"), seconds=0.25, rate=8000)
+    assert trial.is_promising and trial.stage is not Stage.followed
+    quiet.stage = Stage.quiet
+    bench.evidence.policers.limits[COPIES, bench.number["spine-0-0"]] = 20_000 if is_policed else np.inf
+    assert (ordered_for(bench, NEW) == 0) == (eats_copy and is_policed)

@@ -14,17 +14,18 @@ import numpy as np
 from hopsight import messages
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
+from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.search.room import ZIGZAG_VISITS, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
-from hopsight.localizer.search.trial import Stage
+from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
 from hopsight.messages import LARGE, SORTS
 from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
-from hopsight.topology.graph import DOWN, NONE
+from hopsight.topology.graph import DOWN, NONE, ports_of
 
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
 
@@ -57,13 +58,23 @@ class Dispatcher:
         self._give(by_stage[Stage.lingering], 1 - STEADY_SHARE, min(self._left / 2, leisure))
         rest = [stream._replace(rate=stream.rate - rate) for stream, rate in zip(watches, given, strict=True)]
         self._give([stream for stream in rest if stream.rate > 1], 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
-        self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
+        if not any(self._needs_neighbours_copies(self._trials[node], now) for node in urgent):
+            self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
         rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
         rows = rows[np.argsort(rows["marked"] == 0, kind="stable")]  # as in any plan
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start)
         racks = np.flatnonzero(np.isfinite(caps))
         limited = tuple(zip(racks.tolist(), caps[racks].tolist(), strict=True))
         return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=self.boosts())
+
+    def _needs_neighbours_copies(self, trial: Trial, now: float) -> bool:
+        """A probe that is dropped with its copy counts only if the hop before copied it. Where that mirror is policed,
+        other trials' probes crowd out those copies, and the loss reads too low to page."""
+        if trial.lead is None or not trial.is_promising or now - trial.promising_since > 2 * ACTIVE_S:
+            return False
+        peers = self._site.graph.peer[ports_of(self._site.graph, trial.node)]
+        is_policed = np.isfinite(self._evidence.policers.limits[COPIES, peers[peers < self._site.nodes]]).any()
+        return bool(is_policed and trial.lead["mode"] == EATEN)
 
     def _give_by_need(self, wanted: dict[int, list[Stream]], fade: float) -> None:
         """Most trials end soon, and one that has not is unlikely to. So those that have had the fewest probes lately
