@@ -8,6 +8,7 @@ from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.localizer.alerting import Alerting
 from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.events import Events
+from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.plan import RACKS, RUN
 from hopsight.records import AlertEvent, Loss
@@ -71,3 +72,11 @@ def test_a_localizer_that_takes_over_a_warning_goes_on_to_settle_its_severity(ne
     desk.ledger.append_alert(AlertEvent(switch=TOR, seq=1, at=0, **warning))
     desk.run(8)
     assert desk.written() == [("firing", "warning"), ("updated", "critical")]
+
+
+def test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses(bench):
+    bench.missing["spine-*"] = 0.6
+    bench.drop("leaf-0-0", 0.001, behind="spine-*", eats_copy=True)
+    bench.probe(bench.loopbacks("leaf-*-0"), seconds=10, rate=48_000)
+    rows, node = bench.rows_near("leaf-0-0"), bench.number["leaf-0-0"]
+    assert best_weighing(bench.evidence.known, node, rows).fault["rate"] > 0.0007

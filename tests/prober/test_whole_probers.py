@@ -142,6 +142,10 @@ def test_nic_cap_holds_when_a_prober_catches_up_on_racks_that_another_has_taken_
 
 
 def test_nic_cap_holds_when_probers_disagree_on_whether_a_third_is_live():
+    assert most_through([(3, 4.97, 0.51), (0, 5.23, 0.87)], 4) <= 600
+
+
+def test_nic_cap_holds_when_one_prober_is_paused_just_as_another_wakes():
     assert most_through([(0, 3.98, 1.33), (3, 5.3, 0.59)], 6) <= 600
 
 

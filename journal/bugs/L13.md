@@ -1,0 +1,16 @@
+# L13: Quiet loss is missed beside a prober that loses probes
+
+- **State:** open
+- **Kind:** late or missed
+- **Test:** `tests/lab/sim/test_stutters.py::test_faults_beside_a_prober_that_loses_probes_are_alerted_in_time_under_policed_mirrors`
+- **Known issue:** While a `prober_loss` notice is up, quiet loss can be alerted late or never, in a large fleet or behind policed mirrors; stop that prober.
+
+**How it showed.** In a simulated audit, 5 of 8 misses were beside a prober that lost 0.2%. With one that lost 1.1% and every mirror
+policed (`production:700004`), a spine that lost 0.1% and a border that lost 0.9% were never alerted. With 48 ToRs and no policer, four
+faults of 0.1% were all in time, the last at 8.5 s.
+
+**Cause.** Unmarked probes cannot tell 0.3% from 0.2% in 10 s, and there are too few marked ones to watch all of that prober's racks.
+Behind policed mirrors both switches became suspects, and then waited for `rival` to the end.
+
+**Not tried.** Such a prober could stand down, as one that stutters now does ([O5](O5.md)). The localizer would have to order it, and keep
+enough probes going to see the loss end.

@@ -1,0 +1,27 @@
+# O5: One stuttering node makes alerts late
+
+- **State:** partly fixed
+- **Kind:** late or missed
+- **Test:** `tests/lab/sim/test_stutters.py::test_the_racks_of_a_prober_that_stutters_are_alerted_in_time`
+- **Known issue:** While an analyzer is paused again and again and its `copies_overflowed` grows, 0.1% loss can take over 10 s to page; stop that analyzer, or raise `net.core.rmem_max`.
+
+**How it showed.** On real processes, 4 of 15 ToRs that lost 0.1% of their replies were late: two beside an analyzer that was paused for
+0.8 s of each second, and two beside a prober that was paused for 1.5 s of every 2.5 s.
+
+**Cause, for a prober.** Its racks changed hands at each pause, and for 1.3 s after that a rack gets a tenth of its follow-up. In the
+simulator none of 12 such faults was ever alerted.
+
+**Fix.** A prober whose pauses add up to 0.95 s tells the others so, and leaves its racks to them until it has run for 5 s without one
+(`prober/rests.py`). If all would rest, or the others have failed, it carries on. All 12 now page within 6.4 s. This was not run again on
+real processes.
+
+**Cost.** A new message between probers, which older ones do not know. After any pause of a second, the others carry a prober's share for 5 s more.
+Of 50 random runs of pauses, the same one passes `nic_cap` with and without this ([A7](A7.md)); it is now that bug's test, since the old case holds.
+
+**Cause, for an analyzer: open.** Its capture's socket overflowed in each pause, since `net.core.rmem_max` was 4 MB and it asks for
+256 MB. So the switches that mirror to it lost most of their copies. The simulator's sockets do not overflow, and there a stuttering
+analyzer made no alert late. `test_tors_whose_copies_a_stuttering_analyzer_has_no_room_for_are_alerted_in_time` takes the copies away
+instead. Such an analyzer could stop answering its health check, so that its copies go to the others. That was not tried: it must never
+leave no analyzer, and only real processes can test it.
+
+A store leader that stutters is [O8](O8.md).

@@ -1,0 +1,22 @@
+# X6: A fault that is due a page stays a warning
+
+- **State:** partly fixed
+- **Kind:** late or missed
+- **Test:** `tests/localizer/test_crowding.py::test_quiet_suspicions_wait_while_a_fault_needs_the_copies_of_a_policed_neighbour`
+- **Known issue:** Behind policed or lossy mirrors, loss of about 0.1% can read as half of that, and stay a `warning` for more than 10 s.
+
+**How it showed.** In `production:700004`, `:700013` and `real-gear:700005`, faults of 0.1% fired as warnings at 0.04% to 0.05%, and
+rose late or not before they ended. `production:700017` no longer reads healthy wrongly, and did not before this fix either.
+
+**Cause.** Traced in the first. A probe that is dropped with its copy is put on a switch only if the hop before copied it, but every probe
+that passes counts. Trials of quiet suspicions overran the policed mirrors of the borders, which then missed up to two thirds of their
+copies. In the other two the fault, run alone, paged after 11.2 s and 6.5 s; the first of those took 8 s to get the right trial.
+
+**Fix.** Quiet suspicions get no probes for up to 10 s while such a fault is being proved beside a policed mirror. On 18 seeds of the
+first 15 s of `production:700004`, that fault was late 3 times, against 11 before; the other six faults 2 times, as before.
+
+**Cost.** Warnings for quiet loss wait meanwhile.
+
+**What is left.** The count of probes does not allow for the copies that the hop before misses:
+`tests/localizer/test_rise_to_critical.py::test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses`.
+That needs a second count for each place, and an error in it could page for loss that never should. It was not tried.

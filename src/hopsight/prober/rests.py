@@ -1,0 +1,38 @@
+"""A prober that keeps being paused stands down, and the others probe its racks until it has run steadily again.
+
+Otherwise its racks would get few probes, or would change hands at each pause; and a rack that has just changed hands
+gets little follow-up.
+"""
+
+import math
+
+from hopsight.messages import PROBER, Post, Resting
+from hopsight.prober.tuning import MOST_PAUSED_S, REST_S
+
+TELL_S = 0.05  # well within a heartbeat, so that the others do not hear that it is back before they hear this
+
+
+class Rests:
+    def __init__(self, post: Post) -> None:
+        self._post = post
+        self._until: dict[str, float] = {}  # for each prober, by this one's clock
+        self._paused_s, self._woke_at, self._told_at = 0.0, -math.inf, -math.inf
+
+    def note_pause(self, seconds: float, now: float) -> None:
+        """Pauses add up until it has run for REST_S without one."""
+        self._paused_s = seconds + self._paused_s * (now - seconds - self._woke_at < REST_S)
+        self._woke_at = now
+        if self._paused_s > MOST_PAUSED_S:
+            self._until[self._post.name] = now + REST_S
+
+    def hear(self, prober: str, resting: Resting, now: float) -> None:
+        self._until[prober] = now + resting.seconds - resting.age_s
+
+    def at_work(self, probers: list[str], now: float) -> list[str]:
+        """Those of them that share the racks. If all would rest, none does. It tells the others of its own rest."""
+        left_s = self._until.get(self._post.name, now) - now
+        if left_s > 0 and now >= self._told_at + TELL_S:
+            self._told_at = now
+            for name in sorted(set(probers) - {self._post.name}):
+                self._post.send(PROBER, name, Resting(left_s))
+        return [name for name in probers if self._until.get(name, now) <= now] or probers
