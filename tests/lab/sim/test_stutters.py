@@ -13,8 +13,8 @@ REPLIES_LOST = [{"at": 3, "kind": "loss", "switch": tor, "rate": 0.001, "directi
 PAUSE = {"at": 3, "kind": "pause", "process": "prober-0", "every": 2.5, "active": 1.5}
 
 
-def assert_in_time(*events: dict, **fabric: object) -> None:
-    fields = {"seed": 1, "duration": 14, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
+def assert_in_time(*events: dict, seed: int = 1, **fabric: object) -> None:
+    fields = {"seed": seed, "duration": 14, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
     findings = findings_of(Simulation(Scenario.model_validate(fields | {"events": events})).run())
     assert not findings.false_alerts
     assert not [str(timing) for timing in findings.timings if timing.late]
@@ -39,11 +39,11 @@ def test_tors_whose_copies_a_stuttering_analyzer_has_no_room_for_are_alerted_in_
 
 def test_faults_beside_a_prober_that_loses_probes_are_alerted_in_time_under_policed_mirrors() -> None:
     down = {"at": 3, "kind": "loss", "direction": "down", "stage": "egress"}
-    assert_in_time(
+    events = (
         {"at": 0, "kind": "mirror_limit", "switch": "*", "per_second": 20_000, "burst": 500},
         {"at": 0, "kind": "prober_loss", "prober": "prober-1", "direction": "up", "rate": 0.011},
         down | {"switch": "spine-1-0", "rate": 0.001},
         down | {"switch": "border-0", "rate": 0.009},
-        erspan=1,
-        mirror_egress=False,
     )
+    for seed in range(1, 5):  # now and then they are found by luck
+        assert_in_time(*events, seed=seed, erspan=1, mirror_egress=False)

@@ -10,9 +10,17 @@ PORT = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.05, "direction":
 RACK = {"at": 4, "kind": "loss", "switch": "tor-0-1", "rate": 0.002, "direction": "down", "stage": "egress"}
 
 
-def parts_named(duration: float, *events: dict, **fabric: object) -> list[tuple[float, str | int | None]]:
+def parts_named(
+    duration: float, *events: dict, seed: int = 1, **fabric: object
+) -> list[tuple[float, str | int | None]]:
     """When the faulty switch's alert was written, and the peer or chip that it named."""
-    fields = {"seed": 1, "duration": duration, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
+    fields = {
+        "seed": seed,
+        "duration": duration,
+        "fabric": FABRIC | fabric,
+        "cluster": {"analyzers": 1},
+        "noise": NOISE,
+    }
     simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
     simulation.run()
     told = [(at - ZERO, event) for at, event in simulation.ledger.alerts if event.switch == events[0]["switch"]]
@@ -38,4 +46,5 @@ def test_a_ports_alert_stays_narrow_beside_the_losses_of_a_leaf_and_of_stalled_h
 def test_a_chips_alert_does_not_hide_quiet_loss_on_the_whole_switch() -> None:
     chip = {"at": 0, "kind": "loss", "switch": "spine-0-1", "chip": 1, "rate": 0.05}
     whole = RACK | {"switch": "spine-0-1", "stage": "ingress", "rate": 0.001}
-    assert parts_named(14, chip, whole, spine_chips=2, pods=4, tors_per_pod=2)[-1][1] is None
+    for seed in range(1, 7):  # now and then it is found by luck
+        assert parts_named(14, chip, whole, seed=seed, spine_chips=2, pods=4, tors_per_pod=2)[-1][1] is None
