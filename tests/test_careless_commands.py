@@ -101,6 +101,14 @@ def test_check_finds_two_nodes_on_one_port_of_one_machine(run: Run) -> None:
     assert run("check", analyzers=apart)[0] == 0
 
 
+@pytest.mark.parametrize("address", ["0.0.0.0:8080", "127.0.0.1:8080"])
+def test_check_lets_api_nodes_on_several_machines_listen_alike(run: Run, address: str) -> None:
+    """On every address, or behind a proxy on their own machine."""
+    prober = {"mailbox": "192.0.2.1:1", "replies": 2, "gateway": 3}
+    apis, security = {name: {"http": address} for name in "ab"}, {"tokens_file": "tokens", "trusted_network": True}
+    assert run("check", probers={"prober-0": prober}, apis=apis, security=security)[0] == 0
+
+
 @pytest.mark.parametrize("address", ["0.0.0.0", "127.0.0.1", "224.0.0.1", "255.255.255.255"])
 def test_a_host_needs_an_address_that_is_routed_to_it_alone(run: Run, address: str) -> None:
     described = yaml.safe_load(TOPOLOGY.read_text())

@@ -1,9 +1,12 @@
 """Trouble that passes must not leave the stores or the archiver stopped for good."""
 
 import errno
+import random
 import socket
 import time
 from contextlib import ExitStack, closing
+from dataclasses import replace
+from functools import partial
 
 import pytest
 
@@ -15,6 +18,7 @@ from hopsight.ledger.etcd import MAX_TXN_OPS, Member, get_under, put, rpc
 from hopsight.ledger.store import contents
 from hopsight.ledger.store.node import find_program
 from hopsight.ledger.store.reports import ask
+from hopsight.ledger.transport import CallTimedOut
 
 pytestmark = pytest.mark.cluster
 
@@ -91,3 +95,25 @@ def test_after_a_total_outage_two_stores_load_their_databases_side_by_side(store
     stores.supervisor.restart(*stores.names)
     guards = [store.guard.reach for store in stores.config.stores.values()]
     stores.eventually(lambda: sum(bool((report := ask(guard)) and report.round) for guard in guards) == 2)
+
+
+@pytest.mark.parametrize("small", [0, 8])
+def test_a_backlog_of_large_seals_is_read_and_archived_over_a_slow_line(start_stores, monkeypatch, small):
+    """Seals are large while much is being lost. A reader that had fallen behind asked for too many, for ever."""
+    stores = start_stores(how_many=1)
+    seals = stores.open_batches(small + 70)
+    seals[small:] = [replace(seal, paths=random.randbytes(200_000)) for seal in seals[small:]]
+    for seal in seals:
+        stores.eventually(partial(stores.ledger.seal, seal))
+    call = Member.call
+
+    def call_at_100_mbit(member: Member, method: str, request, timeout_s: float):
+        reply = call(member, method, request, 10)
+        time.sleep(min(needed_s := reply.ByteSize() * 8 / 100e6, timeout_s))
+        if needed_s > timeout_s:
+            raise CallTimedOut("no answer")
+        return reply
+
+    monkeypatch.setattr(Member, "call", call_at_100_mbit)
+    assert stores.eventually(partial(stores.feed, 0, stores.history()))[0] == [seal.intent.batch for seal in seals]
+    assert stores.eventually(Archiver(stores.config, stores.ledger).archive_next)

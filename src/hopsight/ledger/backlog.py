@@ -9,7 +9,8 @@ from hopsight.ledger import codec, keys
 from hopsight.ledger.etcd import Etcd, LedgerUnavailable, Message, end_of, found, get, times_written
 from hopsight.records import Seal
 
-SEALS_PER_READ = 64
+# While much is being lost, a seal has hundreds of kilobytes. A read that is too long for one call fails every time.
+FIRST_SEALS, MOST_SEALS, FEWEST_SEALS, BYTES_PER_READ = 8, 64, 2, 1 << 20
 HINTS_PER_READ = 10_000  # a call may take under a second, so a long backlog is listed in parts
 
 
@@ -79,12 +80,21 @@ class Backlog:
 
     def seals(self, batches: Sequence[int]) -> Iterator[Seal]:
         """Raises Trimmed at the first that is not in etcd."""
-        for start in range(0, len(batches), SEALS_PER_READ):
-            gets = [get(keys.numbered(keys.SEAL, batch)) for batch in batches[start : start + SEALS_PER_READ]]
-            for stored in self._etcd.read(*gets):
+        start, size, most = 0, FIRST_SEALS, MOST_SEALS
+        while wanted := batches[start : start + size]:
+            try:
+                answers = self._etcd.read(*(get(keys.numbered(keys.SEAL, batch)) for batch in wanted))
+            except LedgerUnavailable:
+                if len(wanted) <= FEWEST_SEALS:
+                    raise
+                size = most = FEWEST_SEALS
+                continue
+            for stored in answers:
                 if not stored:
                     raise Trimmed
                 yield codec.decode_seal(stored[0].value)
+            fitting = BYTES_PER_READ * len(wanted) // sum(stored[0].ByteSize() for stored in answers)
+            start, size = start + len(wanted), min(most, max(FEWEST_SEALS, fitting))
 
 
 def _with_hints(low: int, high: int | None, **options: int) -> Message:

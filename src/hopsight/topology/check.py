@@ -84,8 +84,11 @@ def _salvage_switch(fields: dict[str, Any]) -> Switch:
 
 def _shared_ports(config: Config) -> Iterator[Mistake]:
     owners: dict[tuple[str, str, str], Place] = {}
+    is_spread = any(service.is_exposed for service in config.services().values())
     for section in NODES:
         for name, node in getattr(config, section).items():
+            if isinstance(node, Api) and not _names_its_machine(node.http, is_spread):
+                continue
             for field, protocol, machine, address in _ports_of(node):
                 place = section, name, field
                 if (owner := owners.setdefault((protocol, machine, address), place)) != place:
@@ -93,10 +96,13 @@ def _shared_ports(config: Config) -> Iterator[Mistake]:
                     yield Mistake(place, problem, "Give each its own")
 
 
+def _names_its_machine(http: Service, is_spread: bool) -> bool:
+    """No node calls an api node, so its address may be a load balancer's, 0.0.0.0, or one for a proxy beside it."""
+    return not http.advertise and http.reach == http.local and (http.is_exposed or not is_spread)
+
+
 def _ports_of(node: Prober | Analyzer | Store | Api) -> Iterator[tuple[str, str, str, str]]:
     """A machine is known by the address at which it is reached, since many may listen on 0.0.0.0 or an anycast one."""
-    if isinstance(node, Api) and node.http.advertise:  # that may be a load balancer's
-        return
     services = {field: value for field, value in node if isinstance(value, Service)}
     for field, service in services.items():
         yield field, "TCP", split_address(service.reach)[0], service.reach
