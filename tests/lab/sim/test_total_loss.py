@@ -74,3 +74,13 @@ def test_a_border_that_drops_all_for_both_probers_is_not_taken_for_a_fault_on_ea
     assert_is_alerted(
         run(fault, pods=1, tors_per_pod=14, borders=4, levels=2, parallel_links=2, spine_chips=1, mirror_egress=False)
     )
+
+
+def test_a_leafs_loss_on_its_way_up_is_named_beside_a_dead_spine() -> None:
+    dead = {"at": 0, "kind": "switch_down", "switch": "spine-0-0"}
+    assert_is_alerted(run(dead, OUT | {"switch": "leaf-0-0", "direction": "up", "rate": 0.001}, pods=2, spine_chips=1))
+
+
+def test_a_pods_only_leaf_that_drops_all_going_down_is_named_without_ip_in_ip() -> None:
+    no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
+    assert_is_alerted(run(no_ip_in_ip, OUT | {"switch": "leaf-0-0", "direction": "down"}, pods=2, leaves_per_pod=1))
