@@ -26,7 +26,7 @@ from hopsight.console.late_requests import LateRequests
 from hopsight.console.notify.courier import Courier
 from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.console.readers.followers import MAX_WAIT_S, MOST_EVENTS, Followers
-from hopsight.console.readers.turns import FROM_MEMORY, LISTS, LOOKUPS, PAGES
+from hopsight.console.readers.turns import FROM_MEMORY, LISTS, LOOKUPS, NEWEST_PAGES, PAGES
 from hopsight.console.readers.unsent import UnsentLimit
 from hopsight.console.schema import (
     AS_OF_HEADER,
@@ -314,7 +314,8 @@ async def outcome_feed(
     except ValueError as error:
         raise HTTPException(400, str(error)) from error
     await node.outcome_feed.await_outcomes(cursor, wait_s)
-    async with PAGES.turn(request):
+    queue = NEWEST_PAGES if await node.outcome_feed.is_keeping_up(cursor) else PAGES
+    async with queue.turn(request):
         return await run_sync(node.history.in_one_generation, partial(_outcome_page, node.history, cursor, selection))
 
 

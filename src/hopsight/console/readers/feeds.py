@@ -18,6 +18,7 @@ from hopsight.ledger.lineage import BadCursor, Lineage, position_in
 from hopsight.records import AlertEvent
 
 RECHECK_S = 0.5  # for the outcomes, and for the alerts in case no watch is working
+KEEPING_UP_BATCHES = 128  # chosen: over 10 s of two probers' batches
 WOKEN_AT_ONCE = 8  # uvloop accepts one connection in each round, so rounds must be short
 
 
@@ -139,6 +140,10 @@ class OutcomeFeed:
         give_up_at = time.monotonic() + wait_s
         while (left_s := give_up_at - time.monotonic()) > 0 and position_in(cursor) == await self._end():
             await asyncio.sleep(min(left_s, RECHECK_S))
+
+    async def is_keeping_up(self, cursor: str) -> bool:
+        position = position_in(cursor)
+        return position > 0 and await self._end() - position <= KEEPING_UP_BATCHES
 
 
 def _wake(woken: asyncio.Future[None]) -> None:

@@ -47,3 +47,4 @@ FROM_MEMORY = Queue(2)
 LISTS = Queue(4)  # of open alerts and of maintenance, which a client reads before it writes
 LOOKUPS = Queue(4)
 PAGES = Queue(2, gives_way=True)  # of outcomes, or of every switch: making one takes up to some 100 MB
+NEWEST_PAGES = Queue(2, gives_way=True)  # of outcomes that have a deadline, so they wait for no reader of the history
