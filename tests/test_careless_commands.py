@@ -196,3 +196,11 @@ def test_a_store_says_that_it_cannot_make_its_folder(run: Run) -> None:
     command = [sys.executable, "-m", "hopsight", "store", "store-0", "--config", "hopsight.json"]
     ended = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
     assert refusal((ended.returncode, ended.stderr)).startswith("state_dir: ")
+
+
+@pytest.mark.parametrize(
+    ("command", "named"),
+    [("trace probe", "probe_id"), ("trace", "probe_id"), ("restore-ledger store-0 no.db", "no.db"), ("stats", "stats")],
+)
+def test_a_mistake_in_the_arguments_themselves_is_one_line_too(run, command, named):
+    assert named in refusal(run(command))

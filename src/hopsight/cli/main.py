@@ -54,7 +54,13 @@ def main() -> None:
     # `make setup` puts etcd beside the interpreter, and nobody should have to activate the environment.
     os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), *os.get_exec_path()])
     try:
-        app(prog_name="hopsight")
+        sys.exit(app(prog_name="hopsight", standalone_mode=False) or 0)
+    except typer.Abort:
+        sys.exit(1)
+    except typer.TyperException as error:  # left to itself, typer says it in a box under two lines of usage
+        if message := error.format_message():  # a group without arguments has printed its help instead
+            print(message, file=sys.stderr)
+        sys.exit(error.exit_code)
     except BadInput as error:
         print(error, file=sys.stderr)
         sys.exit(2)
