@@ -9,7 +9,7 @@ BYTECODE := $(BIN)/python -m compileall -qq -j 0 .venv/lib src || true
 # Many tests run a whole cluster against the clock, so each worker gets ten cores.
 TEST_WORKERS ?= $(shell expr $$(nproc) / 10)
 
-.PHONY: setup runtime demo lint test bench score chaos audit fuzz linux-lab netbox store-failures store-search
+.PHONY: setup runtime demo lint test bench score chaos audit promises fuzz linux-lab netbox store-failures store-search
 
 setup: runtime .venv/dev-installed
 	$(BIN)/hopsight compile
@@ -41,6 +41,10 @@ chaos: runtime
 
 audit: runtime
 	@$(BIN)/python -m audit $(if $(SEED),--seed $(SEED))
+
+# Four runs of about six minutes each. It needs Alertmanager, and SeaweedFS from `make setup`.
+promises: setup
+	@$(BIN)/python -m audit singles stutters together restores $(if $(SEED),--seed $(SEED))
 
 linux-lab: runtime
 	@sh scripts/linux-lab-packages.sh

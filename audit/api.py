@@ -5,15 +5,17 @@ from threading import Event
 
 import httpx
 
+from audit.site import Site
+
 TIMEOUT_S, RETRY_S, SHUN_S = 2.5, 0.1, 3.0
 
 
 class Api:
     """Goes to the next of its nodes for every request, so each cursor is resumed at another node than gave it."""
 
-    def __init__(self, urls: list[str], stop: Event) -> None:
+    def __init__(self, site: Site, urls: list[str], stop: Event) -> None:
         self.urls, self.stop = urls, stop
-        self._http = httpx.Client(timeout=TIMEOUT_S, trust_env=False)
+        self._http = site.http(site.token, TIMEOUT_S)
         self._failed_at = dict.fromkeys(urls, -SHUN_S)
         self._turn = 0
 

@@ -4,7 +4,9 @@ import json
 from collections import defaultdict
 from fnmatch import fnmatch
 from functools import cached_property
+from itertools import pairwise
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -16,8 +18,16 @@ AFTERMATH_S = 20  # for this long after its end, something may still be news
 PROMISED_LOSS, QUIET_LOSS = 0.001, 0.0002  # from the one up a fault pages; up to the other, nothing does
 CLAIMS = ("firing", "updated")
 SWITCH_FAULTS = ("loss", "blackhole", "corruption", "switch_down")
+STARTING_S = 1  # no store's process has even loaded by then
+TOO_MANY_DOWN = {"store": 2, "prober": 2, "analyzer": 3}
 
 Columns = dict[str, np.ndarray]
+
+
+class Outage(NamedTuple):
+    start: float
+    end: float
+    role: str
 
 
 def read_columns(path: Path) -> Columns:
@@ -32,6 +42,11 @@ def find(sorted_ids: np.ndarray, ids: np.ndarray) -> tuple[np.ndarray, np.ndarra
     """Each ID's row, and whether it is really there."""
     rows = np.searchsorted(sorted_ids, ids).clip(max=len(sorted_ids) - 1)
     return rows, sorted_ids[rows] == ids
+
+
+def key_of(event: dict) -> tuple[str, int, float]:
+    """A ledger that has gone back uses a `seq` again."""
+    return event["switch"], event["seq"], event["at"]
 
 
 def not_healthy(coverage: dict) -> set[str]:
@@ -55,7 +70,10 @@ class Record:
         self.answers = defaultdict(list, json.loads((self._clients / "answers.json").read_text()))
         self.run = json.loads((drill / "run.json").read_text())
         self.wire = read_columns(drill / "wire.parquet")
-        planned = yaml.safe_load((drill / "scenario.yaml").read_text())["events"]
+        self.logs = drill / "logs"
+        self.scenario = yaml.safe_load((drill / "scenario.yaml").read_text())
+        self.sample, self.unmirrored = self.scenario["record"]["sample"], self.scenario["fabric"].get("unmirrored", [])
+        planned = self.scenario["events"]
         done = map(json.loads, (drill / "events.jsonl").read_text().splitlines())
         self.events = [planned[event["index"]] | event for event in done]
         self.faults = self.events_of(*SWITCH_FAULTS)
@@ -64,6 +82,48 @@ class Record:
 
     def events_of(self, *kinds: str) -> list[dict]:
         return [event for event in self.events if event["kind"] in kinds]
+
+    def chores(self, *kinds: str) -> list[dict]:
+        return [row for row in self.answers["chores"] if row["do"] in kinds]
+
+    @cached_property
+    def failures(self) -> list[dict]:
+        return self.events_of("kill", "pause", "cut")
+
+    @cached_property
+    def outages(self) -> list[Outage]:
+        """When the stores had no quorum, or every prober or every analyzer was down."""
+        found: list[Outage] = []
+        moments = sorted(event[edge] for event in self.failures for edge in ("started_at", "ended_at"))
+        for role, too_many in TOO_MANY_DOWN.items():
+            for start, end in pairwise(moments):
+                during = (event for event in self.failures if event["started_at"] <= start < self._back_at(event))
+                if len({node for event in during for node in event["nodes"] if node.startswith(role)}) >= too_many:
+                    goes_on = found and (found[-1].role, found[-1].end) == (role, start)
+                    found.append(Outage(found.pop().start if goes_on else start, end, role))
+        for restore in self.chores("restore"):  # empty stores wait for it
+            emptied = max(outage for outage in found if outage.role == "store" and outage.start < restore["started_at"])
+            found[found.index(emptied)] = emptied._replace(end=restore["ended_at"])
+        return sorted(found)
+
+    def _back_at(self, failure: dict) -> float:
+        """A store that returns without its disk may not vote before it has a copy, for which it needs both others."""
+        end = failure["ended_at"]
+        if not failure["process"].startswith("store") or failure.get("disk", "kept") == "kept":
+            return end
+        stores = (event for event in self.failures if event["process"].startswith("store"))
+        return max([end, *(event["ended_at"] for event in stores if end < event["started_at"] < end + STARTING_S)])
+
+    @cached_property
+    def losses(self) -> list[tuple[float, float]]:
+        """From when until when the writes were made that no disk kept. Only a run that means to has any."""
+        backups, restores = self.chores("back_up"), self.chores("restore")
+        found = [(made["started_at"], used["ended_at"]) for made, used in zip(backups, restores, strict=True)]
+        for away in self.events_of("kill"):
+            others = [event for event in self.failures if away["started_at"] < event["started_at"] < away["ended_at"]]
+            if away["process"].startswith("store") and sum(event.get("disk") == "old" for event in others) == 2:
+                found.append((away["started_at"], away["ended_at"]))
+        return sorted(found)
 
     def outcomes(self, reader: str) -> Columns:
         if reader not in self._feeds:
@@ -76,10 +136,10 @@ class Record:
     @cached_property
     def log(self) -> list[dict]:
         """Every alert event in the feed's order, with the time at which any client first had it."""
-        first: dict[tuple[str, int], dict] = {}
+        first: dict[tuple, dict] = {}
         rows = self.alerts("pinned-0") + self.alerts("pinned-1") + self.alerts("hopping")
         for event in sorted(rows, key=lambda event: event["seen_at"]):
-            first.setdefault((event["switch"], event["seq"]), event)
+            first.setdefault(key_of(event), event)
         return list(first.values())
 
     @cached_property
@@ -115,14 +175,15 @@ class Record:
         return any(fnmatch(switch, glob) for glob in map(switches_of, events) if glob not in ("*", "tor-*"))
 
     def clock_starts(self, at, limit_s: float = LIMIT_S):
-        """A deadline starts afresh once everything has been down; fewer failed nodes excuse nothing."""
-        interrupted = (at + limit_s > self.outage["started_at"]) & (at < self.outage["ended_at"])
-        return np.where(interrupted, self.outage["ended_at"], at)
+        """A deadline starts afresh after an outage; fewer failed nodes excuse nothing."""
+        for start, end, _ in self.outages:
+            at = np.where((at + limit_s > start) & (at < end), end, at)
+        return at
 
     def when(self, at: float) -> str:
         failed = [
-            f"{event['kind']} {event['process']}"
-            for event in self.events_of("kill", "pause", "cut")
+            f"{'stutter' if 'every' in event else event['kind']} {event['process']}"
+            for event in self.failures
             if event["started_at"] <= at <= event["ended_at"] + 2
         ]
         return f"second {at - self.run['started_at']:.1f}" + "".join(f" ({failure})" for failure in failed)

@@ -1,4 +1,4 @@
-"""Draws the drill: a tenth of Larkfield with every kind of fault, routine work and process failure."""
+"""Draws the run `crowded`: a tenth of Larkfield with every kind of fault, routine work and process failure."""
 
 from random import Random
 
@@ -24,6 +24,7 @@ STORE_FAILURES = [
     {"kind": "pause", "process": "store-leader"},
     {"kind": "cut", "process": "store-leader"},
 ]
+CHORES = [{"at": 0, "for": MAINTENANCE_ENDS_S, "do": "maintain", "switch": MAINTAINED}]
 
 
 def draw(seed: int) -> dict:

@@ -6,10 +6,10 @@ import numpy as np
 
 from audit.checks import Findings
 from audit.record import AFTERMATH_S, LIMIT_S, PROMISED_LOSS, QUIET_LOSS, Record, find
-from audit.scenario import MAINTAINED, UNMIRRORED
 
 RESOLVE_S, RATE_FACTOR = 60, 4
 OUTSIDE = 0.2  # of some 37 true 95% intervals, more would miss in about 1 run of 2,000
+FEWEST_INTERVALS = 25
 
 
 def no_alert_is_false(record: Record) -> Findings:
@@ -34,7 +34,7 @@ def only_a_fault_worth_it_pages(record: Record) -> Findings:
 
 
 def no_alert_names_an_unmirrored_switch(record: Record) -> Findings:
-    dark = set(UNMIRRORED) | {
+    dark = set(record.unmirrored) | {
         fault["switch"]
         for fault in record.faults
         for off in record.events_of("mirror_off")
@@ -101,6 +101,8 @@ def the_interval_holds_the_true_loss(record: Record) -> Findings:
     for when, told in (("on firing", first), ("once settled", _settled(record))):
         inside = [a["loss"]["low"] <= fault["rate"] <= a["loss"]["high"] for fault, a in told if _is_steady(fault)]
         figures.append(f"{sum(inside)} of {len(inside)} intervals {when}")
+        if len(inside) < FEWEST_INTERVALS:
+            return None
         if np.mean(inside) < 1 - OUTSIDE:
             yield f"only {figures[-1]}"
     return ", ".join(figures)
@@ -141,19 +143,22 @@ def a_fault_is_one_alert_that_resolves_after_it(record: Record) -> Findings:
             wait_s = resolved_at.get(alert["switch"], np.inf) - fault["ended_at"]
             if wait_s < 0:
                 yield f"{alert['switch']} resolved {-wait_s:.1f} s before its fault ended"
-            if fault["ended_at"] + RESOLVE_S < record.outage["started_at"]:
+            starts_at = record.clock_starts(fault["ended_at"], RESOLVE_S)
+            if starts_at + RESOLVE_S < record.run["ended_at"]:
                 waits_s.append(wait_s)
-                if wait_s > RESOLVE_S:
+                if fault["ended_at"] + wait_s > starts_at + RESOLVE_S:
                     yield f"{alert['switch']} was open {RESOLVE_S} s after {record.when(fault['ended_at'])}"
-    return f"{len(waits_s)} resolved {min(waits_s):.0f} to {max(waits_s):.0f} s after their faults"
+    return f"{len(record.faults)} faults; {len(waits_s)} resolved within {max(waits_s, default=0):.0f} s of their end"
 
 
 def maintenance_holds_an_alert_back(record: Record) -> Findings:
-    at = {row["step"]: row["seen_at"] for row in record.answers["maintenance"]}
-    seen_at = min((alert["seen_at"] for alert in record.firings if alert["switch"] == MAINTAINED), default=np.inf)
-    if not at["ending"] < seen_at < at["ended"] + LIMIT_S:
-        yield f"maintenance ended at {record.when(at['ended'])}, and the alert came at {record.when(seen_at)}"
-    return f"the alert came {seen_at - at['ending']:.2f} s after it was ended"
+    waits_s = []
+    for work in record.chores("maintain"):
+        seen_at = min((a["seen_at"] for a in record.firings if a["switch"] == work["switch"]), default=np.inf)
+        waits_s.append(seen_at - work["ending_at"])
+        if not work["ending_at"] < seen_at < record.clock_starts(work["ended_at"]) + LIMIT_S:
+            yield f"maintenance ended at {record.when(work['ended_at'])}, and the alert came at {record.when(seen_at)}"
+    return f"{len(waits_s)} alerts came within {max(waits_s):.2f} s of its end" if waits_s else None
 
 
 def _fault_of(record: Record, alert: dict) -> dict | None:
@@ -202,17 +207,3 @@ def _settled(record: Record) -> list[tuple[dict, dict]]:
 def _is_steady(fault: dict) -> bool:
     """Only then is there one rate for an alert to give."""
     return fault["kind"] == "loss" and not fault.keys() & {"chip", "every", "min_bytes", "per_bytes", "burst_ms"}
-
-
-CHECKS = [
-    no_alert_is_false,
-    only_a_fault_worth_it_pages,
-    no_alert_names_an_unmirrored_switch,
-    evidence_is_true,
-    alerts_describe_their_fault,
-    the_interval_holds_the_true_loss,
-    every_fault_is_alerted_in_time,
-    a_page_stands_while_its_fault_lasts,
-    a_fault_is_one_alert_that_resolves_after_it,
-    maintenance_holds_an_alert_back,
-]

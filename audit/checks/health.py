@@ -7,20 +7,21 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from audit.checks import Findings
 from audit.record import LIMIT_S, PROMISED_LOSS, Record, not_healthy, switches_of
-from audit.scenario import MAINTAINED, UNMIRRORED, looks_like_hosts
+from audit.scenario import looks_like_hosts
 
 FRESH_S = 3  # "nothing is healthy on an analysis more than 3 s old"
 NOTICE_S = 5  # no document says how soon a failed node shows
 
 
 def the_unwatched_is_never_healthy(record: Record) -> Findings:
-    at = {row["step"]: row["seen_at"] for row in record.answers["maintenance"]}
-    spans = [(switch, "has no mirror", 0, np.inf) for switch in UNMIRRORED]
-    spans.append((MAINTAINED, "is in maintenance", at["began"] + FRESH_S, at["ending"]))
+    maintained = {work["switch"]: work for work in record.chores("maintain")}
+    spans = [(switch, "has no mirror", 0, np.inf) for switch in record.unmirrored]
+    for switch, work in maintained.items():
+        spans.append((switch, "is in maintenance", work["confirmed_at"] + FRESH_S, work["ending_at"]))
     racks_off = [event for event in record.events_of("host_off") if "share" not in event]
     faults = [fault for fault in record.faults if fault.get("rate", 1) >= PROMISED_LOSS]
     for event in record.events_of("mirror_off", "switch_off", "maintenance") + racks_off + faults:
-        onset = at["ended"] if switches_of(event) == MAINTAINED else event["started_at"]
+        onset = maintained[event["switch"]]["ended_at"] if switches_of(event) in maintained else event["started_at"]
         spans.append((_kept_under(record, event), f"has {event['kind']}", onset + LIMIT_S, event["ended_at"]))
     readings = record.answers["coverage"]
     for switch, why, start, end in spans:
@@ -39,7 +40,9 @@ def loss_that_looks_like_the_hosts_gets_a_notice(record: Record) -> Findings:
             row["body"] for row in record.answers["coverage"] if fault["started_at"] < row["seen_at"] < deadline
         ]
         kinds = {n["kind"] for reading in readings for n in reading["notices"] if n["switch"] == fault["switch"]}
-        if not kinds & ({"last_hop_loss", "unobserved_loss"} if fault["switch"] in UNMIRRORED else {"last_hop_loss"}):
+        if not kinds & (
+            {"last_hop_loss", "unobserved_loss"} if fault["switch"] in record.unmirrored else {"last_hop_loss"}
+        ):
             yield f"none for {fault['kind']} on {fault['switch']}, from {record.when(fault['started_at'])}"
     notices = {(n["kind"], n["switch"]) for row in record.answers["coverage"] for n in row["body"]["notices"]}
     for kind, switch in sorted(notices):  # or a notice for every rack would pass
@@ -49,15 +52,18 @@ def loss_that_looks_like_the_hosts_gets_a_notice(record: Record) -> Findings:
 
 
 def coverage_adds_up(record: Record) -> Findings:
-    shares = []
     for row in record.answers["coverage"]:
         report = row["body"]
         if report["healthy"] + len(not_healthy(report)) != report["switches"]:
             yield f"{row['node']}'s counts do not add up at {record.when(row['seen_at'])}"
         if report["blind"] and report["healthy"]:
             yield f"{row['node']} is blind, yet calls switches healthy at {record.when(row['seen_at'])}"
-        if row["seen_at"] < record.run["ended_at"]:
-            shares.append(report["healthy"] / report["switches"])
+    return f"{len(record.answers['coverage'])} readings"
+
+
+def most_switches_read_healthy(record: Record) -> Findings:
+    reports = (row["body"] for row in record.answers["coverage"] if row["seen_at"] < record.run["ended_at"])
+    shares = [report["healthy"] / report["switches"] for report in reports]
     if np.median(shares) < 0.8:
         yield "it keeps the promise by calling too little healthy"
     return f"median {np.median(shares):.0%} healthy; under half in {np.mean(np.array(shares) < 0.5):.0%} of readings"
@@ -75,7 +81,7 @@ def an_open_alert_shows_as_faulty(record: Record) -> Findings:
 
 
 def status_shows_a_failed_node(record: Record) -> Findings:
-    failures = [e for e in record.events_of("kill", "pause", "cut") if e["process"].startswith(("prober", "analyzer"))]
+    failures = [e for e in record.failures if e["process"].startswith(("prober", "analyzer")) and "every" not in e]
     for failure in failures:
         for row in record.answers["status"]:
             overdue = failure["started_at"] + NOTICE_S < row["asked_at"] and row["seen_at"] < failure["ended_at"]
@@ -121,14 +127,3 @@ def _kept_under(record: Record, event: dict) -> str:
     link = event.get("peer"), switches_of(event)
     during = [alert for alert in record.claims if event["started_at"] < alert["seen_at"] < event["ended_at"]]
     return event["peer"] if any((alert["switch"], alert["peer"]) == link for alert in during) else link[1]
-
-
-CHECKS = [
-    the_unwatched_is_never_healthy,
-    loss_that_looks_like_the_hosts_gets_a_notice,
-    coverage_adds_up,
-    an_open_alert_shows_as_faulty,
-    status_shows_a_failed_node,
-    counters_fall_only_at_a_restart,
-    the_api_answers_as_described,
-]

@@ -4,7 +4,6 @@ from fnmatch import fnmatch
 
 from audit.checks import Findings
 from audit.record import AFTERMATH_S, LIMIT_S, Record, rack_of, switches_of
-from audit.scenario import SWAPPED
 
 NOTICE_OF = {
     "host_off": "hosts_off",
@@ -18,7 +17,7 @@ NOTICE_OF = {
 
 def routine_work_gets_its_notice_in_time(record: Record) -> Findings:
     """Only what befalls one named place: of a glob's hosts, the lab chooses which."""
-    owed = [({"host_moved"}, set(map(rack_of, SWAPPED)), record.run["started_at"])]
+    owed = [({"host_moved"}, racks, record.run["started_at"]) for racks in _swapped_racks(record)]
     for event in record.events_of(*NOTICE_OF):
         if "*" not in switches_of(event) and not event.get("per_second"):
             kinds = {NOTICE_OF[event["kind"]], *["maintenance"] * (event["kind"] == "switch_off")}
@@ -48,7 +47,7 @@ def no_notice_of_routine_work_is_false(record: Record) -> Findings:
 
 def _has_cause(record: Record, kind: str, switch: str, at: float) -> bool:
     if kind == "host_moved":
-        return switch in map(rack_of, SWAPPED)
+        return any(switch in racks for racks in _swapped_racks(record))
     if kind == "hosts_off":  # the events are too wide to tell, but the lab knows where they dropped probes
         return switch in record.racks_with_hosts_off
     for event in record.events_of(*NOTICE_OF):
@@ -60,6 +59,10 @@ def _has_cause(record: Record, kind: str, switch: str, at: float) -> bool:
     return False
 
 
+def _swapped_racks(record: Record) -> list[set[str]]:
+    return [{rack_of(swap["name"]), rack_of(swap["other"])} for swap in record.scenario.get("topology_mistakes", [])]
+
+
 def _named_by(event: dict) -> set[str]:
     return {switches_of(event), event.get("peer", ""), event.get("prober", "")} - {""}
 
@@ -67,6 +70,3 @@ def _named_by(event: dict) -> set[str]:
 def _is_at_or_beside(switch: str, leaf: str) -> bool:
     _, pod, plane = leaf.split("-")
     return switch == leaf or switch.startswith((f"tor-{pod}-", f"spine-{plane}-"))
-
-
-CHECKS = [routine_work_gets_its_notice_in_time, no_notice_of_routine_work_is_false]

@@ -51,7 +51,7 @@ def an_acknowledgement_is_made_once_and_kept(record: Record) -> Findings:
             yield f"{row['switch']}: {row['code']} at {record.when(row['seen_at'])}"
         elif kept.get((row["switch"], row["event"]["seq"])) != row["event"]:
             yield f"{row['switch']}: the event confirmed at {record.when(row['seen_at'])} is lost or changed"
-    won = sum(events[0].get("by", "").startswith("audit at") for events in answers.values())
+    won = sum(events[0].get("by", "").startswith("audit") for events in answers.values())
     return f"{len(record.answers['acks'])} racing requests for {len(answers)} alerts; the audit's came first in {won}"
 
 
@@ -69,6 +69,19 @@ def the_feed_continues_the_open_alerts(record: Record) -> Findings:
         if wanted is not None and listed != wanted:
             yield f"list and cursor disagree on {sorted(listed ^ wanted)} at {record.when(row['seen_at'])}"
     return f"{len(record.answers['listings'])} lists with their cursors"
+
+
+def no_list_of_alerts_goes_back(record: Record) -> Findings:
+    """What any client had been told before a request is in its answer, or has been overtaken."""
+    for row in record.answers["listings"]:
+        told = {event["switch"]: event for event in record.log if event["seen_at"] < row["asked_at"]}
+        for switch, event in told.items():
+            seq = max((seq for name, seq in row["listed"] if name == switch), default=None)
+            ended = (later for later in record.history[switch] if later["state"] == "resolved")
+            may_be_over = any(later["seq"] >= event["seq"] and later["at"] < row["seen_at"] for later in ended)
+            if not (may_be_over if seq is None else seq >= event["seq"]):
+                yield f"event {event['seq']} of {switch} is not in the list at {record.when(row['seen_at'])}"
+    return f"{len(record.answers['listings'])} lists"
 
 
 def the_open_alerts_come_worst_first(record: Record) -> Findings:
@@ -91,12 +104,3 @@ def _was_overtaken(record: Record, ack: dict) -> bool:
     later = [event for event in history if event["seq"] > ack["seq"] and event["at"] < ack["seen_at"]]
     rose = any((seen["severity"], event["severity"]) == ("warning", "critical") for event in later)
     return rose or any(event["state"] != "updated" for event in later)
-
-
-CHECKS = [
-    alerts_are_ordered_per_switch,
-    every_reader_gets_the_same_events_once,
-    an_acknowledgement_is_made_once_and_kept,
-    the_feed_continues_the_open_alerts,
-    the_open_alerts_come_worst_first,
-]

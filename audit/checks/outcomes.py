@@ -8,7 +8,6 @@ import numpy as np
 from audit.checks import Findings
 from audit.clients import PARTITIONS
 from audit.record import LIMIT_S, Record, find
-from audit.scenario import HOSTS, PODS, SAMPLE, TORS
 
 PINNED = ["pinned-0", "pinned-1"]
 PARTS = [f"part-{part}" for part in range(PARTITIONS)]
@@ -24,20 +23,20 @@ def every_probe_has_one_outcome(record: Record) -> Findings:
         yield f"{overlaps} ranges overlap"
     if missing := np.sum(_outcomes_of(record, record.wire["probe_id"]) == ""):
         yield f"{missing} probes on the wire are in no range"
-    sampled = record.wire["probe_id"][record.wire["probe_id"] % SAMPLE == 0]
+    sampled = record.wire["probe_id"][record.wire["probe_id"] % record.sample == 0]
     for readers in [*([reader] for reader in PINNED), PARTS]:
         ids = np.sort(np.concatenate([record.outcomes(reader)["probe_id"] for reader in readers]))
         if repeats := np.sum(ids[1:] == ids[:-1]):
             yield f"{readers} got {repeats} repeats"
         if missing := np.sum(~find(ids, sampled)[1]):
             yield f"{readers} missed {missing} probes"
-        if strays := np.sum(ids % SAMPLE != 0):
+        if strays := np.sum(ids % record.sample != 0):
             yield f"{readers} got {strays} probes from outside the sample"
     return f"{ranges['count'].sum():,} outcomes without overlap, {len(record.wire['probe_id']):,} found from the wire"
 
 
 def outcomes_come_in_time(record: Record) -> Findings:
-    sampled = record.wire["probe_id"] % SAMPLE == 0
+    sampled = record.wire["probe_id"] % record.sample == 0
     ids, sent_at = record.wire["probe_id"][sampled], record.wire["sent_at"][sampled]
     seen_at = np.full(len(ids), np.inf)
     for feed in map(record.outcomes, PINNED):
@@ -64,7 +63,7 @@ def outcomes_are_true(record: Record) -> Findings:
     ):
         wrong = np.isin(told[rows], untrue)
         figures.append(f"{wrong.sum()} of {len(wrong):,} {what}")
-        if wrong.mean() > most:
+        if wrong.sum() > most * len(wrong):
             yield f"{figures[-1]}, such as {wire['probe_id'][rows][wrong][0]}"
     for fault in record.faults:  # a dead switch's drops must not hide those of a quiet one
         said = told[by_switch & clear & (wire["event"] == fault["index"])]
@@ -93,6 +92,13 @@ def outcomes_survive_and_every_reader_agrees(record: Record) -> Findings:
     return f"7 readers; {len(before):,} outcomes read again after everything was killed"
 
 
+def the_second_reading_reached_the_end(record: Record) -> Findings:
+    """If not, what other checks call lost may only be unread."""
+    if not any(row["seen_at"] > record.run["ended_at"] for row in record.answers["read_again"]):
+        yield "it had not caught up when the run ended"
+    return f"{len(record.outcomes('again')['probe_id']):,} outcomes"
+
+
 def lookups_agree_with_the_feed(record: Record) -> Findings:
     traces = [row for row in record.answers["commands"] if row["words"][0] == "trace" and row["code"] == 0]
     reports = [json.loads(row["out"]) for row in traces]
@@ -117,11 +123,12 @@ def _either_could_be_true(record: Record) -> np.ndarray:
     wire = record.wire
     eating = [fault["index"] for fault in record.faults if fault.get("eats_mirror") and "tor" in fault["switch"]]
     either = np.isin(wire["event"], eating)
-    racks = [f"tor-{pod}-{tor}" for pod in range(PODS) for tor in range(TORS)]
+    fabric = record.scenario["fabric"]
+    racks = [f"tor-{pod}-{tor}" for pod in range(fabric["pods"]) for tor in range(fabric["tors_per_pod"])]
     for surge in record.events_of("host_stall"):
         stalled = [number for number, rack in enumerate(racks) if fnmatch(rack, surge.get("rack", ""))]
         during = (surge["started_at"] <= wire["sent_at"]) & (wire["sent_at"] <= surge["ended_at"])
-        either |= during & np.isin(wire["nic"] // HOSTS, stalled)
+        either |= during & np.isin(wire["nic"] // fabric["hosts_per_tor"], stalled)
     host_off = np.isin(wire["event"], [event["index"] for event in record.events_of("host_off")])
     return host_off | (either & (wire["leg"] == "reply"))
 
@@ -132,12 +139,3 @@ def _outcomes_of(record: Record, ids: np.ndarray) -> np.ndarray:
     rows = np.searchsorted(ranges["probe_id"], ids, side="right") - 1
     inside = (rows >= 0) & (ids < ranges["probe_id"][rows] + ranges["count"][rows].astype(int))
     return np.where(inside, ranges["outcome"][rows], "")
-
-
-CHECKS = [
-    every_probe_has_one_outcome,
-    outcomes_come_in_time,
-    outcomes_are_true,
-    outcomes_survive_and_every_reader_agrees,
-    lookups_agree_with_the_feed,
-]

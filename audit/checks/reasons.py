@@ -5,7 +5,6 @@ from math import inf
 
 from audit.checks import Findings
 from audit.record import LIMIT_S, PROMISED_LOSS, Record, not_healthy
-from audit.scenario import UNMIRRORED
 
 EARNED_S = 3, 9  # "partial for 3 to 9 s after a start or a gap"
 REASONS = {
@@ -34,7 +33,9 @@ def reasons_and_floors_fit_the_coverage(record: Record) -> Findings:
 
 
 def a_switch_without_a_mirror_is_unobserved(record: Record) -> Findings:
-    spans = [(switch, "no_mirror_session", record.run["started_at"], record.run["ended_at"]) for switch in UNMIRRORED]
+    spans = [
+        (switch, "no_mirror_session", record.run["started_at"], record.run["ended_at"]) for switch in record.unmirrored
+    ]
     for off in record.events_of("mirror_off"):
         spans.append((off["switch"], "mirror_silent", off["started_at"] + LIMIT_S, off["ended_at"]))
     for switch, why, start, end in spans:
@@ -104,13 +105,3 @@ def _called_healthy(record: Record, glob: str, start: float, end: float) -> set[
     named = {switch for switch in record.answers["switches"][0]["body"] if fnmatch(switch, glob)}
     during = [row["body"] for row in record.answers["coverage"] if start < row["asked_at"] and row["seen_at"] < end]
     return {switch for report in during for switch in named - not_healthy(report)}
-
-
-CHECKS = [
-    reasons_and_floors_fit_the_coverage,
-    a_switch_without_a_mirror_is_unobserved,
-    a_switch_whose_copies_are_mostly_lost_or_late_is_not_healthy,
-    health_is_earned_after_a_gap,
-    only_a_rack_in_trouble_is_called_silent,
-    a_rack_in_trouble_gets_a_notice_and_is_not_healthy,
-]

@@ -5,7 +5,7 @@ import itertools
 import math
 import re
 from pathlib import Path
-from typing import Annotated, Literal, Self
+from typing import Annotated, Any, Literal, Self
 
 import yaml
 from pydantic import AfterValidator, Field, RootModel, ValidationInfo, field_validator, model_validator
@@ -309,6 +309,9 @@ class Scenario(Strict):
     classes: list[Literal["default", "storage"]] = Field(["default"], min_length=1)
     topology_mistakes: list[HostsSwapped] = []
     probing: Probing = Field(Probing(), description="the system's own settings, for experiments; no drill needs it")
+    settings: dict[str, Any] = Field(
+        {}, description="more sections for a real cluster's configuration, such as `notify`"
+    )
     noise: Noise = Noise()
     record: Record = Record()
     events: list[Event] = []
