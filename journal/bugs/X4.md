@@ -25,4 +25,8 @@ Replies whose next hop no copy showed are not the switch's while one of its link
 policers are off only for losses that lie on dead links. Loopbacks that a policer could have had do not count while the same switches
 cut loopbacks that are bound elsewhere. And the analyzers put a probe in the end of a cut run with the rest of that end.
 
+**On real processes.** `drills/beside-loud.yaml` has the three settings together, at 1,200 switches. In five seeds no neighbour of a lossy leaf, a dead spine
+or a policed ToR was named, and all 30 loud faults were alerted in time. One seed paged a spine that had been switched off: that is [L19](L19.md). The drill's quiet
+fault above policed ToRs was never alerted; nor was it before these fixes. With the new controls turned off, four `production` seeds had the same 42 of 52 faults in time.
+
 **Cost.** An outage that only loopbacks show, on a leaf's way up, waits while the ToRs below it are cutting loopbacks.
