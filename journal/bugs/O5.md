@@ -12,8 +12,8 @@
 simulator none of 12 such faults was ever alerted.
 
 **Fix.** A prober whose pauses add up to 0.95 s tells the others so, and leaves its racks to them until it has run for 5 s without one
-(`prober/rests.py`). If all would rest, or the others have failed, it carries on. All 12 now page within 6.4 s. This was not run again on
-real processes.
+(`prober/rests.py`). If all would rest, or the others have failed, it carries on. All 12 now page within 6.4 s. On real processes, the three faults
+beside that prober then paged within 6 s, in one run.
 
 **Cost.** A new message between probers, which older ones do not know. After any pause of a second, the others carry a prober's share for 5 s more.
 Of 50 random runs of pauses, the same one passes `nic_cap` with and without this ([A7](A7.md)); it is now that bug's test, since the old case holds.
