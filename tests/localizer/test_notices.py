@@ -73,3 +73,14 @@ def test_a_fault_that_was_only_read_from_an_old_alert_is_no_unobserved_loss(benc
     trial = Trial(node, Stage.followed, Aim(DOWN, 0), bench.now, fault=fault, lost_at=bench.now, was_seen=was_seen)
     bench.watch.trials[node] = trial
     assert (("unobserved_loss", TOR) in noticed(bench)) == was_seen
+
+
+@pytest.mark.parametrize("rate", [1000, 8000])
+def test_quiet_loss_at_the_last_hop_is_noticed_within_ten_seconds(bench, rate: int) -> None:
+    """In a large fleet the ToR gets about the lesser rate of marked probes."""
+    bench.drop("host", 0.001, behind=TOR)
+    is_noticed = False
+    for _ in bench.rounds(10):
+        bench.send(bench.to_hosts(TOR), rate // 8 // 25, 25)
+        is_noticed |= bench.watch.surveyor.notices.has_last_hop_loss(bench.now)[bench.number[TOR]]
+    assert is_noticed

@@ -134,3 +134,15 @@ def test_across_is_not_said_of_a_switch_that_also_loses_on_the_way_up(bench, los
     rows = bench.rows_near("leaf-1-1")
     weighing = best_weighing(bench.evidence.known, leaf, rows[rows["seen_at"] == 5])
     assert extent_of(bench.evidence, weighing).is_across == is_across
+
+
+def test_a_switch_that_was_shown_to_pass_small_packets_is_not_first_alerted_as_down(bench) -> None:
+    routes = bench.to_hosts("tor-1-*") + bench.loopbacks("tor-1-*")
+    bench.drop("tor-1-1", 1, behind="leaf-*", eats_copy=True, large_only=True)
+    for _ in bench.rounds(4):
+        bench.send(routes, 300, 2)
+        bench.send(routes, 1500, 2, large=True)
+    bench.evidence.mirrors.passed_at[bench.number["tor-1-1"]] -= 2 * RECENT_S  # the census is told late
+    bench.evidence.links.table["passed_at"] -= 2 * RECENT_S
+    event = said_of(bench, "tor-1-1")
+    assert event.large_packets and event.kind != "down"

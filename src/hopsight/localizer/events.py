@@ -130,6 +130,7 @@ class Events:
         if 2 * np.count_nonzero(proof.rows["loss"]["flags"] & CORRUPTED) > len(proof.rows):
             return "corruption"
         is_reached = evidence.links.is_still_reached(node, now)
+        is_reached |= proof.extent.spares_small and silent_since >= proof.lost_at  # small ones passed amid its losses
         if (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY) and not is_reached:
             looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
             passed_at = max(looped_at + RECENT_S / 2, evidence.mirrors.passed_at[node])
