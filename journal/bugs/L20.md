@@ -1,10 +1,13 @@
 # L20: A false `link_shut`
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** none: it was not reproduced
-- **Known issue:** A `link_shut` notice was once given for a link that was up, on a machine short of cores; the cause is unknown.
+- **Test:** `tests/localizer/test_notices.py::test_a_link_is_not_called_shut_in_the_moment_that_a_dead_switch_returns`
+- **Known issue:** A false `link_shut` notice was once seen on a machine short of cores; one cause has been mended, which may not be that one.
 
-**How it showed.** Once, in an audit on too few cores. No cause was found then.
+**How it showed.** Once in an audit on too few cores, and for a second at two borders in `production:2600013`, as a dead spine came back.
 
-None of about twenty simulations that were run for other false notices gave one.
+**Cause,** in that seed. Some of the dead switch's links had been taken for shut. Once loopbacks passed its other links, those got the notice before
+they had been tried again.
+
+**Fix.** A link's notice waits until 3 s after either end was last known to lose most of its probes. Whether the audit's had the same cause is not known.

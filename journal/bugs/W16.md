@@ -10,6 +10,6 @@
 so they are not logged, and only loopbacks were left to list.
 
 **Fix.** The last such probes that were seen just above a ToR are kept, and are listed in place of loopbacks that a known policer may have
-taken. In that seed the wire now bears out 8 of 8.
+taken, or that died on a dead link: in `real-gear:2600201` the ToR died before the leaves' refusal was known. In that seed the wire now bears out 8 of 8.
 
 The alert is still a `warning` for its first 1.4 s there, since it rests on few probes; it is critical after 4.7 s.

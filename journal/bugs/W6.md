@@ -13,5 +13,6 @@ and never looked whether the others had been lost too.
 
 **Fix.** `inference/extent.py` names a class, a size or `across` only on log odds of 5.5 that the other traffic loses next to nothing. It counts
 the probes and the losses of both, between the fault's first loss and its last; `evidence/history.py` keeps the counts for that.
+A link gets no direction from east-west probes alone (`loud:2600203`). While a lead is in one class, the trial's spare probes are of another.
 
 **Cost.** A true class or size is named less often.

@@ -1,12 +1,13 @@
 # X8: Evidence that the wire does not bear out
 
-- **State:** no bug
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** none: it is the record that falls short
+- **Test:** `tests/lab/sim/test_what_is_told.py::test_an_alert_for_corruption_lists_no_probe_that_another_switch_then_dropped`
 
-**How it showed.** In `real-gear:700006` a border corrupts 85% of probes, and the check bore out only 3 of the 8 that its alert lists.
+**How it showed.** In `real-gear:700006` the check bore out 3 of the 8 probes in an alert for corruption, and in `production:2600013` 5 of 8.
 
-**Cause.** The other five are loopbacks that crossed that border during the fault, whose copies show their payloads changed there. A leaf that ends no
-IP-in-IP then dropped them. The lab records only a probe's last fate (`dataplane/truth.blame`), so it has them as the leaves'.
+**Cause.** The others were changed where the alert says, and then dropped by another switch. Their outcomes point there, and the lab records only
+that last fate.
 
-The record and the check were left as they are, so that seed still fails `alert_evidence`. For `real-gear:400000`, see [W16](W16.md).
+**Fix.** If two or more of the changed probes came home, only those are listed. The two seeds were not run again. Probes whose checksum fails never come
+home, so an alert for those can still list one that was also dropped. For `real-gear:400000`, see [W16](W16.md).

@@ -76,11 +76,28 @@ def test_a_fault_that_was_only_read_from_an_old_alert_is_no_unobserved_loss(benc
 
 
 @pytest.mark.parametrize("rate", [1000, 8000])
-def test_quiet_loss_at_the_last_hop_is_noticed_within_ten_seconds(bench, rate: int) -> None:
-    """In a large fleet the ToR gets about the lesser rate of marked probes."""
-    bench.drop("host", 0.001, behind=TOR)
-    is_noticed = False
-    for _ in bench.rounds(10):
-        bench.send(bench.to_hosts(TOR), rate // 8 // 25, 25)
-        is_noticed |= bench.watch.surveyor.notices.has_last_hop_loss(bench.now)[bench.number[TOR]]
-    assert is_noticed
+def test_quiet_loss_at_the_last_hop_is_noticed_within_ten_seconds(new_bench, rate: int) -> None:
+    """In a large fleet the ToR may get no more than the lesser rate of marked probes."""
+    for seed in range(6):
+        bench, is_noticed = new_bench(seed=seed), False
+        bench.drop("host", 0.001, behind=TOR)
+        for _ in bench.rounds(10):
+            bench.send(bench.to_hosts(TOR), rate // 8 // 25, 25)
+            is_noticed |= bench.watch.surveyor.notices.has_last_hop_loss(bench.now)[bench.number[TOR]]
+        assert is_noticed, seed
+
+
+@pytest.mark.parametrize("was_dead", [False, True])
+def test_a_link_is_not_called_shut_in_the_moment_that_a_dead_switch_returns(bench, was_dead: bool) -> None:
+    leaf, dead = "leaf-1-1", np.zeros(1, FAULT)[0]
+    routed = [route for route in bench.to_hosts("tor-1-*") if not {leaf, TOR} <= {*route}]
+    bench.drop(leaf, 1, ahead=TOR)
+    bench.drop(TOR, 1, ahead=leaf)
+    for _ in bench.rounds(5):
+        bench.send(bench.loopbacks("tor-1-*"), 200, run=2)
+        bench.send(routed, 200, run=2)
+    dead["rate"] = was_dead
+    bench.evidence.known.set(bench.number[leaf], dead)
+    noticed(bench)
+    bench.evidence.known.set(bench.number[leaf], None)
+    assert (("link_shut", leaf) in noticed(bench)) != was_dead

@@ -11,7 +11,7 @@ from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.records import AlertEvent
-from hopsight.topology.graph import DOWN
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN
 
 SEEDS = range(20)
 
@@ -146,3 +146,12 @@ def test_a_switch_that_was_shown_to_pass_small_packets_is_not_first_alerted_as_d
     bench.evidence.links.table["passed_at"] -= 2 * RECENT_S
     event = said_of(bench, "tor-1-1")
     assert event.large_packets and event.kind != "down"
+
+
+def test_east_west_probes_alone_show_no_direction_on_a_link(bench) -> None:
+    bench.drop("tor-1-1", 0.01, ahead="leaf-1-1")
+    bench.probe(bench.loopbacks("tor-1-*"))
+    proof, events = bench.verdict("tor-1-1"), Events(bench.evidence)
+    assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "up"
+    proof.extent.lost[[BOUNCE, ACROSS]] = proof.extent.lost[[ACROSS, BOUNCE]]
+    assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "any"

@@ -17,7 +17,7 @@ from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S, SILENT_S
 from hopsight.messages import CORRUPTED, LARGE, SCATTERED, WHOLE_RUN
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
-from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, ports_of, side_of
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, ports_of, side_of
 
 SIGNED = ("place", "slot", "port", "mode", "traffic", "sort", "pattern")  # a signature has these, and then its aim
 WIDEST = {"direction": "any", "traffic_class": None, "large_packets": False}
@@ -73,7 +73,8 @@ class Events:
         IP-in-IP. What showed the ToR dead are then the probes for its hosts, which got no further than its links."""
         evidence, rows, fault = self._evidence, proof.rows, proof.fault
         last = rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]]
-        is_policed = (rows["loss"]["nic"] < 0) & np.isfinite(evidence.policers.limits[LOOPBACKS, last])
+        is_policed = np.isfinite(evidence.policers.limits[LOOPBACKS, last]) | (rows["is_on_dead_link"] != 0)
+        is_policed &= rows["loss"]["nic"] < 0  # on a dead link it may be so before any policer is known
         if fault["mode"] == EATEN and fault["rate"] > 0.5 and is_policed.any():
             routed = evidence.short_of_tor.since(0)
             hops = routed["loss"]["outward_hops"]
@@ -82,6 +83,11 @@ class Events:
             is_own &= (fault["port"] == NONE) | (at_tor["ports"][:, ENTERING] == fault["port"])
             if len(latest := np.flatnonzero(is_own)[-2 * FEW :]) >= FEW - 1:
                 return take(routed, latest), hops[latest]
+        # A changed probe that was lost later on would send its reader to another switch.
+        losses = rows["loss"]
+        is_home = (losses["flags"] & CORRUPTED > 0) & (losses["first_lost_after"] == 2 * losses["hops"])
+        if len(home := np.flatnonzero(is_home)) > 1:
+            return take(rows, home), proof.hops[home]
         return rows, proof.hops
 
     def _ruled_out(self, fault: np.void, listed: np.ndarray) -> list[str]:
@@ -117,7 +123,9 @@ class Events:
         if fault["slot"] >= BY_SIDE:
             stage = fault["slot"] & 1
             is_down = (way & 1 if stage else way >> 1) == stage
-            is_shown = fault["port"] != NONE or proof.extent.lost[DOWN if is_down else UP].sum() >= FEW / 2
+            # East-west probes alone show none: what goes up or down over the same link may be spared.
+            ways = [DOWN if is_down else UP, *[BOUNCE] * bool(fault["port"] != NONE)]
+            is_shown = proof.extent.lost[ways].sum() >= FEW / 2
             return "any" if not is_shown else "down" if is_down else "up"
         is_told_apart = proof.extent.is_across or way != ACROSS
         return {DOWN: "down", UP: "up", ACROSS: "across"}.get(way, "any") if fault["slot"] and is_told_apart else "any"

@@ -52,3 +52,11 @@ def test_racks_that_are_off_or_silent_get_their_notices_while_the_probers_fail_i
     assert {("hosts_off", "tor-0-1"), ("hosts_silent", "tor-1-1")} <= next(
         reading.notices for reading in record.coverage if reading.seen_at == 11
     )
+
+
+def test_an_alert_for_corruption_lists_no_probe_that_another_switch_then_dropped() -> None:
+    no_decap = {"at": 0, "kind": "decap_limit", "switch": "leaf-*", "per_second": 0, "burst": 1}
+    fault = {"at": 0.5, "kind": "corruption", "switch": "border-0", "rate": 0.85, "keeps_checksum": True}
+    record = simulation(2, no_decap, fault).run()
+    assert "border-0" in {alert.switch for alert in record.claims}
+    assert not [problem for problem in alert_evidence(record) if "border-0" in problem]

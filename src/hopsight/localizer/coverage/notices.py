@@ -38,7 +38,8 @@ class Notices:
         # Fading: the loopbacks that each prober lost to each border and back, from amid their runs as no policer would.
         self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
         self._lossy_at = np.full(self._site.nodes, -np.inf)  # when its mirror last lost most of its copies
-        self._cut_at = self._lossy_at.copy()  # when it was last dead, away or losing most of its probes
+        self._loud_at = self._lossy_at.copy()  # when it was last known to lose most of its probes
+        self._cut_at = self._lossy_at.copy()  # when it was last that, or unheard
         self._alone_at = self._lossy_at.copy()  # when it last lost probes as the only prober
         self._off_at = np.full(len(self._site.graph.nic_port), -np.inf)  # when each NIC was last called off
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
@@ -61,6 +62,7 @@ class Notices:
         return lost > FEW + QUIET_SHARE * self._site.promise.loss * probed
 
     def of(self, reasons: np.ndarray, now: float) -> Found:
+        self._loud_at[self._evidence.known.faults["rate"] > 0.5] = now
         for reason, text in (
             (Reason.maintenance, Reason.maintenance.sentence),
             (Reason.out_of_service, "all of its links are shut, and routing goes round it"),
@@ -106,7 +108,8 @@ class Notices:
             )
             if max(node, peer) >= len(self._site.fabric) or max(link["dead_at"], back["dead_at"]) > now - 2 * ACTIVE_S:
                 continue
-            since = max(link["died_at"], back["passed_at"], self._refused_at[node])
+            # The links of a switch that was dead are not all tried again in the moment of its return.
+            since = max(link["died_at"], back["passed_at"], self._refused_at[node], *self._loud_at[[node, peer]])
             is_lasting = link["shown_at"] > max(since + SILENT_S * (1 + is_policed[node]), now - ACTIVE_S)
             left_at, arrived_at = (
                 table["passed_at"][ports].max()
@@ -186,7 +189,7 @@ class Notices:
         )
         nics = evidence.baselines.silent_nics(now)
         self._lossy_at[evidence.mirrors.shares[:, 0, LONE_COPY] > 0.5] = now
-        self._cut_at[(evidence.known.faults["rate"] > 0.5) | ~evidence.mirrors.is_heard(now)] = now
+        self._cut_at[(self._loud_at == now) | ~evidence.mirrors.is_heard(now)] = now
         for nic, tor in zip(nics.tolist(), fabric.nic_switch[nics].tolist(), strict=True):
             silent[moved.get(nic, tor)].append(nic)
         for tor, own in silent.items():
