@@ -10,4 +10,4 @@
 **Cause,** in that seed. Some of the dead switch's links had been taken for shut. Once loopbacks passed its other links, those got the notice before
 they had been tried again.
 
-**Fix.** A link's notice waits until 3 s after either end was last known to lose most of its probes. Whether the audit's had the same cause is not known.
+**Fix.** A link's notice waits for at least 3 s after either end was last known to lose most of its probes. Whether the audit's had the same cause is not known.

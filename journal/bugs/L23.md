@@ -11,6 +11,7 @@ already given lapsed for 12 s.
 and whenever a rack changed hands.
 
 **Fix.** Probers also list the NICs that have not answered for a second, and the localizer adds up the time for which each was probed in vain.
+That must come to 2.5 s, and have begun 5 s ago.
 In a like simulation all 16 notices then came within 8 s, and stayed. The audit was not run again.
 
 **Cost.** A prober's report has one more field. A rack's new prober can call a NIC silent after 5 s.

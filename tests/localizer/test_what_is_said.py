@@ -4,6 +4,7 @@ import pytest
 
 from hopsight.localizer.alerting import DOWN_S
 from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.places import BY_PORT, LEAVING
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.extent import extent_of
 from hopsight.localizer.inference.proof import Proof
@@ -149,9 +150,11 @@ def test_a_switch_that_was_shown_to_pass_small_packets_is_not_first_alerted_as_d
 
 
 def test_east_west_probes_alone_show_no_direction_on_a_link(bench) -> None:
-    bench.drop("tor-1-1", 0.01, ahead="leaf-1-1")
+    bench.drop("tor-1-1", 0.005, behind="leaf-*")
     bench.probe(bench.loopbacks("tor-1-*"))
     proof, events = bench.verdict("tor-1-1"), Events(bench.evidence)
+    port = proof.rows[-1]["path"][proof.hops[-1]]["ports"][LEAVING]
+    proof.fault["slot"], proof.fault["port"] = BY_PORT + LEAVING, port
     assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "up"
     proof.extent.lost[[BOUNCE, ACROSS]] = proof.extent.lost[[ACROSS, BOUNCE]]
     assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "any"

@@ -25,6 +25,7 @@ class Baselines:
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
         self.hosts = np.zeros((len(site.fabric) - site.fabric.first_tor, 3))  # as in Baseline, fading
         self._unheard_s = np.zeros(len(site.fabric.nic_switch))  # for each NIC, for how long it was probed in vain
+        self._unheard_at = np.full(len(self._unheard_s), np.inf)  # and when that began
         self._reported_at = np.full(site.nodes, -np.inf)  # when a prober last told of each ToR's hosts
         self.is_probed = np.zeros(site.nodes, bool)
         self.passing = 1.0  # the share of routed probes that get past dead switches, both ways
@@ -49,7 +50,9 @@ class Baselines:
         runs_each = hosts[:, SENT] / sizes / self._site.rates.census_run * hosts[:, ANSWERED].any()
         unheard_s = self._unheard_s[nics] + np.repeat(runs_each.clip(max=baseline.seconds), sizes)
         unheard_s[~np.isin(nics, baseline.unheard_nics)] = 0
-        unheard_s[np.isin(nics, baseline.silent_nics)] = np.inf
+        began_at = np.where(unheard_s > 0, np.minimum(self._unheard_at[nics], now - baseline.seconds), np.inf)
+        is_silent = np.isin(nics, baseline.silent_nics)
+        unheard_s[is_silent], self._unheard_at[nics] = np.inf, np.where(is_silent, -np.inf, began_at)
         self._unheard_s[nics], self._reported_at[self._tors][racks] = unheard_s, now
 
     def note_boosts(self, crossings: np.ndarray) -> tuple[tuple[np.ndarray, ...], np.ndarray]:
@@ -115,5 +118,6 @@ class Baselines:
         return self.is_short_of_replies() & (slow > SLOW_SHARE + 2 * strays) & is_own
 
     def silent_nics(self, now: float) -> np.ndarray:
-        nics = np.flatnonzero(self._unheard_s > LONGEST_STALL_S)
+        """A stall runs its course in the gaps too, so they need have been probed for only half of that time."""
+        nics = np.flatnonzero((self._unheard_s > LONGEST_STALL_S / 2) & (now - self._unheard_at > LONGEST_STALL_S))
         return nics[now - self._reported_at[self._site.fabric.nic_switch[nics]] < SILENT_S]
