@@ -1,0 +1,11 @@
+# N82: A link that has just been shut pages, beside quiet loss at one of its ends
+
+- **State:** open
+- **Kind:** wrong answer
+- **Test:** none: found too late to cut the seed down
+- **Known issue:** A link that is shut while the switch at one end is losing packets can be paged as a bad link.
+
+**How it showed.** In `production:2600106` a border loses 0.1% on its way down, and every mirror is policed. Its link to a spine is shut at 4.15 s. At 6.8 s
+that sound spine is paged for 92% on the link, and the three probes listed are loopbacks that died on the shut link.
+
+It was not traced, and no fix was tried.
