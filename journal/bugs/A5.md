@@ -14,3 +14,6 @@ A drill on real processes, with epochs cut to 64 batches and every process kille
 **Cost.** A prober takes an epoch every 1,024 batches, which holds its next commit up by five calls to the ledger. New IDs are above 2^60,
 so a reader that kept them as floating-point numbers breaks. Nodes from before this change cannot run beside later ones.
 A ledger that had already used all 131,072 has no IDs left: it stays readable, and its probers still cannot start.
+
+**Attacked.** A ledger and archive from before the change were read, added to, queried and restored. An independent check of a drill's
+record passed with IDs above 2^60. The console's scripts keep IDs as strings.

@@ -13,3 +13,6 @@ hung up on at once.
 
 **Cost.** The protocol changes: a node from before this cannot exchange long messages with one from after it. A long message is copied
 once more when it is received.
+
+**Attacked.** The line was cut 72 times in the middle of messages of up to 2 MB. None arrived short or mixed, and one of 100 MB arrived
+afterwards.

@@ -12,3 +12,5 @@ and `status` had no trouble. A body that trickles had been mended before.
 **Fix.** A timer shuts the socket 5 s after it is connected, whatever the call is waiting for. The call then fails like any other.
 
 **Cost.** Every call has a connection of its own, as each POST already had. Alertmanager's list must come within 5 s in all.
+
+**Attacked.** Over TLS, receivers that trickled their handshake or their headers were given up after 5.5 s.

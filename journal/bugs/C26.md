@@ -14,3 +14,6 @@ for, an answer to a caller who has shown none closes the connection.
 
 **Cost.** A browser makes a connection for each of the console's files. There is no cap for each address, since many readers may share
 a proxy: a flood of new connections is bounded by its rate, each lasting 10 s, and up to 60 s more in an unfinished TLS handshake.
+
+**Attacked.** Over TLS, a silent caller and two that trickled were hung up on in 10 to 12 s. A slow answer, and a slow reader of 20 MB, were
+not.

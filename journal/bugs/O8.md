@@ -17,3 +17,6 @@ guard that stutters itself finds all alike, and does nothing.
 **Measured.** In `drills/store-stutters.yaml`, on real processes, 17,724 outcomes were late before the fix, by up to 19.4 s. With it none
 was, and all five alerts came within 2.8 s. A leader whose every `fdatasync` was held up for 0.15 or 0.35 s also lost the lead, within 3 s.
 Each store in turn, paused or cut off for 0.4 s of every 0.5, with TLS: no outcome was late, and the slowest alert took 8.7 s.
+
+**Attacked.** The logs of drills on starved cores were searched for moves of the lead. Outside the drill of stutters, two drills of 270 s
+had one each. It never went back and forth there.

@@ -14,3 +14,5 @@ store with such an entry that the disk lacks is damaged, and the other is copied
 **What is left.** If the value was written after the store left, or its disk is empty, two copies differ and no third exists: nothing can
 say which is right. To copy either would let it outvote the other, and delete what may be the only sound copy. So the store still stays out,
 and tries again every 30 s.
+
+**Attacked.** Its changed test is as strict: the case that it had is now a test that demands more. See also [N103](N103.md).

@@ -14,3 +14,6 @@ checksum is checked in the file itself (`store/database.py`). Otherwise the comm
 
 **Cost.** Of a cluster of several stores, the command must reach two. It writes one key. With a single store, damage outside the records
 with a checksum cannot be seen.
+
+**Attacked.** A backup from before the change was restored. `database.entries` was given 3,000 files with flipped bits or cut short: it
+never hung, and raised nothing but `Unreadable`.

@@ -14,3 +14,5 @@ have committed in a new term, so that a majority holds all of it; only if it is 
 **Cost.** While such a store copies, it has no spare to offer if both other disks are lost.
 
 **Measured.** On a real disk of 700 MB with 495 used, the store served again after 3.7 s.
+
+**Attacked.** Only read; nothing was found.

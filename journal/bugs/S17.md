@@ -7,3 +7,5 @@
 **Cause.** The file's entry was cut short to the seals already trimmed, and its name was worked out from that. So the hole named a file that never existed.
 
 **Fix.** The entry keeps the position to which the file was written, and so its name. The feed and `query` read only its first part, since the next file holds the rest.
+
+**Attacked.** Only read; nothing was found.

@@ -14,3 +14,5 @@ each recovery.
 **Cost.** The value of `hopsight/recovered` has the generation at its end. A generation that only stopped guards know, from a restore after
 this backup was made, can still be later; the command then works once those guards run. A guard must not raise a restored copy's generation
 itself, or an old disk with such a copy would undo the ledger.
+
+**Attacked.** Only read; nothing was found.

@@ -19,3 +19,5 @@ others does not join until it can.
 
 **Checked.** 248 comparisons among 49 random failures of three stores, and of five with TLS, found no false difference. Not covered: a flip
 in the seconds between the comparison and the copy.
+
+**Attacked.** The sound leader was killed as the copy began, and the damage reached all three disks: see [N103](N103.md).

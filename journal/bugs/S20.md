@@ -12,3 +12,5 @@ with a line that blamed the archive.
 
 **Cost.** The estimate is generous, so the backlog may pass `backlog_mb` by up to the alerts' own size. Alerts are still never dropped. So
 that etcd never reaches its quota, probing stops at 6 GB in all, which is millions of events; `ledger_fullness_ratio` shows that coming.
+
+**Attacked.** Only read; nothing was found.

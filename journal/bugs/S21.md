@@ -15,3 +15,6 @@ within a minute, and on epochs not being taken faster than one a second between 
 A prober whose clock was once far ahead leaves the record ahead of the calendar, and until that catches up only the skipping protects.
 
 **Attempts that failed.** A fixed skip at each recovery gives the same epochs twice if the ledger goes back to the same disks twice.
+
+**Attacked.** A flipped bit in the last epoch ended probing: see [N100](N100.md). An older ledger, and a restore of its backup, gave no ID
+again. Wrong clocks were only reasoned about, and nothing was found beyond the limits above.

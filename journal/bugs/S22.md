@@ -11,3 +11,5 @@ clock says whether a missing file is a hole or has expired.
 
 **Cost.** One small write from each api node every 5 s. Files are kept longer by the time for which no api node ran, or which a
 restore took back. Files that a restored ledger does not list have only their names' time, which is compared with that clock.
+
+**Attacked.** A flipped bit in the new clock deleted the whole archive: see [N100](N100.md). A file from before the clock was kept.

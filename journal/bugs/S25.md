@@ -10,3 +10,5 @@
 node compares that with where the next generation began, at least every 4 s and before it takes an epoch, and notes the loss once.
 
 If every node was restarted, nothing pages. Readers and webhooks are told even then: see [S14](S14.md) and [C9](C9.md).
+
+**Attacked.** Two outages that lost nothing noted no loss. A flipped bit in the generation noted a false one: see [N100](N100.md).

@@ -16,3 +16,5 @@ twice, so the time grows with the ledger.
 
 **Measured.** With 100,000 seals in 390 MB, and all three stores on two shared cores, writes resumed in 8.0, 9.5 and 8.9 s.
 A ledger at the default limit of 1,024 MB was not measured, and on such cores would take over 10 s.
+
+**Attacked.** All stores were killed over 30 times under writes, deletes, leases and compaction, and the digests never differed.

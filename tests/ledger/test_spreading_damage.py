@@ -15,6 +15,7 @@ from hopsight.ledger import codec, keys
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd import get, put, rpc
 from hopsight.ledger.store import backup, comparison, database
+from hopsight.ledger.store.node import find_program
 from hopsight.ledger.transport import CallFailed
 
 pytestmark = pytest.mark.cluster
@@ -191,3 +192,29 @@ def test_a_backup_is_read_as_etcd_serves_it(start_stores, tmp_path):
     backup.back_up(stores.config, file)
     served = member.call("KV/Range", rpc.RangeRequest(key=b"\0", range_end=b"\0"), 30).kvs
     assert {entry.key: entry for entry in database.entries(file)} == {entry.key: entry for entry in served}
+
+
+def test_a_damaged_store_is_not_copied_if_the_sound_leader_dies_during_a_join(start_stores, tmp_path, monkeypatch):
+    gate, etcd = tmp_path / "gate", tmp_path / "etcd"
+    etcd.write_text(f'#!/bin/sh\nwhile [ -e "{gate}" ]; do sleep 0.01; done\nexec "{find_program("etcd")}" "$@"\n')
+    etcd.chmod(0o755)
+    monkeypatch.setenv("HOPSIGHT_ETCD", str(etcd))
+    stores = start_stores()
+    stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
+    write_a_long_log(stores)
+    sound, damaged, returning = stores.names
+    stores.supervisor.kill(returning)
+    flip_last_byte_of(stores, damaged, re.escape(codec.encode_alert(alert)[:-8]))
+    log = stores.config_file.parent / f"logs/{returning}.log"
+    starts = log.read_text().count("starting etcd")
+    gate.touch()
+    stores.supervisor.start(returning)
+    stores.eventually(lambda: log.read_text().count("starting etcd") > starts)
+    stores.supervisor.kill(sound)
+    gate.unlink()
+    stores.eventually(lambda: stores.state(returning) in ("serving", "waiting"))
+    stores.supervisor.start(sound)
+    stores.await_serving()
+    call_comparison(stores)
+    clients = list(map(stores.connect, stores.names))
+    stores.eventually(lambda: all(client.alerts_after(0) == [alert] for client in clients))

@@ -148,6 +148,10 @@ class Disks:
         self._retire_unless(Copy(self.aside), Copy(self.in_use).generation)
         self._delete(self.aside)
 
+    def give_up_new_copy(self) -> None:
+        """To the others this disk is then an old one."""
+        self._delete(self.in_use)
+
     def delete_aside(self) -> None:
         self._delete(self.aside)
 

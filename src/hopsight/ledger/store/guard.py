@@ -20,6 +20,7 @@ from hopsight.ledger import keys
 from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
 from hopsight.ledger.rollback import note_loss, note_recovery
 from hopsight.ledger.store import advice, comparison, contents, gone, rules, stutter, upkeep
+from hopsight.ledger.store.database import Unreadable, entries
 from hopsight.ledger.store.disks import Copy, Disks
 from hopsight.ledger.store.node import Node
 from hopsight.ledger.store.quorum import Others
@@ -54,6 +55,8 @@ class Guard:
         self._tls, self._others = tls.calling(config.security.tls), Others(config, name)
         self._report, self._comparisons = Report(state="starting"), upkeep.Comparisons(name, self._others.members)
         self._committed, self._joins, self._join_at, self._patience_s = (0, 0), 0, 0.0, NO_ANSWER_S
+        self._sound_term: int | None = None  # see `begin_new_term`
+        self._copies_in_term: int | None = None  # that one, from when it has a new copy until it serves
         self._found_gone = gone.when_given_up(self._disks.folder)
         self._forget_damage()
 
@@ -69,6 +72,9 @@ class Guard:
                     self._watch()
             finally:
                 self._node.stop()
+                if self._copies_in_term:  # it may be of the damaged store, and the two would outvote the sound one
+                    self._disks.give_up_new_copy()
+                    self._copies_in_term = None
 
     def _forget_damage(self) -> None:
         self._failed_starts, self._try_again_at, self._differs_from = 0, math.inf, set[str]()
@@ -113,6 +119,7 @@ class Guard:
             damage=copy.log.damage or (f"etcd does not work on {copy.path}" if wont_start else None),
             unserved=copy.is_unserved,
             differs_from=sorted(self._differs_from),
+            has_bad_record=bool(self._differs_from) and _has_bad_record(copy),
         )
         if self._report.damage:
             log.error(self._report.damage)
@@ -150,7 +157,7 @@ class Guard:
         # Said first: a round that took us for stopped would not be a bare majority once we had started.
         before, self._report = self._report, Report(state="starting", generation=report.generation)
         try:
-            self._others.begin_new_term(other, self._sound_others())
+            self._sound_term = self._others.begin_new_term(other, self._sound_others())
         except CallFailed as error:
             log.info("could not join yet", reason=str(error))
             self._report = before
@@ -179,6 +186,7 @@ class Guard:
         self._join_at = time.monotonic() + min(BUSY_POLL_S * 2**self._joins, LONGEST_REST_S)
         self._joins = min(self._joins + 1, 10)
         self._disks.make_room()
+        self._copies_in_term = self._sound_term
         self._in_use.mark_generation(self._report.generation)
         self._disks.forbid_first_start()
         self._forget_damage()
@@ -279,6 +287,9 @@ class Guard:
         while self._node.is_running:
             began_at = time.monotonic()
             if status := self._node.status():
+                if self._copies_in_term not in (None, status.raftTerm):
+                    log.warning("the leader changed while this store copied, and not every store is known to be sound")
+                    return
                 self._committed = max(self._committed, (self._report.generation, status.raftIndex))
                 may_restart, leaderless_s = False, 0.0
                 if self._report.state != "serving":
@@ -317,6 +328,7 @@ class Guard:
 
     def _take_up_service(self) -> None:
         """Its announcement follows all that it had missed, so an etcd that answers has caught up."""
+        self._copies_in_term = None
         self._disks.note_serving()
         self._forget_damage()
         self._joins, self._join_at, self._patience_s, self._found_gone = 0, 0.0, NO_ANSWER_S, {}
@@ -342,6 +354,12 @@ class Guard:
             return self._comparisons.is_outvoted(self._node.member, status)
         except CallFailed:
             return False
+
+
+def _has_bad_record(copy: Copy) -> bool:
+    with contextlib.suppress(Unreadable):
+        return any(map(contents.is_damaged_record, entries(copy.database)))
+    return False
 
 
 def _awake_since(began_at: float) -> float:

@@ -27,12 +27,13 @@ class Others:
                 return name
         return None
 
-    def begin_new_term(self, through: str, sound: Collection[str]) -> None:
+    def begin_new_term(self, through: str, sound: Collection[str]) -> int | None:
         """Returns once the others have committed in a term that began while our etcd was stopped. Raises CallFailed.
 
         From then on our disk may forget everything. A majority without us holds all that we ever confirmed, our
         votes were for terms that are over, and the new leader assumes nothing about our log. We copy from
         that leader, so it must be a sound one: with our copy, a damaged store would outvote the others.
+        If one that is not known to be sound could take over, the result is the only term in which we may copy.
         """
         before, statuses = self._committed_term(through), self._statuses()
         leader = next((name for name, status in statuses.items() if status.leader == status.header.member_id), None)
@@ -43,10 +44,16 @@ class Others:
         self.database_bytes = statuses[heir].dbSize
         move = rpc.MoveLeaderRequest(targetID=statuses[heir].header.member_id)
         self.members[leader].call("Maintenance/MoveLeader", move, MOVE_S)
-        if self._committed_term(through) <= before:
+        if (term := self._committed_term(through)) <= before:
             raise CallFailed("no new term has begun")
         if heir not in sound:
             raise CallFailed(f"{heir} leads for now, and its database is not known to be sound")
+        if set(sound) == set(self.members):
+            return None
+        status = self.members[heir].call("Maintenance/Status", rpc.StatusRequest(), READ_S)
+        if (status.leader, status.raftTerm) != (status.header.member_id, term):
+            raise CallFailed(f"{heir} no longer leads")
+        return term
 
     def _committed_term(self, name: str) -> int:
         """A leader serves a read only once it has committed an entry of its own term."""

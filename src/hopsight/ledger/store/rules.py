@@ -48,6 +48,7 @@ class Report(BaseModel):
     round: Round | None = None  # on which it started
     digest: str | None = None  # of its contents in that round
     differs_from: list[str] = []  # stores whose contents were not the same as its own
+    has_bad_record: bool = False  # one fails its checksum, which is looked for once it has differed
     gone: list[str] = []  # stores whose disks an operator has given up
     found_gone: list[str] = []  # those of them that it has only its disk's word for, which may be an old one
     free_mb: int = 0
@@ -129,10 +130,13 @@ def next_round(reports: Reports) -> Round | None:
     # Terms may be used again after a log is left out, so that log must never be compared with the later ones.
     next_generation = max(newest.generation, committed[0]) + 1
     generation = next_generation if loss or gone - set(sound) else newest.generation
-    for group in combinations(sound, majority(reports)):
+    # A difference from a store with a bad record casts no doubt on the other, which may then be copied.
+    to_blame = {name for name, disk in disks.items() if disk.has_bad_record}
+    in_doubt = any(set(disk.differs_from) - to_blame for name, disk in disks.items() if name not in to_blame)
+    for group in combinations([name for name in sound if name not in to_blame], majority(reports)):
         if not any(set(disks[name].differs_from) & set(group) for name in group):
             stops = {name: disks[name].stop for name in group}
-            return Round(stops=stops, generation=generation, settles_dispute=disputed, loss=loss)
+            return Round(stops=stops, generation=generation, settles_dispute=in_doubt, loss=loss)
     if newest.unserved and not disputed:
         return _with_empty(reports, sound[:1], generation, loss=loss)
     # A store that was given up can have come to hold the only copy before its mark was taken back.

@@ -1,0 +1,19 @@
+# N103: The sound leader dies during a join, and the damaged store is copied to all three disks
+
+- **State:** fixed
+- **Kind:** lost data
+- **Test:** `tests/ledger/test_spreading_damage.py::test_a_damaged_store_is_not_copied_if_the_sound_leader_dies_during_a_join`
+
+**How it showed.** One store had a flipped bit in an alert. A second returned, found the third sound, and began to copy from it. That one was
+killed. The damaged store was elected with the newcomer's vote and copied to it, and the sound store, once back, copied from those two.
+
+**Cause.** [S2](S2.md) made sure of the leader only before the copy began.
+
+**Fix.** Beside a store that is not known to be sound, a new copy stands only if the term is still the one that was checked. Otherwise it is
+deleted, and the old one counts again. The other two then differ, so each looks for a record that fails its checksum. A store that has one is
+left out, and the other may be copied.
+
+**Cost.** In that case the ledger stops until the sound store is back, or a person gives it up. Until then the last writes may be on one disk only.
+If the damaged value has no checksum and the old disk is far behind, all three wait for a person, as in [R2](R2.md).
+
+**Not covered.** A guard that is killed in the moment between its etcd's copying and its own next look keeps the new copy.
