@@ -16,5 +16,4 @@
 If the sending node was restarted, the list alone closes the lost alerts.
 
 **Attacked.** Through two restores from one backup the webhook ended with the ledger's open alerts; the second restore resolved the first
-one's lost alerts again. By the code, not by a run: a receiver that answers 500 to `ledger.recovered` holds its later alerts up for 30 s or
-more after each outage, one that answers 404 holds them for good, and a rejected `ledger.*` message is not sent again.
+one's lost alerts again. A receiver that failed on the new types got no more alerts: see [N104](N104.md).

@@ -30,11 +30,12 @@ class Request:
 
 
 class Receiver:
-    """Keeps every request. While `answering` is set it answers with `status`, or 422 if the body has `rejects`."""
+    """Keeps every request. While `answering` is set it answers with `status`, unless the body has `rejects`."""
 
     def __init__(self, port: int, stack: ExitStack) -> None:
         self.url, self.status = f"http://127.0.0.1:{port}", 204
         self.rejects: bytes | None = None
+        self.rejects_with = 422
         self.requests: list[Request] = []
         self.answering = threading.Event()
         self.answering.set()
@@ -43,7 +44,7 @@ class Receiver:
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 body, status = self.rfile.read(int(self.headers["content-length"])), receiver.status
-                status = 422 if receiver.rejects and receiver.rejects in body else status
+                status = receiver.rejects_with if receiver.rejects and receiver.rejects in body else status
                 receiver.requests.append(Request(self.path, dict(self.headers), body, status, time.monotonic()))
                 receiver.answering.wait()
                 with suppress(OSError):  # its sender may have been killed meanwhile

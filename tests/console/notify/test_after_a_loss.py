@@ -187,6 +187,16 @@ def test_a_loss_that_no_node_saw_is_told_too_and_an_outage_is_not(site):
     assert site.heard()[-4:-2] == [("alert.firing", "tor-0-1"), ("ledger.recovered", ["tor-0-0"])]
 
 
+@pytest.mark.parametrize("status", [404, 500])
+def test_a_receiver_that_knows_only_alerts_gets_them_after_an_outage(site, until, status):
+    site.receiver.rejects, site.receiver.rejects_with = b'"type": "ledger.', status
+    site.cluster.nodes.kill(*site.config.stores)
+    site.start()
+    site.fire("tor-0-0")
+    site.until(lambda: ("ledger.recovered", []) in site.heard())
+    until(lambda: ("alert.firing", "tor-0-0") in site.heard(), 25)
+
+
 def test_lost_writes_page_at_once(tools, until):
     """The default route would wait for 30 s."""
     pager = tools.receiver()

@@ -38,6 +38,8 @@ SHORTEST_KEY_BYTES = 24
 # Any other answer, such as 401, 404, 429 or 503, is about the receiver, and the next event would get it too.
 REJECTIONS = {400, 406, 409, 412, 413, 415, 417, 422, 424, 451}
 CRASH, CRASHING_FOR_S = 500, 30.0  # this may be about either, so the event first gets some time
+# A receiver that knows only alerts may answer so to news of the ledger. After a mere outage, no page waits long.
+UNKNOWN_TYPE, RECOVERED_TRIED_S = {404, 405, CRASH, 501}, 1.5
 RETRY_REJECTED_S = 10.0
 MOST_REJECTED, REJECTED_KEPT_S = 100, 86_400.0
 
@@ -92,7 +94,9 @@ class WebhookCourier(Courier):
             self._send(message)
             reached = sent
         except Undelivered as error:
-            if error.status not in REJECTIONS and not self._keeps_crashing(error):
+            statuses = UNKNOWN_TYPE if message.type.startswith("ledger.") else {CRASH}
+            for_s = RECOVERED_TRIED_S if message.type == "ledger.recovered" else CRASHING_FOR_S
+            if error.status not in REJECTIONS and not self._keeps_answering(error, statuses, for_s):
                 raise
             self.counters["failed"] += 1
             log.error(f"webhook {self.name} rejected {message.type}, so it may hold alerts that are lost: {error}")
@@ -145,10 +149,13 @@ class WebhookCourier(Courier):
         self._post(self._url, _signed_headers(self._key, body, int(time.time())), body)
 
     def _keeps_crashing(self, error: Undelivered) -> bool:
+        return self._keeps_answering(error, {CRASH}, CRASHING_FOR_S)
+
+    def _keeps_answering(self, error: Undelivered, statuses: set[int], for_s: float) -> bool:
         now = time.monotonic()
         self._crashing_s += max(0.0, now - self._crashed_at)
-        self._crashed_at = now if error.status == CRASH else math.inf
-        return error.status == CRASH and self._crashing_s > CRASHING_FOR_S
+        self._crashed_at = now if error.status in statuses else math.inf
+        return error.status in statuses and self._crashing_s > for_s
 
     def _set_aside(self, position: int, event: AlertEvent, rejected: tuple[Rejected, ...]) -> tuple[Rejected, ...]:
         self._rejected_at[position] = time.monotonic()
