@@ -8,3 +8,5 @@
 
 **Fix.** The delays that are due are scaled by the share of probes that the rack's own ToR let through meanwhile. The record of
 `production:700006` fails the old rule and passes the new; `:700009` was not run again.
+
+**Reviewed.** It also excused faults that let the probes through: those across the ToR, those that spare resets or keep the checksum, and the pauses of one that flaps. It no longer does.

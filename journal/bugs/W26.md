@@ -9,3 +9,5 @@
 **Fix.** An early egress copy excuses only probes to its own rack, while it lasts, and none that the ToR loses on the way in. Firewalls
 lower the losses that an upward fault must cause only by their own racks, if they overlap it. A small MTU excuses only its own tiers'
 share of the extra copies. The tests after the one above hold the other two.
+
+**Reviewed.** Each of the three new rules excuses only what the old one did, and less.

@@ -9,3 +9,5 @@ the same packets passed.
 
 **Fix.** `down` is allowed for such a black hole in just the cases in which it is for loss. For both, it is no longer allowed if the fault
 spares a class that is probed, or goes with a frame's length.
+
+**Reviewed.** As strict: a black hole for every flow drops the same packets as 100% loss, and `down` is refused in more cases than before.

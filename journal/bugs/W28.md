@@ -1,6 +1,6 @@
 # W28: Faults that no loopback can reach were due
 
-- **State:** fixed
+- **State:** no bug
 - **Kind:** other
 - **Test:** `tests/lab/sim/test_campaigns.py::test_what_is_due_on_real_gear`
 
@@ -11,3 +11,6 @@ hop (`checks/reach.py`). In return `untested_is_said` demands the word on east-w
 only `expect`.
 
 **Left.** A loopback that was addressed straight to the ToR could meet these faults. hopsight sends none, and says that they are untested.
+
+**Reviewed.** This was an excuse: it spared faults that a probe could meet, because hopsight sends no such probe. The campaign's old rule is back, so they are due again, and are
+the open bug [N110](N110.md). The wider `untested_is_said` stays.

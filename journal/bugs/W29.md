@@ -9,3 +9,5 @@ IP-in-IP, 60 s to resolve. The runbook forbids that.
 
 **Fix.** The 60 s begin afresh when probes can meet the fault again. In return `no_unprobed_all_clear` fails an all-clear meanwhile, also for
 a switch that is off (W4), if the part went out of reach during its fault or within 10 s of its end.
+
+**Reviewed.** A short gap gave the alert all 60 s again. Now the clock only stands still during the gap, and 10 s are added for noticing its end.

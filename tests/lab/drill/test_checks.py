@@ -646,3 +646,30 @@ def test_stalled_hosts_need_not_delay_probes_that_their_dead_tor_keeps_from_them
     record.wire.fate[STALLED] = Fate.answered
     happen(record, "switch_down", at, switch=switch)
     assert (not complaints(record, "noise_bit")) == excused
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"direction": "across"},
+        {"direction": "up", "min_bytes": 1000},
+        {"kind": "corruption", "keeps_checksum": True},
+        {"every": 1, "active": 0.1},
+    ],
+)
+def test_a_fault_that_lets_their_probes_through_does_not_excuse_them(fault):
+    record = sound_record()
+    record.wire.fate[STALLED] = Fate.answered
+    happen(record, at=25, **{"kind": "loss", "switch": SURGING, "rate": 1} | fault)
+    assert complaints(record, "noise_bit")
+
+
+@pytest.mark.parametrize(("open_until", "true"), [(74, True), (78, False)])
+def test_the_time_for_an_all_clear_stands_still_while_a_link_is_shut_and_does_not_begin_again(open_until, true):
+    record = sound_record()
+    alter(record, peer=LEAF)
+    change(record.episodes, 0, start=0, end=1)
+    tell(record, peer=LEAF)
+    change(record.episodes, happen(record, at=15, **SHUT), end=20)
+    change(record.alerts, 2, seen_at=open_until)
+    assert (not complaints(record, "alerts_resolve")) == true

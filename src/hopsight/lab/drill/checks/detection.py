@@ -6,9 +6,9 @@ from itertools import pairwise
 from typing import Any
 
 from hopsight.lab.drill.checks.downtime import Downtime
-from hopsight.lab.drill.checks.limits import QUIET_RATE, RESOLVE_S
+from hopsight.lab.drill.checks.limits import NOTICE_S, QUIET_RATE, RESOLVE_S
 from hopsight.lab.drill.checks.matching import causes_of, names, tells
-from hopsight.lab.drill.checks.reach import needs_missing_loopback
+from hopsight.lab.drill.checks.reach import needs_missing_loopback, visited_by_loopbacks
 from hopsight.lab.drill.record import Alert, Episode, Fault, Record
 
 TOO_SOON_S = 10  # an all-clear takes 30 s of clean probes; of so few after a fault's end, none can be true
@@ -64,8 +64,8 @@ def no_false_all_clear(record: Record) -> Iterator[str]:
 
 
 def alerts_resolve(record: Record) -> Iterator[str]:
-    """Later trouble at the switch excuses it. Congestion does so only if the alert says congestion. The time allowed
-    begins afresh when probes can cross the part again."""
+    """Later trouble at the switch excuses it. Congestion does so only if the alert says congestion. The clock stops
+    while probes cannot cross the part."""
     downtime = Downtime(record)
     causes = record.faults + [episode for episode in record.of_kind("congestion") if episode.spec.rate > QUIET_RATE]
     trouble = causes + record.mirror_trouble + record.of_kind("host_down", "switch_off", "maintenance")
@@ -73,7 +73,8 @@ def alerts_resolve(record: Record) -> Iterator[str]:
         due = downtime.deadline(cause.end, RESOLVE_S)
         for gap in sorted(_unprobed(record, cause), key=lambda gap: gap.start):
             if gap.start < due and cause.end < gap.end:
-                due = max(due, downtime.deadline(gap.end, RESOLVE_S))
+                left_s = min(due - max(gap.start, cause.end) + NOTICE_S, RESOLVE_S)  # its return must first be noticed
+                due = max(due, downtime.deadline(gap.end, left_s))
         if not record.coverage or due > record.coverage[-1].seen_at:
             continue
         for switch in sorted({alert.switch for alert in record.claims if names(alert, cause)}):
@@ -110,6 +111,7 @@ def _unprobed(record: Record, cause: Episode[Any]) -> list[Episode[Any]]:
         return []
     gaps = [shut for shut in record.of_kind("link_down") if shut.ends == cause.ends]
     gaps += [off for off in record.of_kind("switch_off") if cause.peer in off.switches]
-    limits = [limit for limit in record.of_kind("decap_limit") if limit.spec.per_second == 0]
-    gaps += [limit for limit in limits if needs_missing_loopback(record.layout, cause.spec, limit.switches)]
+    for limit in (limit for limit in record.of_kind("decap_limit") if limit.spec.per_second == 0):
+        if needs_missing_loopback(record.layout, cause.spec, visited_by_loopbacks(record.layout, limit.switches)):
+            gaps.append(limit)
     return [gap for gap in gaps if gap.start > cause.start]

@@ -6,10 +6,12 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from hopsight.lab.conditions import SwitchOff
 from hopsight.lab.drill.checks.downtime import Downtime
 from hopsight.lab.drill.checks.limits import fewest, most
 from hopsight.lab.drill.checks.load import marked_per_nic
 from hopsight.lab.drill.record import NULL, Episode, Fate, Fault, Leg, Record
+from hopsight.lab.scenario import SwitchFault
 
 SLACK_S = 1
 RESTART_SLACK_S = 5
@@ -134,8 +136,18 @@ def _share_reached(record: Record, trouble: Episode) -> float:
     passed = {tor: np.ones(len(moments)) for tor in trouble.switches}
     for cut in record.faults + record.of_kind("switch_off"):
         if cut.spec.switch in passed and cut.peer is None:
-            passed[cut.spec.switch][(cut.start <= moments) & (moments < cut.end)] *= 1 - getattr(cut.spec, "rate", 1)
+            passed[cut.spec.switch][(cut.start <= moments) & (moments < cut.end)] *= 1 - _share_taken(cut.spec)
     return float(np.mean(list(passed.values())))
+
+
+def _share_taken(cut: SwitchFault | SwitchOff) -> float:
+    """At most, of the probes to a ToR's hosts, or of their replies."""
+    if isinstance(cut, SwitchOff):
+        return 1
+    spares_resets = cut.direction == "up" and (cut.kind == "corruption" or cut.min_bytes)
+    if cut.direction == "across" or cut.keeps_checksum or spares_resets:
+        return 0
+    return cut.rate * (cut.active / cut.every if cut.every and cut.active else 1)
 
 
 def _hosts_suffered(record: Record, downtime: Downtime) -> Iterator[str]:

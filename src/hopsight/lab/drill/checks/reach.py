@@ -28,7 +28,7 @@ def way_over_link(layout: Layout, fault: SwitchFault) -> str:
     return "up" if is_below == (fault.stage == "ingress") else "down"
 
 
-def needs_missing_loopback(layout: Layout, fault: SwitchFault, no_decap: Set[str]) -> bool:
+def needs_missing_loopback(layout: Layout, fault: SwitchFault, can_turn: Set[str]) -> bool:
     """Only a probe that is turned round below a switch crosses it east-west, or upwards with a payload. The system
     must say that this is untested, which `untested_is_said` checks."""
     goes_up = (way_over_link(layout, fault) if fault.peer else fault.direction) == "up"
@@ -37,4 +37,4 @@ def needs_missing_loopback(layout: Layout, fault: SwitchFault, no_decap: Set[str
         turning_points = layout.below(fault.peer) | {fault.peer}
     needs_one = fault.direction == "across" or (goes_up and needs_payload(fault))
     # At a ToR's host ports there is no turning point, with or without IP-in-IP.
-    return needs_one and bool(turning_points) and turning_points.isdisjoint(visited_by_loopbacks(layout, no_decap))
+    return needs_one and bool(turning_points) and turning_points.isdisjoint(can_turn)

@@ -79,7 +79,9 @@ def expectation(draft: Draft, fault: SwitchFault) -> Literal["alert", "either", 
     shape = draft.shape
     if fault.switch in _with(draft, "early_egress_copy"):
         shape = shape.model_copy(update={"mirror_egress": False})
-    if due.meets_no_probe(fault, shape) or needs_missing_loopback(draft.layout, fault, _with(draft, "decap_limit")):
+    # A packet can be addressed straight to any of these, whatever the switches above it do.
+    can_turn = set(draft.layout.switches) - _with(draft, "decap_limit")
+    if due.meets_no_probe(fault, shape) or needs_missing_loopback(draft.layout, fault, can_turn):
         return "either"
     if due.looks_like_the_hosts(fault, shape) or _is_behind_firewalls(draft, fault) or _has_no_copies(draft, fault):
         return "either" if fault.peer else "not_healthy"
