@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** none: it was measured on replayed evidence, and no test was written
+- **Test:** `tests/localizer/test_crowding.py::test_one_racks_run_of_losses_is_not_taken_for_noise_at_the_borders`
 
 **How it showed.** In a large fleet each lost probe elsewhere was worth a third as much.
 

@@ -11,7 +11,7 @@ rest stayed on the ToRs. Queued repeats of a lost loopback went round the fault,
 for a doubted switch began only when its old credit had gone. A lone reply was put on its ToR when the leaf's copy was merely
 late. And `proof._spares_few_links` looked only at a link's way out, which held the border's alert back by up to 2 s.
 
-**Fix.** One commit for each. Run by run the share fell to 20%, 10%, 8% and 3.8%. The tests hold the sum; no part has a test of
-its own. (Commits 0d23b37, d2a8e7b, 71c617c, c0c25e9, 719f0a7.)
+**Fix.** One commit for each. Run by run the share fell to 20%, 10%, 8% and 3.8%. The tests above hold the sum. The first and last parts have their own,
+in `tests/localizer/test_healthy.py` and `test_proof.py`. (Commits 0d23b37, d2a8e7b, 71c617c, c0c25e9, 719f0a7.)
 
 **Cost.** The last part loosens a control, and was among the suspects for the false pages of X4.

@@ -54,6 +54,19 @@ def test_one_pods_suspects_do_not_keep_another_from_its_trial(new_bench):
     assert bench.watch.trials[bench.number[NEW]].stage is Stage.suspect
 
 
+def test_one_racks_run_of_losses_is_not_taken_for_noise_at_the_borders(new_bench):
+    """There it would make every other rack's losses count for less."""
+    bench = new_bench(**LARGE)
+    routes = bench.to_hosts(NEW)
+    routed = np.full((len(bench.site.fabric) - bench.site.fabric.first_tor, bench.site.classes, 2), 200.0)
+    for lost in (0, 20):
+        for _ in bench.rounds(2):
+            bench.report_unmarked(bench.unmarked(0), routed)
+            bench.lose_unmarked(routes, lost)
+    as_noise = bench.watch.screen.tables.tests["lost"]
+    assert as_noise[bench.number["border-0"]].max() < 4 < as_noise[bench.number[NEW]].max()
+
+
 def test_one_pods_suspects_do_not_take_anothers_probes(new_bench):
     bench = new_bench(searching=True, **LARGE)
     for name in (*STORMY, NEW):

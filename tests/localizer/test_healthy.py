@@ -249,3 +249,14 @@ def test_the_promised_loss_passes_a_test_no_more_often_than_the_odds_say():
         most = math.floor(((1 - QUIET_SHARE) * expected - HEALTHY_ODDS / SHARPNESS) / gain)
         chance = sum(math.exp(-expected) * expected**lost / math.factorial(lost) for lost in range(most + 1))
         assert chance <= math.exp(-HEALTHY_ODDS)
+
+
+def test_a_fault_that_is_proved_takes_back_the_losses_that_came_after_the_first_few_thousand(bench):
+    Timeline(bench, 4).run(10)
+    for _ in range(50):
+        bench.lose_unmarked(bench.to_hosts(SPINE, "tor-[123]-*"), 100, large=True)
+    bench.lose_unmarked(bench.to_hosts(SPINE, TOR), 100, large=True)
+    assert not is_cleared(bench, TOR)
+    bench.evidence.known.set(bench.number[SPINE], whole_switch(bench, SPINE, 1))
+    bench.watch.bounds.revise()
+    assert is_cleared(bench, TOR)

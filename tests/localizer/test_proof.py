@@ -9,12 +9,12 @@ from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
-from hopsight.localizer.inference.proof import Proof, Wait, check
+from hopsight.localizer.inference.proof import Proof, Wait, _spares_few_links, check
 from hopsight.localizer.inference.weigh import best_weighing, weigh
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, SILENT_S
 from hopsight.records import AlertEvent
-from hopsight.topology.graph import NONE
+from hopsight.topology.graph import LOWER, NONE, UP, ports_of
 
 HOST, LEAF, TWIN, SPINE, TOR = "host", "leaf-0-0", "leaf-0-1", "spine-0-0", "tor-0-0"
 THREE_TORS = "tor-0-[012]"
@@ -332,3 +332,13 @@ def test_the_budgets_arithmetic_draws_its_lines_where_the_check_does(bench, loss
         proof = check(bench.evidence, weighing._replace(supposed_rate=losses / probes), bench.now)
         passed.append(isinstance(proof, Proof) and (proof.is_critical or not is_page))
     assert passed == [True, False]
+
+
+@pytest.mark.parametrize(("state", "is_spared"), [(State.passing, True), (State.blocked, False)])
+def test_a_link_that_is_blocked_on_the_way_in_is_not_one_that_a_fault_spares(bench, state, is_spared):
+    graph, leaf = bench.site.graph, bench.number["leaf-0-0"]
+    ports = np.array(ports_of(graph, leaf, LOWER))
+    own, beside = np.zeros((2, 40), [("node", "i8"), ("way", "i8")])
+    own["node"], own["way"], beside["node"] = leaf, UP, np.resize(graph.peer[ports[:2]], 40)
+    bench.evidence.links.table["state"][graph.far_port[ports[2:]]] = state
+    assert _spares_few_links(bench.evidence, own, beside, step=-1) != is_spared
