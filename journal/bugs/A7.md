@@ -20,3 +20,5 @@ and each may add some follow-up.
 **What is left.** One prober takes a third for dead while another does not, so their shares overlap, and the rack's owner goes on at the full cap without knowing.
 No rule of one prober's can prevent that. A lease on racks in the ledger would, but probing would then stop with the ledger's leader. So would keeping three tenths of
 each NIC's cap unused, which is over half of a small rack's follow-up. Neither was built.
+
+**Attacked.** In 17 more runs one of four probers was paused one to three times, for 0.3 to 2.5 s. No NIC got more than 590 of its 600.

@@ -15,3 +15,5 @@ and 3 s have passed. A mirror that stops above hosts that had stalled before, or
 
 **Cost.** Such a ToR is paged after about 7 s, not 1 s. If its mirror stops in the very second in which its whole rack goes off, it
 looks dead, and is paged: no packet tells the two apart.
+
+**Attacked.** Mirrors that stop or lag above silent and stalled racks, and a ToR that is switched on again: see [N111](N111.md), [N112](N112.md) and [N115](N115.md).

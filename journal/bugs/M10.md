@@ -12,3 +12,5 @@ passes one or is found dead. It never passes one, and the routed probes die a ho
 
 **Fix.** A link is no longer in doubt once loopbacks pass it the other way, none has died there with its switch's copy, and more than
 eight have vanished in that switch while its mirror worked (`links.review`). A shut link does neither. That fault is alerted in 2 s.
+
+**Attacked.** A ToR or a leaf whose mirror and IP-in-IP stopped together was not named, unless its hosts had stalled ([N112](N112.md)).

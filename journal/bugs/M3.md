@@ -12,3 +12,5 @@
 **Fix.** One link can lose no more than it carries. The three are alerted in 0.6 to 1.1 s. (Commit 31781f3.)
 
 **Cost.** It takes an advantage from a rival explanation, and was among the suspects for the false pages of X4.
+
+**Attacked.** With one of two uplinks shut, a neighbour that ate 60% or all on the other was named, and the sound switch below it was not.

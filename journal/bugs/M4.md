@@ -13,3 +13,5 @@ rival for a loopback that was bound for a dead link. It is alerted in 1.9 s. (Co
 
 **Cost.** A sound ToR that stops ending IP-in-IP within 1.2 s of its whole rack falling silent is named. The fix was also among
 the suspects for the false pages of X4.
+
+**Attacked.** A policed ToR whose rack went off was not named. One that stopped ending IP-in-IP as its hosts stalled for 3 s was, so the rule now waits 5 s ([N112](N112.md)).

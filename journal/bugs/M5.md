@@ -11,3 +11,5 @@
 **Fix.** Above a quarter, a rival switch gains nothing from runs that chance took whole. (Commit 10963e9.)
 
 **Cost.** That form of the fix brought a false page, for stalled hosts behind a lossy mirror. X3 says what was done about it.
+
+**Attacked.** A leaf that ate 80%, below spines that lost half their copies and above a stalled rack, was named in 1.5 s, and no other switch.

@@ -19,3 +19,5 @@ Test: `tests/lab/sim/test_total_loss.py -k both_probers`.
 
 **Left as it was.** Against outages the links keep their choice, since a deep queue on each would look much like one.
 Three such faults, each alone, were alerted in about a second.
+
+**Attacked.** With 4% black holes on both leaves of a pod no ToR was named; nor were the leaves, which is the case of `ambiguous_loss`.

@@ -12,3 +12,5 @@
 whole runs of loopbacks, 16 more for each that lost only its end, and more than ten whole routed runs at the same place
 (`proof._is_an_outage`). The two are alerted in 1.8 and 6.1 s. Twelve runs with policers of 300 to 6,000 a second, bursts of 2 to 300,
 and stalled or policed hosts below them, named no switch.
+
+**Attacked.** A ToR that ended no IP-in-IP for 0.2 s at a time, above policed hosts and without egress copies, was not named. A flapping uplink there was ([N113](N113.md)).

@@ -20,3 +20,5 @@ On real processes, ToRs that died in each of the three gaps were all paged withi
 **Cost.** The stored view has one more field, of a byte for each switch before compression. Older views are still read, but an older
 node cannot read the new ones. Nothing is taken over from a view of another topology, so a switch that dies in the second in which a new
 topology is taken up still gets only the `unobserved_loss` notice.
+
+**Attacked.** Drains in the gap paged nobody. A ToR whose mirror and IP-in-IP stopped in it, above stalled hosts, was paged ([N112](N112.md)), and a death without IP-in-IP was missed ([N111](N111.md)).

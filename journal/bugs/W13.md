@@ -20,3 +20,5 @@ which port is the worst.
 **Attempt that failed.** For a chip, only the losses at the fault's own stage are left out, so that more remain. That is not enough: half
 of the probes cross the chip and still count as clean, so 0.1% reads as 0.05% or less, and is dropped before it is proved. Those probes
 would have to be taken out of the count too. `test_a_chips_alert_does_not_hide_quiet_loss_on_the_whole_switch` shows it.
+
+**Attacked.** A port's alert did not widen for stalled hosts behind a lossy mirror, for congestion, or for a lossy leaf. When the fault moved to another host's port, at 0.5%, the alert took 36 s to follow it.

@@ -10,3 +10,5 @@
 
 **Fix.** An outage on one link that has taken only loopbacks, of every class and size, is not proved until routed probes are lost there too.
 The trial's routed probes are sent over that link. A link that drops everything for moments while routing still uses it is paged as before.
+
+**Attacked.** Several links at once, and one above policed hosts, still paged: see [N113](N113.md).

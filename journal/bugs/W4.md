@@ -12,3 +12,5 @@
 **Fix.** They no longer count as clean. (Commit 1cfd031.)
 
 **Cost.** The alert of a drained part stays open until the part is back and clean.
+
+**Attacked.** No all-clear came for a port or a rack that went off, a chip whose links were shut, or a ToR that stopped ending IP-in-IP. One came for a leaf whose links downwards were all shut ([N114](N114.md)).

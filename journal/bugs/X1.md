@@ -26,3 +26,5 @@ The first order of suspects starved a dead switch: see [N21](N21.md).
 A large fleet's localizer now weighs with half a core, where it could take nearly a whole one.
 
 **An attempt that failed.** Proving from the small sample paged a sound leaf in `loud:700005`, where one lost run stood for a hundred.
+
+**Attacked.** A spine's 5%, with every mirror held to 5,000 copies a second and ToRs to 500 loopbacks, was at first not alerted in 11 s.

@@ -20,3 +20,5 @@ Every alert of those two runs now resolves within 42 s.
 
 **Cost.** Behind a policer, a loud fault that has eased to 0.1% gets a false all-clear with a chance of about e⁻⁸ in each try, not e⁻¹⁸.
 The audits that showed this bug were not run again.
+
+**Attacked.** No false all-clear came for a link's fault that eased from 5% to 0.2% behind policed mirrors, or for one that moved to another port.

@@ -11,3 +11,5 @@ in all that goes across; and `proof._spares_few_links` refused that, since the o
 
 **Fix.** Losses on several links of one chip, and on no others, need to cover only that chip's links. Both are now alerted within 4 s.
 The alert for the second names the switch, and not the chip.
+
+**Attacked.** Neither two lossy leaves on one chip of a spine, nor two flapping links there, got the spine named.

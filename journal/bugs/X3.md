@@ -15,3 +15,5 @@ is judged by the worse of then and now. If no probe measured the mirror then, it
 
 **Cost.** A ToR that does not number its copies, whose hosts all stall and which no loopback passes, can no longer be named by
 missing copies alone. Nothing tells that from a lossy mirror.
+
+**Attacked.** A ToR that ate 1% above stalled hosts, a second after its mirror had mended, was alerted in 0.5 s.

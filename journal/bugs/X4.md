@@ -30,3 +30,5 @@ or a policed ToR was named, and all 30 loud faults were alerted in time. One see
 fault above policed ToRs was never alerted; nor was it before these fixes. With the new controls turned off, four `production` seeds had the same 42 of 52 faults in time.
 
 **Cost.** An outage that only loopbacks show, on a leaf's way up, waits while the ToRs below it are cutting loopbacks.
+
+**Attacked.** A ToR's 0.3% below a leaf that lost 40% was alerted in 0.6 s, but as its other link's. A leaf's 0.3% on its way up beside a dead spine was never alerted, with these guards or without ([N26](N26.md)).

@@ -211,6 +211,5 @@ class Surveyor:
             "the ports of hosts that are off, and links that are shut",
             f"classes of traffic other than {', '.join(self._site.probing.classes)}",
         ]
-        return untested + ["east-west traffic at and beside switches that loopbacks cannot visit"] * (
-            not self._evidence.can_loop.all()
-        )
+        unvisited = "east-west traffic, and large packets on their way up, at and beside switches that loopbacks"
+        return untested + [f"{unvisited} cannot visit"] * (not self._evidence.can_loop.all())

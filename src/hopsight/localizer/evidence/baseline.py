@@ -27,6 +27,7 @@ class Baselines:
         self._unheard_s = np.zeros(len(site.fabric.nic_switch))  # for each NIC, for how long it was probed in vain
         self._unheard_at = np.full(len(self._unheard_s), np.inf)  # and when that began
         self._reported_at = np.full(site.nodes, -np.inf)  # when a prober last told of each ToR's hosts
+        self.late_reply_at = np.full(site.nodes, -np.inf)  # for each ToR, when a prober last told of one
         self.is_probed = np.zeros(site.nodes, bool)
         self.passing = 1.0  # the share of routed probes that get past dead switches, both ways
         self.looped = np.zeros(site.nodes)  # loopbacks a second
@@ -38,6 +39,7 @@ class Baselines:
         if racks.stop <= len(self.hosts):
             self._latest[prober] = now, baseline
             self.hosts[racks] += baseline.hosts * (not baseline.deaf)
+            self.late_reply_at[self._tors][racks][baseline.hosts[:, ANSWERED_SLOWLY] > 0] = now
             self.counts.ravel()[baseline.loopbacks["key"]] += baseline.loopbacks["probes"]
             self.counts[self._tors][racks, DOWN] += baseline.racks
             self.counts[self._tors][racks, UP, :, 0] += baseline.racks.sum(axis=-1)

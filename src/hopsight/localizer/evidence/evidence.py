@@ -42,6 +42,7 @@ class Evidence:
         self._has_vanished = np.zeros(site.nodes, bool)
         # For each node: a ToR that has vanished where no loopback could show it. Its hosts' silence is then evidence.
         self.is_missed = np.zeros(site.nodes, bool)
+        self._short_since = np.full(site.nodes, -np.inf)  # each ToR's first such probe since its last copy
 
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
         """Returns its rows. Those that may be evidence against a switch are also logged."""
@@ -63,7 +64,9 @@ class Evidence:
             self.log.add(kept)
             is_silent = rows["loss"]["flags"] & (SILENT_HOST | UNMARKED) == SILENT_HOST
             is_short = is_silent & (rows["seen_at"] + 1 == rows["loss"]["outward_hops"])
-            self.short_of_tor.add(take(rows, np.flatnonzero(is_short)))
+            self.short_of_tor.add(short := take(rows, np.flatnonzero(is_short)))
+            tors = short["path"]["node"][np.arange(len(short)), short["loss"]["outward_hops"]]
+            self._short_since[tors[self._short_since[tors] < self.mirrors.working_at[tors]]] = now
             _count_news(kept, self.news)
         return rows
 
@@ -84,9 +87,18 @@ class Evidence:
         graph = self.site.graph
         if node in self.unreachable and self.is_away(node, now):
             return True
+        if node < self.site.fabric.first_tor and self.can_loop[node] and self._leads_nowhere(node, now):
+            return True
         if port == NONE or graph.far_port[port] == NONE or not self.can_loop[[node, graph.peer[port]]].all():
             return False  # a link to a switch that ends no IP-in-IP only looks shut
         return bool((self.links.table["state"][[port, graph.far_port[port]]] == State.shut).any())
+
+    def _leads_nowhere(self, node: int, now: float) -> bool:
+        """All its links downwards are shut, so only loopbacks that turn at it still come."""
+        ports = ports_of(self.site.graph, node, LOWER)
+        below = self.site.graph.peer[ports]
+        is_surely = self.can_loop[below] | (self.mirrors.passed_at[below] < now - SILENT_S)
+        return bool((is_surely & (self.links.table["state"][ports] == State.shut)).all())
 
     def is_dead(self, now: float) -> np.ndarray:
         """For each node: whether it has been proved to lose much of all that reaches it, and sends no copies."""
@@ -97,6 +109,7 @@ class Evidence:
         """For each node: whether it could be named, were it to fall silent. Where no loopback returns from a ToR and
         its hosts do not answer, a mirror that stops would look just the same."""
         has_replied = self.links.has_replied(self.mirrors.copied_at)
+        has_replied |= np.isinf(self.mirrors.copied_at)  # then `were_working` is the last localizer's word on both
         return self.mirrors.were_working() & (self.can_loop | has_replied)
 
     def _vanished(self, now: float) -> np.ndarray:
@@ -132,8 +145,15 @@ class Evidence:
         self.can_loop[self.unreachable + self.refusing] = False
         if not self.can_loop[: self.site.fabric.first_tor].all():
             self.can_loop = open_ports(self.site.graph, np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))[1]
-        self.is_missed = self._has_vanished & ~self.can_loop
-        self.is_missed[: self.site.fabric.first_tor] = False
+        self.is_missed = self._has_vanished & ~self.can_loop & self._has_stayed_away(now)
+
+    def _has_stayed_away(self, now: float) -> np.ndarray:
+        """For each ToR: whether probes have ended just above it ever since its last copy, and for so long that even
+        stalled hosts or a lagging mirror would have shown one. If routing went round it at first, it was switched off,
+        and may have come back before its mirror and its hosts."""
+        working_at = self.mirrors.working_at
+        is_at_once = (working_at <= self._short_since) & (self._short_since < working_at + SILENT_S)
+        return is_at_once & (working_at < now - 2 * SILENT_S) & (self.baselines.late_reply_at < now - SILENT_S)
 
 
 @kernel

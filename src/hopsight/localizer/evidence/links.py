@@ -144,7 +144,7 @@ class Links:
         is_so = is_blocked & (abs(self._replied_at[tors] - died_at) < 2 * SHUT_S)
         is_so &= self._reached_since[tors] < died_at - SILENT_S
         stopped_at = np.maximum(died_at, self._replied_at[tors])
-        is_so &= self._reached_at[tors] > np.maximum(stopped_at + SHUT_S, now - SILENT_S)
+        is_so &= self._reached_at[tors] > np.maximum(stopped_at + ACTIVE_S, now - SILENT_S)
         for tor in {*tors[is_so].tolist()}:
             is_so[tors == tor] &= not has_late_replies[tor - self._site.fabric.first_tor]
             is_so[tors == tor] &= np.isin(ports_of(graph, tor, UPPER), upward[is_blocked]).all()

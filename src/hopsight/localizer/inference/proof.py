@@ -53,8 +53,8 @@ from hopsight.localizer.tuning import (
     STRAY_SHAPE,
     SURE,
 )
-from hopsight.messages import CORRUPTED, PINNED, SCATTERED, TAIL, WHOLE_RUN
-from hopsight.topology.graph import NONE, UPPER, ports_of, side_of
+from hopsight.messages import CORRUPTED, PINNED, SCATTERED, SLOW_HOST, TAIL, WHOLE_RUN
+from hopsight.topology.graph import DOWN, NONE, UPPER, ports_of, side_of
 
 
 class Wait(Enum):
@@ -115,7 +115,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_at_host = fault["port"] != NONE and site.graph.far_port[fault["port"]] == NONE
     if weighing.margin < RIVAL_ODDS * (1 + is_at_host) or (not is_congestion and weighing.supposed_rate > FEW * rate):
         return Wait.rival
-    if _is_like_a_deep_queue(evidence, weighing, now):
+    if _is_like_a_deep_queue(evidence, weighing, now) or _may_still_forward(evidence, int(fault["node"]), now):
         return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing)  # the rest may be errors in others' rates
     is_sure &= is_apart(evidence, weighing, is_sure, now)
@@ -171,6 +171,17 @@ def _is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) ->
     # The runs that it spoils in part have been put on other causes, so here they count in full.
     is_most = (2 * losses["together"] >= sizes) & (weighing.rows["explained"] == 0) & ~_fits_a_policer(losses)
     return bool((losses["events"] * np.where(is_whole, weighing.shares, is_most)) @ odds < PRECISE_ODDS)
+
+
+def _may_still_forward(evidence: Evidence, node: int, now: float) -> bool:
+    """A ToR whose processor hangs sends no copies and ends no IP-in-IP, but it forwards. Above stalled hosts only
+    their late replies tell it from a dead one. A localizer that has never heard it waits until those can have come."""
+    links, mirrors = evidence.links, evidence.mirrors
+    if math.isinf(mirrors.copied_at[node]) and mirrors.working_at[node] > now - ACTIVE_S:
+        return node >= evidence.site.fabric.first_tor
+    into = links.having(State.dead)[evidence.site.graph.peer[links.having(State.dead)] == node]
+    is_dark = mirrors.copied_at[node] < links.table["died_at"][into].max(initial=-math.inf) + SILENT_S / 2
+    return bool(is_dark and evidence.baselines.late_reply_at[node] > now - SILENT_S / 2)
 
 
 def _may_be_hosts(weighing: Weighing) -> np.ndarray:
@@ -275,15 +286,34 @@ def _may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
 def _may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
     """A link that is shut for moments kills the loopbacks that are pinned to it, of every class and size, and nothing
     else: routing goes round it."""
-    graph, rows = evidence.site.graph, weighing.rows
-    ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops - (weighing.fault["mode"] == EATEN), LEAVING]
+    graph, rows, fault = evidence.site.graph, weighing.rows, weighing.fault
+    ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops - (fault["mode"] == EATEN), LEAVING]
     by_port = np.bincount(ports + 1, rows["loss"]["events"] * weighing.shares)
-    port, is_on_one = int(by_port.argmax()) - 1, by_port.max() > (1 - 1 / FEW) * by_port.sum()
-    if weighing.fault["pattern"] != OUTAGE or not is_on_one or port == NONE or graph.far_port[port] == NONE:
+    is_on_one = by_port.max() > (1 - 1 / FEW) * by_port.sum()
+    ports = np.flatnonzero(by_port > by_port.max() / (2 if is_on_one else FEW**2)) - 1
+    if fault["pattern"] != OUTAGE or NONE in ports or NONE in graph.far_port[ports]:
         return False
-    routed = routed_lost_at(graph, port, evidence.log.since(0), rows["at"][0])
+    logged = evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
+    losses, last = logged["loss"], logged["path"][np.arange(len(logged)), logged["seen_at"]]
+    is_whole, left_by = losses["together"] == losses["arrived"], last["ports"][:, LEAVING]
+    at_tor = is_whole & (losses["nic"] >= 0) & (last["node"] >= evidence.site.fabric.first_tor)
+    at_tor &= np.isin(last["node"], graph.peer[ports])
+    if not is_on_one:
+        # Several links may flap, and then loopbacks die on their way down too. No routed probe need show a fault
+        # across a switch, and those whose replies a ToR eats seem lost by its hosts.
+        is_down = is_whole & (losses["nic"] < 0) & (last["way"] == DOWN) & (left_by != NONE)
+        is_down &= (last["node"] == fault["node"]) | (graph.peer[left_by] == fault["node"])
+        by_hosts = np.count_nonzero(at_tor & (losses["flags"] & SLOW_HOST == 0))
+        if fault["port"] != NONE or np.count_nonzero(is_down) < FEW or by_hosts > FEW:
+            return False
+        ports = np.union1d(ports, left_by[is_down])
+    # What hosts drop seems lost on the link whenever their ToR's copies go missing.
+    missing = evidence.mirrors.shares[last["node"][at_tor], 0, ANY_COPY] ** np.minimum(losses["together"][at_tor], 2)
+    routed = sum(routed_lost_at(graph, port, logged, rows["at"][0]) for port in ports.tolist())
     extent = extent_of(evidence, weighing)
-    return bool(routed < FEW / 2 and extent.traffic == ANY and not extent.spares_small)
+    is_by_chance = routed < FEW / 2 + FEW * (losses["events"][at_tor] @ missing)
+    return bool(is_by_chance and extent.traffic == ANY and not extent.spares_small)
 
 
 def _is_an_outage(evidence: Evidence, weighing: Weighing) -> bool:
