@@ -15,3 +15,5 @@ At 92% the second part took it from 5 ToRs of 12 to 2 of 24. Six outages were al
 
 **What is left.** The runs that tell the two apart grow rarer as the share nears one, and a queue that drops everything leaves the very
 copies that an outage does. Longer runs would tell sooner at 92%, but would find quiet outages later. That was not tried.
+
+**Attacked.** Queues that drop 80% paged neither a ToR nor a leaf, and outages of 0.2 and 1 ms were alerted within 4 s. An outage beside such a queue was not ([N116](N116.md)).

@@ -96,3 +96,9 @@ def test_a_leaf_gets_no_all_clear_for_its_way_down_while_that_leads_nowhere(drai
 def test_large_packets_that_a_tor_loses_on_their_way_up_are_alerted_below_leaves_without_ip_in_ip() -> None:
     loss = {"at": 2, "kind": "loss", "switch": TOR, "rate": 0.05, "direction": "up", "stage": "egress"}
     assert_is_alerted(run(13, NO_IP_IN_IP | {"switch": "leaf-*"}, loss | {"min_bytes": 128}))
+
+
+def test_outages_are_alerted_at_a_tor_whose_queues_are_full_too() -> None:
+    queues = {"at": 1, "kind": "congestion", "switch": TOR, "direction": "down", "rate": 0.01, "drop": 0.75}
+    loss = {"at": 3, "kind": "loss", "switch": TOR, "rate": 0.02, "burst_ms": 4, "direction": "down", "stage": "egress"}
+    assert_is_alerted(run(14, queues, loss, erspan=2))
