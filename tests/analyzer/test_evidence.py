@@ -64,11 +64,11 @@ class Traced:
     def lose_copy(self, index: int, point: int) -> None:
         self.traces["seen"][index] &= 0xFFFF ^ 1 << point
 
-    def look(self) -> list[tuple[int, int, int, int]]:
+    def look(self, now: float = 0.0) -> list[tuple[int, int, int, int]]:
         """Each loss's index, flags, last point and limit."""
         self.traces["sequences"][:, :2] = (253 + np.cumsum(self._made).reshape(-1, 2)) % 256
         heard = Heard(FIRST, self.states, 0.1, True)
-        self.evidence = self._summarizer.evidence(self.plan, self.traces, self.traces["seen"].copy(), heard)
+        self.evidence = self._summarizer.evidence(self.plan, self.traces, self.traces["seen"].copy(), heard, now)
         self.tallies.update({divmod(key, TALLIES): n for key, n, _ in self.evidence.tallies.tolist()})
         for key, probes, _ in self.evidence.crossings.tolist():
             slot, ports = key // crossing_key(1, 0, 0, 1), len(self._graph.peer)
@@ -123,6 +123,33 @@ def test_but_a_lost_copy_before_a_silent_host_is_no_drop(site, points):
     for point in points:
         traced.lose_copy(1, point)
     assert traced.look() == []
+
+
+@pytest.mark.parametrize(
+    ("passed_at", "trouble", "is_drop"),
+    [
+        pytest.param([0.95, 1.05], None, True, id="the port was up"),
+        pytest.param([0.95], None, False, id="the host may have gone off"),
+        pytest.param([1.05], None, False, id="or have just come on"),
+        pytest.param([0.95, 1.25, 1.3], None, False, id="or have been off in between"),
+        pytest.param([0.95, 1.05], "copies", False, id="its egress copies were lost"),
+        pytest.param([0.95, 1.05], "pipeline", False, id="this ToR always numbers so"),
+    ],
+)
+def test_the_numbering_shows_that_a_whole_run_never_left_for_a_stalled_host(site, passed_at, trouble, is_drop):
+    traced = Traced(site)
+    for index in range(4):
+        traced.lose(index, OUT_OF_TOR if trouble == "copies" else INTO_TOR, OVERDUE)
+        traced.lose_copy(index, OUT_OF_TOR)
+    assert traced.look(1.0) == []
+    for now in passed_at:
+        other = Traced(site)
+        other._summarizer = traced._summarizer
+        if trouble == "pipeline":
+            other._made[:, 1], other._made[-1] = False, True
+        other.look(now)
+    drops = [loss for loss in traced.look(1.0) if not loss[1] & SILENT_HOST]
+    assert drops == [(0, WHOLE_RUN, INTO_TOR, OUT_OF_TOR)] * is_drop
 
 
 def test_a_census_probe_to_a_silent_host_is_evidence_against_no_switch(site):

@@ -71,3 +71,18 @@ def test_an_alert_waits_for_the_replies_that_weed_out_its_probes_and_counts_the_
     assert 6 < at - ZERO - EATEN["at"] < 10
     assert alert.loss
     assert alert.loss.estimate == pytest.approx(0.001, rel=0.5)
+
+
+@pytest.mark.parametrize(
+    ("fault", "kind"), [({"kind": "blackhole", "rate": 0.1}, "blackhole"), ({"rate": 0.02, "burst_ms": 2}, "loss")]
+)
+def test_a_black_hole_before_stalled_hosts_is_told_from_outages(fault: dict, kind: str) -> None:
+    run = simulation([STALL | {"delay_ms": [500, 9000], "drop": 0.2}, DOWN | fault], {})
+    run.run()
+    _, alert = run.ledger.alerts[-1]
+    assert (alert.switch, alert.kind) == ("tor-0-1", kind)
+
+
+def test_stalled_hosts_whose_links_flap_page_nobody() -> None:
+    flaps = [{"at": at, "for": 0.3, "kind": "host_off", "rack": "tor-0-1", "share": 1} for at in range(1, 10)]
+    assert not problems([STALL | {"delay_ms": [500, 9000], "drop": 0.2}, *flaps], {})

@@ -7,7 +7,7 @@ import numpy as np
 from hopsight.jit import inner, kernel
 from hopsight.localizer.evidence.known import Known, acts_at, known_rate, unnamed_rate
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, take
+from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, take, weight_of
 from hopsight.localizer.evidence.places import LEAVING
 from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, SILENT_S
 from hopsight.messages import DEAD_FLOW, PINNED, UNMARKED
@@ -116,7 +116,7 @@ def _count(known, fault, rows, since, until):
             hop, last = row["path"][at], row["path"][row["seen_at"]]
             if not acts_at(known.places, fault, hop) or (is_dead and at != row["seen_at"] + 1 - stage):
                 continue
-            if not is_dead:
+            if not is_dead or (at == row["seen_at"] and hop["weights"][HOST] == 1 and not weight_of(hop)):  # it left
                 passed, survived = passed + 1, survived + fault["rate"] / (fault["rate"] + others)
                 break
             port = last["ports"][LEAVING]

@@ -23,8 +23,8 @@ from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZA
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
-from hopsight.messages import LARGE, SORTS
-from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
+from hopsight.messages import LARGE, SORTS, WHOLE_RUN
+from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, join, segment
 from hopsight.topology.graph import DOWN, NONE, ports_of
 
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
@@ -35,6 +35,7 @@ class Dispatcher:
         self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
         self._streams, self._room, self._random = Streams(evidence, trials), Room(evidence), Random(0)
         self.avoided, self._ordered_at = Avoided(), -math.inf
+        self._repeated_to = 0  # in the log
         self._levels = np.bincount(self._site.fabric.level)
 
     def orders(self, watched: list[tuple[int, int, int]], now: float) -> messages.Orders:
@@ -65,7 +66,8 @@ class Dispatcher:
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start)
         racks = np.flatnonzero(np.isfinite(caps))
         limited = tuple(zip(racks.tolist(), caps[racks].tolist(), strict=True))
-        return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=self.boosts())
+        boosts = join([self.boosts(), self._repeats(now)])
+        return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=boosts)
 
     def _needs_neighbours_copies(self, trial: Trial, now: float) -> bool:
         """A probe that is dropped with its copy counts only if the hop before copied it. Where that mirror is policed,
@@ -138,6 +140,17 @@ class Dispatcher:
                 shape |= {"marked": is_marked, "run": 1 + is_marked, "visits": (len(path) + 1) // 2 - lowest}
                 rows.append(segment(SWITCHES, path[lowest], probes // (1 + is_marked), **shape))
         self._screen.leads.clear()
+        return np.array(rows, SEGMENT)
+
+    def _repeats(self, now: float) -> np.ndarray:
+        """Only a flow that is sent again can show a black hole. A prober finds no lost flow while its host is stalled,
+        so it is given some of the runs that the ToR's numbering showed to be lost."""
+        evidence, rows = self._evidence, []
+        losses, self._repeated_to = evidence.log.since(self._repeated_to)["loss"], evidence.log.end
+        is_numbered = (losses["flags"] == WHOLE_RUN) & (losses["nic"] >= 0) & (losses["limit"] < 2 * losses["hops"])
+        for loss in losses[is_numbered][-FEW:]:
+            if evidence.flows.needs_repeats(int(loss["path"][loss["outward_hops"]]), now):
+                rows.append(segment(NICS, loss["nic"], 1, **{name: loss[name] for name in ("traffic", "large", "key")}))
         return np.array(rows, SEGMENT)
 
     def _avoided(self, now: float) -> Avoided:

@@ -163,7 +163,8 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
     for number, row in enumerate(rows):
         loss, path = row["loss"], row["path"][: row["hops"]]
         is_policed = loss["flags"] & TAIL and loss["together"] > 1
-        if not is_steady[number] or loss["flags"] >= SLOW_HOST or is_policed or worst_link(known.links, row):
+        is_hosts = loss["flags"] >= SLOW_HOST and loss["limit"] == 2 * loss["hops"]  # or it never left its ToR
+        if not is_steady[number] or is_hosts or is_policed or worst_link(known.links, row):
             continue
         causes, suspected = KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row)), 0.0
         least, most, is_noise = 1.0, BACKGROUND, loss["flags"] & (UNMARKED | HELD) != 0
