@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** other
-- **Test:** `tests/prober/test_whole_probers.py::test_nic_cap_holds_when_a_prober_catches_up_on_racks_that_another_has_taken_over`, and the tests before and after it
+- **Test:** `tests/prober/test_whole_probers.py::test_nic_cap_holds_when_a_prober_catches_up_on_racks_that_another_has_taken_over`, and the tests beside it; what is left, `tests/prober/test_whole_probers.py::test_nic_cap_holds_when_probers_disagree_on_whether_a_third_is_live`
 - **Known issue:** When probers are paused at about the same time, a NIC that is being probed at `nic_cap` can get a few percent more for a second.
 
 **How it showed.** After one pause of about a second, a NIC got 20% more than its cap. The prober woke, took the others for dead and probed their racks.

@@ -1,0 +1,15 @@
+# L15: Faults in policed pods, and behind policed mirrors, are alerted late or never
+
+- **State:** open
+- **Kind:** late or missed
+- **Test:** `tests/lab/sim/test_policed_fabrics.py::test_the_promised_loss_is_alerted_in_time[in a policed pod]`, `tests/lab/sim/test_policed_fabrics.py::test_the_promised_loss_is_alerted_in_time[behind policed mirrors]`
+- **Known issue:** Where switches police IP-in-IP or their mirrors, quiet loss may be alerted late or never, most of all if it takes the copies too.
+
+**How it showed.** In the audit, faults inside policed pods waited behind that pod's false suspects. On 16 switches, two faults of 0.1% that eat
+their copies had no alert in the 10.5 s that they lasted: one on a ToR's way up, where its pod's ToRs end 1,000 loopbacks a second, and one
+on a leaf, where every mirror makes 10,000 copies a second. Two that leave their copies were in time behind policed mirrors.
+
+**Cause.** Not traced in these two. By reading, only loopbacks can show what a ToR eats on its way up, and such a policer lets through about
+ten lost ones in 10 s at best; and a copy that a policer took looks like one that a fault ate.
+
+**Not tried.** Keeping learned limits over restarts, and for longer than 60 s, should spare a pod its false suspects.

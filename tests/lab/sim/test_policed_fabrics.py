@@ -1,0 +1,43 @@
+"""Gear that polices IP-in-IP or its mirror leaves few probes to find a fault with, or to earn `healthy`."""
+
+import pytest
+
+from hopsight.lab.drill.record import Record
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.findings import findings_of
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+EATS = {"at": 1, "kind": "loss", "rate": 0.001, "eats_mirror": True}
+DECAP = {"at": 0, "kind": "decap_limit", "switch": "tor-*", "per_second": 3000, "burst": 300}
+MIRRORS = {"at": 0, "kind": "mirror_limit", "switch": "*", "per_second": 20_000, "burst": 500}
+
+
+def run(events: list[dict], duration: float) -> Record:
+    fields = {"fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    return Simulation(Scenario.model_validate({"duration": duration, "events": events, **fields})).run()
+
+
+@pytest.mark.parametrize(
+    ("policer", "fault"),
+    [
+        pytest.param(
+            DECAP | {"switch": "tor-0-*", "per_second": 1000, "burst": 100},
+            EATS | {"switch": "tor-0-1", "direction": "up"},
+            id="in a policed pod",
+        ),
+        pytest.param(
+            MIRRORS | {"per_second": 10_000, "burst": 250},
+            EATS | {"switch": "leaf-0-1", "direction": "down"},
+            id="behind policed mirrors",
+        ),
+    ],
+)
+def test_the_promised_loss_is_alerted_in_time(policer: dict, fault: dict) -> None:
+    [timing] = findings_of(run([policer, fault], 11.5)).timings
+    assert not timing.late
+
+
+def test_a_sound_fabric_with_policers_reads_healthy() -> None:
+    assert not findings_of(run([DECAP, MIRRORS], 16)).problems
