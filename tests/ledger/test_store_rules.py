@@ -89,6 +89,15 @@ def test_stores_whose_contents_differ_are_not_started_together_again():
     assert next_round(reports) is None
 
 
+def test_the_advice_is_not_to_go_on_from_a_store_with_a_bad_record():
+    sound, damaged = waiting((3, 9), differs_from=["b"]), waiting((3, 9), differs_from=["a"], has_bad_record=True)
+    reports = {"a": sound, "b": damaged, "c": waiting(None)}
+    assert "go on from a," in why_waiting(reports)
+    sound.gone = ["b", "c"]
+    decided = next_round(reports)
+    assert (decided.starters, decided.empty) == (["a", "b"], ["b"])
+
+
 def test_the_newest_log_has_a_majority_around_it_however_old_the_others_are():
     reports = {"a": waiting((9, 900)), "b": waiting((2, 5)), "c": waiting(None, generation=1)}
     assert next_round(reports).starters == ["a", "b"]

@@ -38,6 +38,7 @@ def why_waiting(reports: Reports) -> str:
     sound, gone = [name for name, disk in disks.items() if not disk.damage and disk.log_end], rules.given_up(reports)
     if not sound:
         return f"no quorum: {'; '.join(troubles)}; {RESTORE}"
+    sound.sort(key=lambda name: disks[name].has_bad_record)  # the store that is kept is copied to the others
     keep = sound[:1] if any(disk.differs_from for disk in disks.values()) else sound
     lost = [name for name in reports if name not in keep and name not in gone]
     return (

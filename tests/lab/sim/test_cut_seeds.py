@@ -1,0 +1,23 @@
+"""Campaigns' seeds that gave a wrong answer, cut short. Each is judged only for that answer."""
+
+from pathlib import Path
+
+import pytest
+
+from hopsight.lab.scenario import load_scenario
+from hopsight.lab.sim.findings import findings_of
+from hopsight.lab.sim.simulation import Simulation
+
+SCENARIOS = Path(__file__).parent / "scenarios"
+CHECK_OF = {
+    "corrupting-link": "every_alert_precise",
+    "dead-chip-pages-leaf": "no_false_alerts",
+    "dead-chip-reads-healthy": "overdue_never_healthy",
+    "shut-link": "no_false_alerts",
+}
+
+
+@pytest.mark.parametrize("name", CHECK_OF)
+def test_the_answer_is_right(name: str) -> None:
+    problems = findings_of(Simulation(load_scenario(SCENARIOS / f"{name}.yaml")).run()).problems
+    assert not [problem.text for problem in problems if problem.check == CHECK_OF[name]]
