@@ -13,6 +13,7 @@ CHECK_OF = {
     "corrupting-link": "every_alert_precise",
     "dead-chip-pages-leaf": "no_false_alerts",
     "dead-chip-reads-healthy": "overdue_never_healthy",
+    "eaten-replies": "never_falsely_healthy",
     "shut-link": "no_false_alerts",
 }
 
