@@ -4,7 +4,7 @@ import json
 import shutil
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from itertools import count
 from random import Random
@@ -34,20 +34,19 @@ def toggle_maintenance(site: Site, api: Api, chore: dict) -> dict:
     path, changes, readings = f"/maintenance/{chore['switch']}", 0, []
     until, turns = time.time() + chore["for"], count()
 
-    def send(method: str, body: dict | None) -> int | None:
-        as_of = api.insist("GET", "/maintenance").headers["Hopsight-As-Of"] if chore["as_of"] else None
-        url, query = site.urls[next(turns) // 3 % 2] + path, {"as_of": as_of} if as_of else {}
-        with suppress(httpx.TransportError), site.http(site.token, HELD_S) as http:
-            return http.request(method, url, json=body, params=query).status_code
-        return None
+    def is_confirmed(method: str, body: dict | None) -> bool:
+        # Only the request itself may be late: one that began after the next change would rightly undo it.
+        query = {"as_of": api.insist("GET", "/maintenance").headers["Hopsight-As-Of"]} if chore["as_of"] else {}
+        sent = pool.submit(http.request, method, site.urls[next(turns) // 3 % 2] + path, json=body, params=query)
+        with suppress(httpx.TransportError, TimeoutError):
+            return sent.result(PATIENCE_S).status_code in (200, 204, 404)
+        return False
 
-    with ThreadPoolExecutor(64) as pool:
+    with site.http(site.token, HELD_S) as http, ThreadPoolExecutor(64) as pool:
         while time.time() < until:
             note = None if changes % 2 else f"turn {changes}"
             request = ("PUT", {"by": "audit", "note": note}) if note else ("DELETE", None)
-            while not any(
-                done.result() in (200, 204, 404) for done in wait([pool.submit(send, *request)], PATIENCE_S)[0]
-            ):
+            while not is_confirmed(*request):
                 if api.stop.wait(0.1):
                     break
             changes += 1
@@ -92,14 +91,17 @@ def restore(site: Site, api: Api, chore: dict) -> dict:
 
 
 def damage_disk(site: Site, api: Api, chore: dict) -> dict:
-    """One byte in every page of a store's database, while that store is down."""
+    """One byte in every page of a store's database, while it is down. Later, what `status` asks of a person."""
     chance, files = Random(0), list((site.folder / "state" / chore["store"]).glob("**/snap/db"))
     for file in files:
         data = bytearray(file.read_bytes())
         for page in range(2 * 4096, len(data), 4096):
             data[page + chance.randrange(4096)] ^= 0x10
         file.write_bytes(data)
-    return {"files": len(files)}
+    api.stop.wait(chore["for"])
+    if needed_a_person := "give-up-store" in api.insist("GET", "/status").text:
+        site.run("give-up-store", chore["store"])
+    return {"files": len(files), "needed_a_person": needed_a_person}
 
 
 def spoil_archive(site: Site, api: Api, chore: dict) -> dict:

@@ -205,7 +205,7 @@ def restores(seed: int) -> Run:
     draft.fail(79, 3, "kill", "store-0", "store-1", disk="old")
     draft.fail(140, 2, "kill", *STORES, disk="empty")
     chores = [
-        _chore(18, "damage_disk", store="store-0"),
+        _chore(18, "damage_disk", 12, store="store-0"),
         _chore(44, "spoil_archive", 6),
         _chore(74, "hold_cursors", 36),
         _chore(116, "back_up"),

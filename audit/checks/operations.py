@@ -73,7 +73,9 @@ def a_confirmed_change_of_maintenance_stands(record: Record) -> Findings:
 def a_damaged_disk_needs_nobody_and_empty_stores_wait(record: Record) -> Findings:
     """The damaged store must be of use when the next one fails."""
     for damage in record.chores("damage_disk"):
-        after = next(failure for failure in record.failures if failure["started_at"] > damage["ended_at"])
+        if damage["needed_a_person"]:
+            yield f"the stores waited for `give-up-store` until {record.when(damage['ended_at'])}"
+        after = next(failure for failure in record.failures if failure["started_at"] > damage["started_at"])
         start, end = after["started_at"] + FRESH_S, after["ended_at"]
         if not damage["files"] or not any(
             start < row["asked_at"] < row["seen_at"] < end for row in record.answers["listings"]
