@@ -17,6 +17,7 @@ ALWAYS: Checks = {
     alerts.no_alert_is_false: [1, 14, 17, 20, 45],
     alerts.only_a_fault_worth_it_pages: [18],
     alerts.evidence_is_true: [1, 15, 16],
+    alerts.every_fault_is_alerted_in_time: [5, 19],
     health.coverage_adds_up: [27],
     health.status_shows_a_failed_node: [30],
     health.counters_fall_only_at_a_restart: [30],
@@ -44,7 +45,7 @@ ALWAYS: Checks = {
     operations.only_a_token_gets_in: [44],
     operations.no_stranger_gets_into_a_store_or_mailbox: [45],
 }
-# These take one unbroken history, and the probe rates that the promise needs.
+# These take one unbroken history, or probes that are not capped.
 WITH_NOTHING_LOST: Checks = {
     outcomes.every_probe_has_one_outcome: [1, 6, 10],
     outcomes.outcomes_come_in_time: [5, 7],
@@ -54,7 +55,6 @@ WITH_NOTHING_LOST: Checks = {
     alerts.no_alert_names_an_unmirrored_switch: [16],
     alerts.alerts_describe_their_fault: [1, 18],
     alerts.the_interval_holds_the_true_loss: [48],
-    alerts.every_fault_is_alerted_in_time: [5, 19],
     alerts.a_page_stands_while_its_fault_lasts: [49],
     alerts.a_fault_is_one_alert_that_resolves_after_it: [1, 21],
     alerts.maintenance_holds_an_alert_back: [32],

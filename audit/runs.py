@@ -1,4 +1,4 @@
-"""The runs. But for `crowded`, each fits on 8 cores, and ends with everything killed and read again."""
+"""The runs. But for `crowded`, each has at most 207 switches. Each ends with everything killed and read again."""
 
 from collections.abc import Callable
 from dataclasses import dataclass

@@ -1,0 +1,14 @@
+"""A busy host's stall ends within 5 s, whether or not its prober lives to hear of that."""
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 20}
+NOISE = {"mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.3}
+
+
+def test_a_busy_host_is_not_called_silent_when_its_prober_dies() -> None:
+    fields = {"seed": 2, "duration": 12, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    kill = {"at": 6, "for": 6, "kind": "kill", "process": "prober-0"}
+    record = Simulation(Scenario.model_validate(fields | {"events": [kill]})).run()
+    assert not [text for reading in record.coverage for text in reading.caveats if "not answering" in text]

@@ -1,0 +1,18 @@
+"""What is still found when the operator caps the fleet's probes."""
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.findings import findings_of
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 3, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
+
+
+def test_loss_far_above_the_floor_is_alerted_in_time_under_a_probe_budget() -> None:
+    loss = {"kind": "loss", "rate": 0.05, "direction": "down"}
+    later = [loss | {"at": 8, "switch": f"tor-{pod}-{tor}"} for pod in (1, 2) for tor in (2, 3)]
+    fields = {"seed": 1, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "probe_budget": 150}
+    events = [loss | {"at": 2, "switch": "tor-0-0"}, *later]
+    findings = findings_of(Simulation(Scenario.model_validate(fields | {"duration": 20, "events": events})).run())
+    assert not findings.false_alerts
+    assert [timing.late for timing in findings.timings] == [False] * 5
