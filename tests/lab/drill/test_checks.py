@@ -673,3 +673,10 @@ def test_the_time_for_an_all_clear_stands_still_while_a_link_is_shut_and_does_no
     change(record.episodes, happen(record, at=15, **SHUT), end=20)
     change(record.alerts, 2, seen_at=open_until)
     assert (not complaints(record, "alerts_resolve")) == true
+
+
+def test_no_check_changes_the_history_that_another_is_reading() -> None:
+    record = sound_record()
+    record.alerts = record.final_alerts = record.acks = []  # so the faulty switch has none
+    verdict_on(record)
+    assert not record.history

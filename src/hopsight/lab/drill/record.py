@@ -287,7 +287,7 @@ class Record:
 
     def open_alert(self, switch: str, at: float) -> Alert | None:
         """What the switch's alert said at that moment, if one was open."""
-        last = next((alert for alert in reversed(self.history[switch]) if alert.seen_at <= at), None)
+        last = next((alert for alert in reversed(self.history_of(switch)) if alert.seen_at <= at), None)
         return last if last and last.is_claim else None
 
     @cached_property
@@ -297,7 +297,10 @@ class Record:
         for alert in self.alerts:
             if alert.state != "acknowledged":
                 found[alert.switch].append(alert)
-        return found
+        return dict(found)  # checks run side by side, so a look-up must add no key
+
+    def history_of(self, switch: str) -> list[Alert]:
+        return self.history.get(switch, [])
 
     def _of_type(self, kind: type[Spec]) -> list[Episode[Spec]]:
         return [episode for episode in self.episodes if isinstance(episode.spec, kind)]

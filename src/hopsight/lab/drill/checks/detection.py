@@ -53,7 +53,7 @@ def no_false_all_clear(record: Record) -> Iterator[str]:
     downtime = Downtime(record)
     for fault in filter(record.must_alert, record.faults):
         due = downtime.deadline(fault.start, fault.spec.within)
-        for before, after in (pair for switch in sorted(fault.ends) for pair in pairwise(record.history[switch])):
+        for before, after in (pair for switch in sorted(fault.ends) for pair in pairwise(record.history_of(switch))):
             if after.state == "resolved" and after.seen_at >= fault.start + fault.spec.within:
                 moment, ends = after.seen_at, fault.ends - {after.switch}
             else:
@@ -93,7 +93,7 @@ def no_unprobed_all_clear(record: Record) -> Iterator[str]:
         for gap in switched_off + _unprobed(record, fault):
             still_meets_resets = gap.spec.kind == "decap_limit" and fault.spec.per_bytes
             if fault.start < gap.start <= fault.end + TOO_SOON_S and not still_meets_resets:
-                for before, after in (pair for end in sorted(fault.ends) for pair in pairwise(record.history[end])):
+                for before, after in (pair for end in sorted(fault.ends) for pair in pairwise(record.history_of(end))):
                     is_meanwhile = after.state == "resolved" and gap.start < after.seen_at < gap.end
                     if is_meanwhile and names(before, fault) and _is_only_cause(record, fault, before):
                         yield f"{after} is an all-clear for {fault}, which no probe could meet during {gap}"

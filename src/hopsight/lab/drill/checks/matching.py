@@ -36,7 +36,7 @@ def causes_of(record: Record, alert: Alert) -> list[Episode[Any]]:
 
 def _is_news(record: Record, alert: Alert) -> bool:
     """Whether it could send somebody to a switch: it fires, begins to page, or names something else."""
-    before = next((a for a in reversed(record.history[alert.switch]) if a.is_claim and a.seq < alert.seq), None)
+    before = next((a for a in reversed(record.history_of(alert.switch)) if a.is_claim and a.seq < alert.seq), None)
     if alert.state == "firing" or before is None:
         return True
     return alert.part != before.part or (alert.severity == "critical" and before.severity != "critical")

@@ -26,7 +26,7 @@ def no_stale_alerts(record: Record) -> Iterator[str]:
 def no_blind_all_clear(record: Record) -> Iterator[str]:
     """Even a fault whose alert was not due, since the system was down, may not be called over."""
     for fault in record.faults:
-        for before, after in pairwise(record.history[fault.spec.switch]):
+        for before, after in pairwise(record.history_of(fault.spec.switch)):
             if after.state == "resolved" and names(before, fault):
                 moments = _may_have_been_taken_at(record, after)
                 if all(fault.start + fault.spec.within < at < fault.end for at in moments):
