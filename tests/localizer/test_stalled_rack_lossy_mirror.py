@@ -38,3 +38,21 @@ def test_one_that_was_sound_then_still_shows_what_its_tor_dropped(new_bench):
     bench = new_bench(erspan=1, mirror_egress=False)
     bench.drop(TOR, 0.1, behind="leaf-*", ahead="host", eats_copy=True)
     assert chance_that_only_the_copy_was_lost(bench, 0, 40) < 0.03
+
+
+def test_only_the_mirrors_on_the_lost_probes_paths_are_looked_up(new_bench):
+    """With 12,000 switches, to look up all for each report took a seventh of the localizer's core."""
+    bench = new_bench(erspan=1, mirror_egress=False)
+    mirrors, looked_up = bench.evidence.mirrors, []
+    shares_when = mirrors.shares_when
+
+    def noted(*arguments):
+        shares = shares_when(*arguments)
+        looked_up.append((shares != mirrors.shares).any(axis=(1, 2)))
+        return shares
+
+    mirrors.shares_when = noted
+    bench.probe(bench.loopbacks("tor-0-1"), 1)
+    chance_that_only_the_copy_was_lost(bench, 0.3, 40)
+    by_node, number = np.any(looked_up, axis=0), bench.evidence.site.fabric.number
+    assert by_node[number[TOR]] and not by_node[number["tor-0-1"]]

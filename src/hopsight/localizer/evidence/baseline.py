@@ -18,6 +18,12 @@ SLOW_SHARE = 0.02  # measured: and with more slow ones than this, they are overl
 LONGEST_STALL_S = 5.0  # derived: the 6 s after which a prober calls a NIC silent, less the 1 s before it lists it
 
 
+def _are_listed(nics: slice, listed: np.ndarray) -> np.ndarray:
+    is_listed = np.zeros(nics.stop - nics.start, bool)
+    is_listed[listed[(nics.start <= listed) & (listed < nics.stop)] - nics.start] = True
+    return is_listed
+
+
 class Baselines:
     def __init__(self, site: Site, now: float) -> None:
         self._site, self.multipath, self._reviewed_at = site, Multipath(site.fabric), now
@@ -48,12 +54,12 @@ class Baselines:
     def _note_silence(self, baseline: Baseline, racks: slice, now: float) -> None:
         """A prober waits afresh after each gap, and whenever a rack changes hands. Here the spells add up."""
         starts = self._site.fabric.rack_start[racks.start : racks.stop + 1]
-        nics, sizes, hosts = np.arange(starts[0], starts[-1]), np.diff(starts), baseline.hosts
+        nics, sizes, hosts = slice(starts[0], starts[-1]), np.diff(starts), baseline.hosts
         runs_each = hosts[:, SENT] / sizes / self._site.rates.census_run * hosts[:, ANSWERED].any()
         unheard_s = self._unheard_s[nics] + np.repeat(runs_each.clip(max=baseline.seconds), sizes)
-        unheard_s[~np.isin(nics, baseline.unheard_nics)] = 0
+        unheard_s[~_are_listed(nics, baseline.unheard_nics)] = 0
         began_at = np.where(unheard_s > 0, np.minimum(self._unheard_at[nics], now - baseline.seconds), np.inf)
-        is_silent = np.isin(nics, baseline.silent_nics)
+        is_silent = _are_listed(nics, baseline.silent_nics)
         unheard_s[is_silent], self._unheard_at[nics] = np.inf, np.where(is_silent, -np.inf, began_at)
         self._unheard_s[nics], self._reported_at[self._tors][racks] = unheard_s, now
 

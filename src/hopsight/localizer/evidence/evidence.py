@@ -50,8 +50,10 @@ class Evidence:
         self.mirrors.add(look.tallies, sent_at)
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         shares, sent_by = self.mirrors.shares, sent_at + look.seconds
-        then = self.mirrors.shares_when(sent_at, sent_by) if len(look.losses) and now - sent_by > SPAN_S else shares
-        rows = observe(site.graph, site.fabric.egress, shares, then, look.losses, now, sent_by)
+        rows = observe(site.graph, site.fabric.egress, shares, shares, look.losses, now, sent_by)
+        if now - sent_by > SPAN_S and (look.losses["nic"] >= 0).any():
+            then = self.mirrors.shares_when(sent_at, sent_by, np.unique(rows["path"]["node"]))
+            rows = observe(site.graph, site.fabric.egress, shares, then, look.losses, now, sent_by)
         self.links.note_racks(look.tallies, sent_at)
         self.links.add(look.looped, rows, sent_at, self._has_vanished)
         if len(rows):

@@ -97,7 +97,8 @@ class Links:
         self._fresh.update(hits[:found].tolist())
 
     def having(self, *states: State) -> np.ndarray:
-        return self.troubled[np.isin(self.table["state"][self.troubled], states)]
+        wanted = sum(1 << state for state in states)  # np.isin takes ten times as long, for every trial in every pass
+        return self.troubled[wanted >> self.table["state"][self.troubled].astype(int) & 1 != 0]
 
     def review(self, tallies: np.ndarray, has_late_replies: np.ndarray, faults: np.ndarray, now: float) -> None:
         """It clears the columns of `tallies` that it reads. `has_late_replies` is for each rack. `faults` is for each

@@ -52,13 +52,15 @@ class Mirrors:
         if self._spans[slot] == span:
             _add_to_span(tallies, self._by_span[slot])
 
-    def shares_when(self, sent_at: float, sent_by: float) -> np.ndarray:
+    def shares_when(self, sent_at: float, sent_by: float, nodes: np.ndarray) -> np.ndarray:
         """For probes that waited for a slow host. A mirror may have mended since, and one that no probe measured
-        meanwhile may have lost anything."""
-        shares = self.shares.copy()
+        meanwhile may have lost anything. Only those nodes are looked up: a large fleet has no time for all."""
+        shares, by_span = self.shares.copy(), self._by_span[:, nodes]
+        theirs = shares[nodes, :, :RUN_END]
         for span in range(int(sent_at / SPAN_S), int(sent_by / SPAN_S) + 1):
-            sums = self._by_span[self._spans == span].sum(axis=0) + FEW
-            shares[..., :RUN_END] = np.maximum(shares[..., :RUN_END], (sums[..., 1] / sums[..., 0])[:, None])
+            sums = by_span[self._spans == span].sum(axis=0) + FEW
+            theirs = np.maximum(theirs, (sums[..., 1] / sums[..., 0])[:, None])
+        shares[nodes, :, :RUN_END] = theirs
         return shares
 
     def hear(self, copies: np.ndarray, now: float) -> None:
