@@ -28,6 +28,34 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### The first fixes after c65da00, against 89bdff4
+
+The same 96 unused seeds (from 2600000, 2600100 and 2600200), lab and checks. `new` is a73515b, which has the fixes for X1, X3, X4, O2 and W13,
+and few of the later ones. A run was stopped at 300 CPU seconds, and its faults then count as never alerted. `wrong` now includes a fault
+that is never alerted, so it cannot be compared with the tables further down.
+
+```
+                runs  unended  clean  wrong  due  in time  late  never  p50 s  healthy  sound  false  kprobe/s  kcopy/s  cpu s
+innocent old      24        0      9     11    0        -     0      0      -        0      3      3       222     1103     75
+innocent new      24        0     15      0    0        -     0      0      -        0      0      0       175      870     75
+loud old          12        1      0     12   92   72.83%     0     25   1.16        1     10     15       302     1631    158
+loud new          12        0      6      5   92   95.65%     0      4   0.89        0      3      3       239     1175    140
+production old    48        0      1     45  852   75.47%    31    178   2.30       29     49     74       315     1494    166
+production new    48        0      5     40  852   83.80%    33    105   1.68        0      2      2       254     1267    158
+real-gear old     12        1      0     12  199   72.36%     7     48   3.10        4     27     41       372     2110    184
+real-gear new     12        0      1      9  199   82.91%     4     30   1.41        0      0      0       325     2159    175
+```
+
+`larkfield` on 32 cores, by the outside judge. Each pair of rows was run in turn on one machine. No run had a false alert, or a missing or late outcome.
+
+| commit | in time, of 300 | p50 s | `partial` | cores |
+| --- | --- | --- | --- | --- |
+| 89bdff4 | 286, 294, 287 | 3.5 to 3.8 | 31% once, else under the limit | 15.6 to 15.8 |
+| c65da00 | 270, 276, 285 | 3.7 to 4.2 | 90 to 96% | 15.6 to 16.1 |
+| c65da00 | 283, 285, 280 | 3.6 to 4.2 | 88 to 91% | 15.3 to 16.0 |
+| 4212850 | 154, 194, 166 | 8.1 to 9.8 | 88 to 90% | 15.9 |
+| with the fix for [N3](bugs/N3.md), alone | 266 | 4.2 | 89% | 15.4 |
+
 ### Two checks and a hundred fixes, against 89bdff4
 
 89bdff4 has the localizer of c402f64. c69a81e has [today's](two-checks.md), before its [fixes](bugs/README.md). "With the fixes" is 19 commits

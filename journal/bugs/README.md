@@ -1,0 +1,275 @@
+# Bugs
+
+One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
+An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
+
+## Open, or partly fixed (42)
+
+| ID | bug | kind | test |
+| --- | --- | --- | --- |
+| [A7](A7.md) | `nic_cap` is passed after a prober's pause (partly fixed) | other | `prober/test_whole_probers.py` |
+| [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
+| [I22](I22.md) | Loss at the only ToR below the only leaf is not always alerted | late or missed | `localizer/test_loud_faults.py` |
+| [L13](L13.md) | Quiet loss is missed beside a prober that loses probes | late or missed | `lab/sim/test_stutters.py` |
+| [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never | late or missed | `lab/sim/test_policed_fabrics.py` |
+| [L16](L16.md) | Too few sound switches read healthy | other | `lab/sim/test_policed_fabrics.py` |
+| [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet | late or missed | `localizer/test_notices.py` |
+| [L19](L19.md) | A switch that has been switched off is paged (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py`, `localizer/test_loud_neighbours.py` |
+| [L20](L20.md) | A false `link_shut` (partly fixed) | wrong answer | `localizer/test_notices.py` |
+| [N24](N24.md) | Two lossy links into one ToR are alerted late | late or missed | `localizer/test_loud_faults.py` |
+| [N25](N25.md) | A switch's loss is put on one link if its other neighbour on that side has no mirror | wrong answer | `lab/sim/test_simulation.py` |
+| [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine | late or missed | `lab/sim/test_total_loss.py` |
+| [N27](N27.md) | Without IP-in-IP, a leaf that cuts off its whole pod is not alerted | late or missed | `lab/sim/test_total_loss.py` |
+| [N81](N81.md) | Corruption on one link or host's port is put on its whole switch | wrong answer | `lab/sim/test_cut_seeds.py` |
+| [N82](N82.md) | A link that has just been shut pages, beside quiet loss at one of its ends | wrong answer | `lab/sim/test_cut_seeds.py` |
+| [N93](N93.md) | One damaged disk needs a person, if all stores stopped and its log is the longest | crash or hang | `ledger/test_one_damaged_disk.py` |
+| [N94](N94.md) | Under a probe budget, loss far above a switch's floor is alerted late or never | late or missed | `lab/sim/test_probe_budget.py` |
+| [N95](N95.md) | A busy host is called silent just after its prober fails | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
+| [N96](N96.md) | A link that loses both ways is said to lose on the way up | wrong answer | none |
+| [N97](N97.md) | While api nodes are cut off in turn, the other one is at times blind | late or missed | none |
+| [N110](N110.md) | Below leaves that end no IP-in-IP, large packets are not tested on their way up | late or missed | `lab/sim/test_look_alikes.py` |
+| [N115](N115.md) | A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent | wrong answer | `lab/sim/test_look_alikes.py` |
+| [N116](N116.md) | Outages are not alerted at a switch whose deep queues are full too | late or missed | `lab/sim/test_look_alikes.py` |
+| [N121](N121.md) | With ERSPAN I, quiet loss on the way to stalled hosts is never alerted | late or missed | `lab/sim/test_stalled_hosts.py` |
+| [N122](N122.md) | A ToR that eats everything for its hosts is taken for a rack that is off | late or missed | `lab/sim/test_simulation.py` |
+| [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link | wrong answer | `lab/sim/test_hidden_faults.py`, `lab/sim/test_claims.py` |
+| [N124](N124.md) | Sound switches read partial beside a dead spine, or among many faults | late or missed | `lab/sim/test_simulation.py` |
+| [N131](N131.md) | A line chip that drops everything and its copies is missed, and sound leaves are paged | wrong answer | `lab/sim/test_cut_seeds.py` |
+| [N132](N132.md) | Congestion on a leaf's link to a stalled rack pages as loss | wrong answer | none |
+| [N133](N133.md) | A true alert lists probes that its switch did not drop | wrong answer | none |
+| [N134](N134.md) | A sound spine gets a warning beside quiet loss at a leaf below it | wrong answer | none |
+| [N135](N135.md) | A ToR that eats some of its hosts' replies reads healthy for a moment after their stall | wrong answer | `lab/sim/test_cut_seeds.py` |
+| [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert (partly fixed) | wrong answer | `localizer/test_explained_alert.py` |
+| [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
+| [R2](R2.md) | A store that finds the other two differing stays out (partly fixed) | crash or hang | `ledger/test_spreading_damage.py` |
+| [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
+| [W13](W13.md) | An open alert for one port hides a fault of the whole switch (partly fixed) | wrong answer | `lab/sim/test_two_faults.py` |
+| [X2](X2.md) | Outcomes were once 22 s late in an audit | late or missed | none |
+| [X5](X5.md) | Congestion, a deep queue or a flapping link pages or warns as loss (partly fixed) | wrong answer | see its file |
+| [X6](X6.md) | A fault that is due a page stays a warning (partly fixed) | late or missed | `localizer/test_crowding.py` |
+| [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_policed_fabrics.py` |
+| [X13](X13.md) | At full size the probers shed half of their plan | late or missed | none |
+
+## Fixed (211)
+
+| ID | bug | kind | test |
+| --- | --- | --- | --- |
+| [A1](A1.md) | One slow reply stops a prober finding losses for good, and the switch reads healthy | wrong answer | `lab/sim/test_after_a_stall.py`, `prober/test_patience.py` |
+| [A2](A2.md) | Probes that were only delayed raise a critical alert | wrong answer | `lab/sim/test_deep_queues.py` |
+| [A3](A3.md) | Adding a traffic class one node at a time breaks the other nodes | wrong answer | `test_mixed_settings.py` |
+| [A4](A4.md) | In large racks half of the lost probes are never called lost | late or missed | `prober/test_whole_probers.py` |
+| [A5](A5.md) | After 131,072 starts or topology changes no prober can start | crash or hang | `prober/test_whole_probers.py` |
+| [A6](A6.md) | Probes get no outcome after the analyzers were long cut off from the ledger | late or missed | `analyzer/test_sealer_backlog.py` |
+| [A8](A8.md) | Empty UDP datagrams end an analyzer | security | `wire/test_odd_arrivals.py` |
+| [A9](A9.md) | An interface that is made again is never used again | crash or hang | `wire/test_replugged.py` |
+| [A10](A10.md) | A second process under a node's name leaves the first deaf, while others count it live | crash or hang | `test_namesakes.py` |
+| [A11](A11.md) | Outcomes come late if a prober dies during a topology change | late or missed | `topology/test_reload_failures.py` |
+| [A12](A12.md) | A step of the wall clock makes waiting replies seem late | wrong answer | `wire/test_odd_arrivals.py` |
+| [A13](A13.md) | One failure to start `hopsight check` ends a node's watch on the topology | crash or hang | `topology/test_reload_failures.py` |
+| [A14](A14.md) | Loss in the racks of a prober that runs a fifth of each second is sometimes never alerted | late or missed | `lab/sim/test_stutters.py` |
+| [A15](A15.md) | Settings that passed validation ended a node | crash or hang | `test_careless_commands.py` |
+| [A16](A16.md) | A `promise.loss` of 1e-9 overflowed in the localizer | crash or hang | `test_careless_commands.py` |
+| [A17](A17.md) | One rerouted run marks a hop as sprayed until a restart | other | `analyzer/test_evidence.py` |
+| [C1](C1.md) | Anyone, with no token, can fill an api node's memory | security | `console/test_strangers.py` |
+| [C2](C2.md) | After a restore or lost writes, a switch's next fault pages nobody | lost data | `console/notify/test_lost_pages.py` |
+| [C3](C3.md) | An acknowledgement in flight across a restore loops for ever, and then takes a later alert | wrong answer | `ledger/test_acknowledging_after_a_loss.py` |
+| [C4](C4.md) | The commands send the token in the clear | security | `console/test_terminal.py` |
+| [C5](C5.md) | The runbook's own query blames a sound host | wrong answer | `console/test_sql_answers.py` |
+| [C6](C6.md) | A ToR that drops 5% is "measured to be under 0.15%" | wrong answer | `console/test_terminal.py` |
+| [C7](C7.md) | Without tokens, any web page can read everything and silence switches | security | `console/test_strangers.py` |
+| [C8](C8.md) | One 500 from a webhook that is coming back from an outage loses an alert | lost data | `console/notify/test_lost_pages.py` |
+| [C9](C9.md) | After a restore a webhook sees a seq again, and never hears resolved | wrong answer | `console/notify/test_after_a_loss.py` |
+| [C10](C10.md) | The shipped Prometheus rules can tell nobody | other | `console/notify/test_lost_pages.py` |
+| [C11](C11.md) | `hopsight alerts --follow` says nothing when every prober dies | wrong answer | `console/test_terminal.py` |
+| [C12](C12.md) | The commands do not say which switch a notice is about | other | `console/test_terminal.py` |
+| [C13](C13.md) | A note can rewrite a colleague's terminal | security | `console/test_terminal.py` |
+| [C14](C14.md) | A stranger could hold 64 MB on each connection to a mailbox | security | `security/test_unfinished.py` |
+| [C15](C15.md) | A receiver that trickled its headers held up deliveries, with no sign | crash or hang | `console/notify/test_endless_answers.py` |
+| [C16](C16.md) | A paused api node starts maintenance after its client has given up | other | `console/test_given_up_requests.py` |
+| [C17](C17.md) | `keys grant` beside `keys revoke` undoes the revocation | security | `security/test_unfinished.py` |
+| [C18](C18.md) | A Python client that is behind on outcomes can run out of memory | crash or hang | `console/test_steady_readers.py` |
+| [C19](C19.md) | Readers that keep reading cut each other off | other | `console/test_steady_readers.py` |
+| [C20](C20.md) | `hopsight up` ends when its cursor is refused, as after a restore | crash or hang | `console/test_terminal.py` |
+| [C21](C21.md) | `hopsight query` drops a column, and rounds probe IDs | wrong answer | `console/test_sql_answers.py` |
+| [C22](C22.md) | An alert's page fails once its peers have lost no probe for 20 minutes | crash or hang | `console/web/test_quiet_peers.py` |
+| [C23](C23.md) | A switch that leaves the topology is called clean, and its alert cannot be acknowledged | wrong answer | `console/test_terminal.py`, `console/test_removed_switch.py` |
+| [C24](C24.md) | Odd values get a 500 from the API, or a traceback from a command | other | `console/test_strangers.py`, `console/test_terminal.py` |
+| [C25](C25.md) | A test of the web page does not find "Busy or silent hosts" among an alert's ruled-out causes | other | `console/web/test_night_shift.py` |
+| [C26](C26.md) | A stranger could hold connections to an api node for ever | security | `console/test_strangers.py` |
+| [C27](C27.md) | Switches that are never probed were missing from `/switches`, the metrics and the console's count | wrong answer | `console/web/test_left_out.py` |
+| [C28](C28.md) | The console's guide said that peers' loss is over five minutes | other | none |
+| [C29](C29.md) | No rule fired for one stale api node that has its ledger, or for a localizer's errors | other | `console/notify/test_monitoring.py` |
+| [I1](I1.md) | A dead ToR in a fabric of two levels is never alerted | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
+| [I2](I2.md) | Replies that the only live prober drops page for sound top switches | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
+| [I3](I3.md) | Loss on a link that is all of one side of a switch is never alerted | late or missed | `lab/sim/test_ordinary_fabrics.py` |
+| [I4](I4.md) | Adding a traffic class with a rolling restart gives wrong answers | wrong answer | `test_changed_classes.py` |
+| [I5](I5.md) | An analyzer that returns with another topology file is worse than a dead one | late or missed | `topology/test_missed_change.py` |
+| [I6](I6.md) | One shut bundle of parallel links leaves nearly every switch `partial` | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
+| [I7](I7.md) | One bad link pages twice, once for each end | wrong answer | `lab/sim/test_ordinary_fabrics.py` |
+| [I8](I8.md) | A name in the topology can add commands to what `mirror-config` prints | security | `topology/test_switch_commands.py` |
+| [I9](I9.md) | The commands print notices without their switch | wrong answer | `console/test_notice_lines.py` |
+| [I10](I10.md) | A key that is given twice silently undoes the first | other | `test_careless_files.py` |
+| [I11](I11.md) | `import-netbox` writes a partial file if a row leaves NetBox between two pages | wrong answer | `topology/test_netbox_answers.py` |
+| [I12](I12.md) | `drill --out .` overwrites the user's own files | lost data | `lab/drill/test_out_folder.py` |
+| [I13](I13.md) | `keys make` overwrites the authority's key, or the machines' secrets | lost data | `security/test_keys_again.py` |
+| [I14](I14.md) | Settings are accepted under which the system cannot keep its word | crash or hang | `test_careless_files.py` |
+| [I15](I15.md) | The open alert of a removed switch cannot be acknowledged, and odd options give a traceback | other | `console/test_careless_requests.py` |
+| [I16](I16.md) | Restarting an analyzer's unit leaves its localizer on the old secret and configuration | other | `security/test_deploy_units.py` |
+| [I17](I17.md) | An alert gives the wrong port number, and `sweep run --help` crashes | wrong answer | `topology/test_port_numbers.py`, `test_help.py` |
+| [I18](I18.md) | False sentences in the documents, and a traceback from `found-ledger` | other | `test_careless_commands.py` |
+| [I19](I19.md) | The only prober's own loss gets no notice | late or missed | `lab/sim/test_what_is_told.py` |
+| [I21](I21.md) | With one of two probers down, a top switch's loss towards the other is never alerted | late or missed | `lab/sim/test_lone_prober.py` |
+| [I23](I23.md) | import-netbox accepted the loss of any number of cables, and of a tenth of the hosts in every round | lost data | `topology/test_removals.py` |
+| [I24](I24.md) | `check` accepted a mark equal to a DSCP, two nodes on one port, and hosts at 0.0.0.0 or 224.0.0.1 | other | `test_careless_commands.py` |
+| [I25](I25.md) | `check` said that a switch with hosts of its own leads to no rack with a host | wrong answer | `test_careless_commands.py` |
+| [I26](I26.md) | A `max_rate` of 10**18 gave a traceback | crash or hang | `test_careless_commands.py` |
+| [I27](I27.md) | `hopsight switch ..` gave a traceback | crash or hang | `console/test_careless_requests.py` |
+| [I28](I28.md) | A damaged `authority.key` gave a traceback | crash or hang | `test_careless_commands.py` |
+| [I29](I29.md) | A path that cannot be written gave a traceback | crash or hang | `test_careless_commands.py` |
+| [I30](I30.md) | A huge `decode --port` gave a traceback | crash or hang | `test_careless_commands.py` |
+| [L1](L1.md) | Every border is paged for a prober's own loss | wrong answer | `lab/sim/test_lone_prober.py` |
+| [L2](L2.md) | A sound leaf is paged above ToRs that police IP-in-IP | wrong answer | `localizer/test_policed_neighbours.py` |
+| [L3](L3.md) | Acknowledging a warning can cancel its page for good | late or missed | `localizer/test_rise_to_critical.py` |
+| [L4](L4.md) | A suspect ToR gets 1,400 probes a second where 4,800 fit | late or missed | `localizer/test_crowding.py` |
+| [L5](L5.md) | The localizer's core is full in the audit | late or missed | `localizer/test_crowding.py` |
+| [L6](L6.md) | One pod's suspects take every place for a trial | late or missed | `localizer/test_crowding.py` |
+| [L7](L7.md) | One rack's burst of losses makes quiet faults slow to be suspected everywhere | late or missed | `localizer/test_crowding.py` |
+| [L8](L8.md) | A localizer that takes over loses what was known | late or missed | `lab/sim/test_double_takeover.py`, `localizer/test_crowding.py` |
+| [L9](L9.md) | A ToR that drops replies with their copies is cleared by probes that cannot show it | late or missed | `localizer/test_crowding.py` |
+| [L10](L10.md) | A localizer stalls for 2.4 s to compile code while on duty | late or missed | `localizer/test_crowding.py` |
+| [L11](L11.md) | A host that has just been switched on is called silent | wrong answer | `localizer/test_crowding.py` |
+| [L12](L12.md) | Flapping 50% loss is called a black hole | wrong answer | `lab/sim/test_simulation.py` |
+| [L14](L14.md) | A dead ToR that was taken to police IP-in-IP is never alerted | late or missed | `lab/sim/test_unseen_deaths.py` |
+| [L18](L18.md) | "In one class alone" is said wrongly | wrong answer | `localizer/test_what_is_said.py` |
+| [L21](L21.md) | A prober's counter fell without a restart | wrong answer | `console/test_counters_at_takeover.py` |
+| [L22](L22.md) | No `hosts_silent` for a dead rack | late or missed | `lab/sim/test_what_is_told.py` |
+| [L23](L23.md) | No `hosts_off` or `hosts_silent` for a rack while nodes fail | late or missed | `lab/sim/test_what_is_told.py` |
+| [L24](L24.md) | A 0.1% black hole goes to and fro between `loss` and `blackhole` | wrong answer | `localizer/test_black_holes.py` |
+| [M1](M1.md) | A line chip that drops on both of its sides is never alerted | late or missed | `localizer/test_loud_faults.py`, `lab/sim/test_simulation.py` |
+| [M2](M2.md) | Sound ToRs read `partial` for ten seconds beside a dead border | late or missed | `lab/sim/test_total_loss.py`, `lab/sim/test_simulation.py` |
+| [M3](M3.md) | A switch that drops all that leaves by one side is never alerted | late or missed | `lab/sim/test_total_loss.py` |
+| [M4](M4.md) | A ToR that drops all from above, or all that goes up with its copies, is never alerted | late or missed | `lab/sim/test_total_loss.py` |
+| [M5](M5.md) | 80% loss, with the copies, on a spine with two uplinks is never alerted | late or missed | `localizer/test_loud_faults.py` |
+| [M6](M6.md) | A ToR without egress copies that drops 0.1% with its copies is never alerted while no host answers | late or missed | `lab/sim/test_total_loss.py` |
+| [M7](M7.md) | A ToR that drops only large packets is updated to `down` | wrong answer | `localizer/test_what_is_said.py` |
+| [M8](M8.md) | A switch with two links on a side loses to a fault on each link | late or missed | `localizer/test_loud_faults.py` |
+| [M9](M9.md) | Outages on the way into a ToR without egress copies are never alerted | late or missed | `localizer/test_loud_faults.py` |
+| [M10](M10.md) | An uplink that eats everything going out reads as shut | late or missed | `localizer/test_loud_faults.py` |
+| [M11](M11.md) | A bad link is alerted as its chip, and stays so | wrong answer | `localizer/test_loud_faults.py` |
+| [N1](N1.md) | The demo's test fails now and then while it waits for the nodes to end | other | `console/test_demo.py` |
+| [N2](N2.md) | A drill ends in a traceback in place of its verdict | crash or hang | `lab/drill/test_checks.py` |
+| [N3](N3.md) | At full size the localizer falls behind, and nearly half of the faults are late | late or missed | `localizer/test_stalled_rack_lossy_mirror.py` |
+| [N10](N10.md) | A ToR that stops ending IP-in-IP as its hosts stall is paged, though their late replies cross it | wrong answer | `lab/sim/test_sound_switches.py` |
+| [N11](N11.md) | A border with a tight IP-in-IP policer is paged for the loopbacks that it polices | wrong answer | `localizer/test_loud_neighbours.py` |
+| [N20](N20.md) | A dead ToR is never alerted where the switches above it end no IP-in-IP | late or missed | `lab/sim/test_unseen_deaths.py` |
+| [N21](N21.md) | While work is short, a loud fault waits behind the neighbours that it makes suspects of | late or missed | `localizer/test_bounded_work.py` |
+| [N22](N22.md) | A prober's link is a stronger rival than it should be | late or missed | `localizer/test_loud_faults.py` |
+| [N23](N23.md) | Most of what enters a ToR without egress copies is lost, and it is never alerted | late or missed | `localizer/test_loud_faults.py` |
+| [N40](N40.md) | A sweep left out the runs that did not end | other | `lab/test_sweep.py` |
+| [N41](N41.md) | The checker wanted stalled hosts to delay probes that never reached them | other | `lab/drill/test_checks.py` |
+| [N80](N80.md) | A switch that drops nearly all large packets is first alerted as `down` | wrong answer | `localizer/test_what_is_said.py` |
+| [N90](N90.md) | The leading localizer compiles the control for loud neighbours at its first fault, and is blind meanwhile | late or missed | `test_rehearsal.py` |
+| [N91](N91.md) | Readers of the history make a reader that keeps up get its outcomes late | late or missed | `console/test_turns.py` |
+| [N92](N92.md) | A mistake in a command's arguments is answered with a box of several lines | other | `test_careless_commands.py` |
+| [N100](N100.md) | One flipped bit in one store empties the archive, or ends probing or the feeds for good | lost data | `ledger/test_damaged_numbers.py` |
+| [N101](N101.md) | A reader or an archiver that is behind on large seals never catches up | crash or hang | `ledger/test_passing_trouble.py` |
+| [N102](N102.md) | `check` refuses api nodes that listen alike on different machines | other | `test_careless_commands.py` |
+| [N103](N103.md) | The sound leader dies during a join, and the damaged store is copied to all three disks | lost data | `ledger/test_spreading_damage.py` |
+| [N104](N104.md) | After an outage, a webhook that knows only alerts gets them late or never | late or missed | `console/notify/test_after_a_loss.py` |
+| [N111](N111.md) | A ToR that no loopback visits is paged as down while it still forwards | wrong answer | `lab/sim/test_look_alikes.py` |
+| [N112](N112.md) | A ToR whose mirror and IP-in-IP stop together is paged above stalled hosts | wrong answer | `lab/sim/test_look_alikes.py` |
+| [N113](N113.md) | Two links that flap, or one above hosts that drop much, still page | wrong answer | `lab/sim/test_look_alikes.py` |
+| [N114](N114.md) | A faulty leaf gets an all-clear once all its links downwards are shut | wrong answer | `lab/sim/test_look_alikes.py` |
+| [N120](N120.md) | A black hole or outages at a ToR's host ports are never alerted while its hosts are stalled | late or missed | `lab/sim/test_stalled_hosts.py`, `analyzer/test_evidence.py` |
+| [N130](N130.md) | The advice can be to give up the sound store and go on from the damaged one | wrong answer | `ledger/test_store_rules.py` |
+| [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
+| [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
+| [O4](O4.md) | A bad link pages a second time, from its other end, when the leading analyzer dies | wrong answer | `localizer/test_explained_alert.py` |
+| [O6](O6.md) | HopsightLostWrites pages 31 s late | late or missed | `console/notify/test_after_a_loss.py` |
+| [O7](O7.md) | The earlier localizer gives wrong details in its alerts | wrong answer | none |
+| [O8](O8.md) | A store leader that stutters blinds the cluster | late or missed | `ledger/test_stutter.py` |
+| [O9](O9.md) | False notices after a takeover, and after a ToR's return | wrong answer | `localizer/test_notices.py` |
+| [O10](O10.md) | The return of a cut-off leading analyzer blinds hopsight | other | `lab/sim/test_blindness.py` |
+| [O11](O11.md) | An alert on a ToR that polices IP-in-IP was still open 90 s after its fault | wrong answer | `localizer/test_all_clear.py` |
+| [O12](O12.md) | A probe that was read as answered comes again as insufficient_evidence | wrong answer | `console/notify/test_after_a_loss.py` |
+| [O13](O13.md) | `hopsight compile` misses one form of a loop, which a running localizer then compiles | late or missed | `localizer/test_crowding.py` |
+| [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
+| [R3](R3.md) | Six slow readers shut out all others | other | `console/test_slow_readers.py` |
+| [R4](R4.md) | One event can block a webhook for good | crash or hang | `console/notify/test_crashing_receiver.py` |
+| [R5](R5.md) | A store that tries etcd again gets in the way of a restore | other | `ledger/test_hanging_etcd.py`, `ledger/test_restore_races.py` |
+| [R6](R6.md) | A held-up archiver misses a second restore of the same backup | wrong answer | `ledger/test_held_up_archiver.py` |
+| [R7](R7.md) | Replayed mirror copies can change an outcome | security | `analyzer/test_replayed_replies.py`, `security/test_forgery.py` |
+| [R8](R8.md) | The fix for I14 breaks the benchmark of flipped bits | other | `ledger/test_archive_loss.py` |
+| [R9](R9.md) | A returning store copies unchecked if one call is slow | lost data | `ledger/test_spreading_damage.py` |
+| [R10](R10.md) | After a prober's death, a change of topology left the others without an analyzer | late or missed | `analyzer/test_changing_over.py` |
+| [R12](R12.md) | Sound leaves are paged beside a dead border | wrong answer | `lab/sim/test_dead_border.py` |
+| [R13](R13.md) | 5% loss from a top switch to the only prober is missed half of the time | late or missed | `lab/sim/test_ordinary_fabrics.py` |
+| [R14](R14.md) | Every alert gives the same sentence for what was ruled out | wrong answer | `localizer/test_ruled_out.py` |
+| [R15](R15.md) | An alert's chart of loss stays empty for ten seconds | other | `lab/sim/test_rechecks.py` |
+| [S1](S1.md) | A store with one flipped bit is never replaced | lost data | `ledger/test_spreading_damage.py` |
+| [S2](S2.md) | A restart spreads one flipped bit to all three disks | lost data | `ledger/test_spreading_damage.py` |
+| [S3](S3.md) | A restore that is overtaken undoes later writes at the next outage | lost data | `ledger/test_restore_races.py` |
+| [S4](S4.md) | An outdated `give-up-store` mark lets one old disk lose confirmed writes | lost data | `ledger/test_old_marks.py` |
+| [S5](S5.md) | Sound disks are called damaged for good after a passing trouble | crash or hang | `ledger/test_passing_trouble.py` |
+| [S6](S6.md) | A full archive never frees itself, so probing stops | crash or hang | `ledger/test_passing_trouble.py` |
+| [S7](S7.md) | Two restores in a row leave the stores' disks in different generations | crash or hang | `ledger/test_restore_races.py` |
+| [S8](S8.md) | With a full backlog, a total outage of the stores lasts long | late or missed | `ledger/test_passing_trouble.py` |
+| [S9](S9.md) | A long backlog can never be archived, so probing never resumes | crash or hang | `ledger/test_held_up_archiver.py` |
+| [S10](S10.md) | An acknowledgement is confirmed from memory just after the ledger has gone back | lost data | `ledger/test_after_going_back.py` |
+| [S11](S11.md) | An archiver that is held up across a restore corrupts the archive's index | wrong answer | `ledger/test_held_up_archiver.py` |
+| [S12](S12.md) | A torn write that lacks its first sector is taken for damage | crash or hang | `ledger/test_torn_log.py` |
+| [S13](S13.md) | `backlog_mb` may exceed etcd's quota | crash or hang | `ledger/test_quota.py` |
+| [S14](S14.md) | A reader with a cursor from before a restore silently skips | lost data | `console/notify/test_after_a_loss.py` |
+| [S15](S15.md) | A backup of a damaged store exits 0 | lost data | `ledger/test_spreading_damage.py` |
+| [S16](S16.md) | A store cannot rejoin without room for a second copy | crash or hang | `ledger/test_passing_trouble.py` |
+| [S17](S17.md) | A hole left by a file that was lost during its trimming cannot be closed | other | `ledger/test_retention.py` |
+| [S18](S18.md) | A restore is ignored if its machine's clock is behind | other | `ledger/test_restore_races.py` |
+| [S19](S19.md) | Receivers that follow the runbook drop real alerts after a rollback | wrong answer | `console/notify/test_after_a_loss.py` |
+| [S20](S20.md) | Alerts count towards the limits on comparing and on probing | crash or hang | `ledger/test_quota.py` |
+| [S21](S21.md) | An epoch that the stores lose is given again, so probe IDs repeat | lost data | `ledger/test_probe_ids.py` |
+| [S22](S22.md) | An api node whose clock jumps ahead deletes the archive | lost data | `ledger/test_retention.py` |
+| [S24](S24.md) | A trial of store failures ends without a verdict | other | `ledger/test_failures_in_turn.py` |
+| [S25](S25.md) | A loss of writes can pass unnoticed | lost data | `ledger/test_after_going_back.py` |
+| [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
+| [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |
+| [W4](W4.md) | An all-clear is given for a faulty switch that is off, or a bad link that is shut | wrong answer | `lab/sim/test_alert_life.py` |
+| [W5](W5.md) | Maintenance does not hold back every page | other | `lab/sim/test_alert_life.py` |
+| [W6](W6.md) | An alert names a false class, packet size or direction | wrong answer | `localizer/test_what_is_said.py` |
+| [W7](W7.md) | An open alert's class, size and direction are never corrected | wrong answer | `lab/sim/test_alert_life.py` |
+| [W8](W8.md) | One link pages from both ends when the rack below it goes down | wrong answer | `lab/sim/test_alert_life.py` |
+| [W9](W9.md) | Loss is called a black hole, and then loss again | wrong answer | `lab/sim/test_kinds.py`, `localizer/test_what_is_said.py` |
+| [W10](W10.md) | A black hole stays `loss` at a ToR without egress copies | wrong answer | `lab/sim/test_kinds.py` |
+| [W11](W11.md) | An alert lists only probes that the ToR's policer dropped | wrong answer | `localizer/test_what_is_said.py` |
+| [W12](W12.md) | After maintenance, a lasting fault is slow to be alerted | late or missed | `lab/sim/test_alert_life.py` |
+| [W14](W14.md) | A flapping link pages, though routing avoids it and only loopbacks die | wrong answer | `lab/sim/test_sound_switches.py` |
+| [W15](W15.md) | An alert is still open after 60 s under policed mirrors | wrong answer | `localizer/test_all_clear.py` |
+| [W16](W16.md) | A dead ToR's alert lists loopbacks that its leaves dropped | wrong answer | `lab/sim/test_what_is_told.py` |
+| [W17](W17.md) | Probes that firewalled hosts ignored are `network_timeout` | wrong answer | `analyzer/test_verdict.py`, `analyzer/test_outcomes.py` |
+| [W18](W18.md) | The rate of heavy bit errors goes to and fro | wrong answer | `localizer/test_what_is_said.py` |
+| [W19](W19.md) | A leaf's outages above policed ToRs are never alerted | late or missed | `localizer/test_loud_faults.py` |
+| [W20](W20.md) | Lossy mirrors beside faults that eat copies cost 167 s of CPU for 25 s | crash or hang | `localizer/test_bounded_work.py` |
+| [W21](W21.md) | The checker did not look at an alert's direction, class or size | other | `lab/drill/test_checks.py` |
+| [W22](W22.md) | The checker did not count updates, or a second alert for one link | other | `lab/drill/test_checks.py` |
+| [W23](W23.md) | The checker left out two faults on one switch | other | `lab/drill/test_checks.py` |
+| [W24](W24.md) | The checker missed pages during maintenance | other | `lab/drill/test_checks.py` |
+| [W25](W25.md) | A fault that was never alerted counted as merely late | other | `lab/drill/test_checks.py` |
+| [W26](W26.md) | Three of the checker's excuses reached further than their causes | other | `lab/drill/test_checks.py` |
+| [W27](W27.md) | The checker forbade `down` for a black hole that takes everything | other | `lab/drill/test_checks.py` |
+| [W29](W29.md) | The checker demanded an all-clear for a part that no probe can cross | other | `lab/drill/test_checks.py` |
+| [X1](X1.md) | The localizer takes a minute for one second's work | crash or hang | `localizer/test_bounded_work.py` |
+| [X3](X3.md) | Stalled hosts and a lossy mirror page a sound ToR | wrong answer | `localizer/test_stalled_rack_lossy_mirror.py`, `lab/sim/test_sound_switches.py` |
+| [X4](X4.md) | Beside a dead or very lossy switch, its sound neighbours are paged | wrong answer | `localizer/test_loud_neighbours.py`, `localizer/test_policed_echoes.py` |
+| [X7](X7.md) | Loss and black holes are taken for each other | wrong answer | `localizer/test_black_holes.py` |
+| [X8](X8.md) | Evidence that the wire does not bear out | wrong answer | `lab/sim/test_what_is_told.py` |
+| [X9](X9.md) | False notices | wrong answer | `lab/sim/test_what_is_told.py`, `localizer/test_notices.py` |
+| [X10](X10.md) | Alerts stay open over 60 s after their fault has ended | wrong answer | `localizer/test_all_clear.py` |
+| [X11](X11.md) | A line chip that drops everything one way, with its copies, is never alerted | late or missed | `localizer/test_loud_faults.py` |
+| [X14](X14.md) | The test of a swamped capture failed on a busy machine | other | `analyzer/test_swamped.py` |
+
+## Shown to be no bug (3)
+
+| ID | bug | kind | test |
+| --- | --- | --- | --- |
+| [R11](R11.md) | A crash of an analyzer restarts its localizer too | other | none |
+| [S23](S23.md) | One plan of store failures took 15.3 s to resume | late or missed | none |
+| [W28](W28.md) | Faults that no loopback can reach were due | other | `lab/sim/test_campaigns.py` |
