@@ -28,6 +28,27 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### ee956b2, against the localizer of c65da00
+
+The same 56 unused seeds, from 3700000, and the same checks. A run was stopped at 300 CPU seconds, and its faults then count as never alerted.
+Twelve of `old`'s runs did not end, one of them only because the sweep's time was up. They make most of the difference in time to alert, and hide
+whatever they would have got wrong. So this shows that `new` ends, not that it is quicker where both do.
+
+```
+                 runs  unended  clean  wrong  due  in time  late  never  p50 s  healthy  sound  false  kprobe/s  kcopy/s  cpu s
+beside-loud old    12        2      4      6   12   83.33%     0      2   0.62        0      0      0       359     1489    128
+beside-loud new    12        0      7      1   12  100.00%     0      0   0.74        0      0      0       413     1619     94
+innocent old       10        1      4      2    0        -     0      0      -        0      1      1       149      733    108
+innocent new       10        0      7      0    0        -     0      0      -        0      0      0       144      708     76
+loud old            6        1      2      4   55   69.09%     1     16   0.87        0      0      0       231     1480    165
+loud new            6        0      3      3   55   92.73%     0      4   0.65        0      0      0       247     1484    181
+production old     28        8      5     22  481   56.96%     9    198   3.49        0      0      0       247     1303    175
+production new     28        0      2     25  481   80.67%    20     73   1.69        0      0      0       255     1360    180
+```
+
+Fewer `production` runs are clean than before, and too many switches were `partial` in 11 of 28, against 4 of the 20 that ended; in `beside-loud`, in 5 of 12
+against 2 of 10. That may be a cost of the fixes. What `new` got wrong is in [N4](bugs/N4.md) and [N5](bugs/N5.md).
+
 ### The first fixes after c65da00, against 89bdff4
 
 The same 96 unused seeds (from 2600000, 2600100 and 2600200), lab and checks. `new` is a73515b, which has the fixes for X1, X3, X4, O2 and W13,

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (42)
+## Open, or partly fixed (44)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -16,6 +16,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet | late or missed | `localizer/test_notices.py` |
 | [L19](L19.md) | A switch that has been switched off is paged (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py`, `localizer/test_loud_neighbours.py` |
 | [L20](L20.md) | A false `link_shut` (partly fixed) | wrong answer | `localizer/test_notices.py` |
+| [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds | wrong answer | none |
+| [N5](N5.md) | One due fault in seven never gets its alert on a simulated working day | late or missed | `lab/sim/test_policed_fabrics.py` |
 | [N24](N24.md) | Two lossy links into one ToR are alerted late | late or missed | `localizer/test_loud_faults.py` |
 | [N25](N25.md) | A switch's loss is put on one link if its other neighbour on that side has no mirror | wrong answer | `lab/sim/test_simulation.py` |
 | [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine | late or missed | `lab/sim/test_total_loss.py` |
@@ -46,7 +48,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [W13](W13.md) | An open alert for one port hides a fault of the whole switch (partly fixed) | wrong answer | `lab/sim/test_two_faults.py` |
 | [X2](X2.md) | Outcomes were once 22 s late in an audit | late or missed | none |
 | [X5](X5.md) | Congestion, a deep queue or a flapping link pages or warns as loss (partly fixed) | wrong answer | see its file |
-| [X6](X6.md) | A fault that is due a page stays a warning (partly fixed) | late or missed | `localizer/test_crowding.py` |
+| [X6](X6.md) | A fault that is due a page stays a warning (partly fixed) | late or missed | `localizer/test_crowding.py`, `localizer/test_rise_to_critical.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_policed_fabrics.py` |
 | [X13](X13.md) | At full size the probers shed half of their plan | late or missed | none |
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_two_faults.py::test_a_ports_alert_names_the_whole_switch_for_as_long_as_its_rack_loses_too`
+- **Test:** `tests/lab/sim/test_two_faults.py::test_a_ports_alert_names_the_whole_switch_for_as_long_as_its_rack_loses_too`; what is left: `tests/lab/sim/test_two_faults.py::test_a_chips_alert_does_not_hide_quiet_loss_on_the_whole_switch`
 - **Known issue:** While an alert is open for one line chip, it may go on naming only that chip though the rest of the switch has begun to lose about 0.1%.
 
 **How it showed.** A ToR's alert named one host's port, which lost 5%, and went on doing so while the whole rack lost 0.2%.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_crowding.py::test_quiet_suspicions_wait_while_a_fault_needs_the_copies_of_a_policed_neighbour`
+- **Test:** `tests/localizer/test_crowding.py::test_quiet_suspicions_wait_while_a_fault_needs_the_copies_of_a_policed_neighbour`; what is left: `tests/localizer/test_rise_to_critical.py::test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses`
 - **Known issue:** Behind policed or lossy mirrors, loss of about 0.1% can read as half of that, and stay a `warning` for more than 10 s.
 
 **How it showed.** In `production:700004`, `:700013` and `real-gear:700005`, faults of 0.1% fired as warnings at 0.04% to 0.05%, and
