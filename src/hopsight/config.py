@@ -96,6 +96,9 @@ class Probing(Strict):
     port: int = Field(47011, gt=0, lt=65536, description="a TCP port that is closed on every host")
     headroom: float = Field(2.5, ge=1, le=1000, description="probe so many times faster than is needed")
     census: float = Field(3, ge=0.001, le=MOST_RATE, description="marked probes a second for each NIC")
+    # Gains a bound on the whole fleet's probe traffic; what that saves was not measured. Off because the rates follow
+    # from the promise, and fewer probes break it: at 150, six of eight ToRs that lost 5% were not alerted in 10 s. Set
+    # it only where the network cannot carry the planned rate. journal/caps.md, journal/bugs/N94.md
     budget: float | None = Field(None, ge=0.001, description="cap on probes a second for each NIC, fleet average")
     max_gbit: float = Field(50, gt=0, le=10_000, description="cap on one prober's large probes")
     max_rate: int = Field(5_000_000, gt=0, le=MOST_RATE, description="hard cap on one prober's probes a second")
@@ -156,6 +159,9 @@ class Api(Strict):
 
 class Archive(Strict):
     path: Path = Path("archive")
+    # Gains an archive that the api nodes share without a shared folder; its speed against a folder was not measured.
+    # Off because it needs a bucket and a key, and has been run against SeaweedFS only. Set it when the api nodes are on
+    # machines that share no folder. journal/archive.md
     url: str | None = Field(None, description="an S3-compatible store instead: s3://BUCKET/FOLDER?endpoint_override=…")
     retention_days: float = Field(7, gt=0)
     file_seconds: float = Field(30, gt=0, le=3600, description="outcomes move to the archive this often")
@@ -185,9 +191,15 @@ class Tls(Https):
 
 
 class Security(Strict):
+    # These three gain a name for each caller, and encryption. Off because they name files that `hopsight keys` must
+    # make first; with all three and an S3 archive a small cluster took 0.84 and 0.87 cores, against 0.74 and 0.77. Set
+    # them for any port that is not on loopback, where the file is refused without them. journal/security.md
     tokens_file: Path | None = Field(None, description="who may use the API; `hopsight keys grant` writes it")
     https: Https | None = Field(None, description="TLS for the API")
     tls: Tls | None = Field(None, description="mutual TLS for etcd's clients and peers, and for the stores' guards")
+    # Gains a cluster on several machines without certificates, and etcd's TLS is about half of that 0.1 core; this
+    # switch alone was not measured. Off because anyone on the network could then read tokens and write the ledger. Turn
+    # it on only where nobody but hopsight and its users can reach or overhear these ports. journal/security.md
     trusted_network: bool = Field(False, description="do without those two off loopback; tokens are still needed")
 
     def anchor(self, folder: Path) -> None:
@@ -211,6 +223,9 @@ class Webhook(Receiver):
 
 
 class Notify(Strict):
+    # Receivers gain pages and tickets: 22 ms from an alert's commit to Alertmanager's receiver and 17 ms to a webhook,
+    # at the median, for 0.008 of a core with three of them. Off because only the site knows their addresses. Name them
+    # in production, or an alert reaches only those who are looking. journal/notifications.md
     alertmanagers: dict[str, Alertmanager] = Field({}, description="every peer, never a load balancer before them")
     labels: dict[LabelName, str] = Field({}, description="added to what Alertmanager is sent")
     console_url: HttpUrl | None = Field(None, description="where people reach the console, for links")
@@ -234,11 +249,17 @@ class Config(Strict):
     probers: dict[str, Prober] = Field(min_length=1)
     analyzers: dict[str, Analyzer] = Field(min_length=1)
     stores: dict[str, Store] = Field({}, description="etcd nodes that hopsight runs and guards")
+    # Gains a ledger without stores of hopsight's own; what that saves was not measured. Off because hopsight then
+    # cannot guard the stores against old, empty or damaged disks, nor compact them. Set it only if someone else runs an
+    # etcd and does both. journal/store-guard.md, journal/archive.md
     etcd: list[Address] = Field([], description="or the client addresses of an existing etcd cluster")
     apis: dict[str, Api] = Field(min_length=1)
     archive: Archive = Archive()
     security: Security = Security()
     notify: Notify = Notify()
+    # Gains the console's controls for injecting faults; there is no figure to measure. Off because a real network has
+    # no lab. `hopsight demo` and `up` set it, and nobody else needs to. No journal entry weighs it; the console's is
+    # journal/console.md
     lab: Path | None = Field(None, description="a running lab's folder; the console can then inject faults into it")
 
     @model_validator(mode="after")

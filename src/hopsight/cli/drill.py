@@ -22,7 +22,11 @@ PROBLEMS_SHOWN = 5
 Records = Annotated[Path, typer.Option(help="Each record gets a folder here.")]
 Cores = Annotated[int, typer.Option(min=1, help="Cores for each drill. As many run at once as there are cores for.")]
 Judge = Annotated[str | None, typer.Option(help="A command that must also exit 0, given each record's folder.")]
+# Gains the records of runs that passed. Off to spare the disk; by how much was not measured. Turn it on to compare a
+# good run with a bad one. No journal entry weighs it; the drills' is journal/drills.md
 Keep = Annotated[bool, typer.Option("--keep", help="Keep the records that passed, too.")]
+# Gains a drill of what production runs. Off because it needs an S3 server and more CPU: 0.84 and 0.87 cores for
+# first.yaml, against 0.74 and 0.77. Turn it on after a change to tokens, TLS or the archive. journal/security.md
 Secure = Annotated[bool, typer.Option("--secure", help="With tokens, TLS and an S3 archive.")]
 
 

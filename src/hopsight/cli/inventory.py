@@ -33,6 +33,9 @@ def import_netbox(
     erspan: Annotated[int, typer.Option(min=1, max=3, help="The type of the switches' copies.")] = 3,
     egress: Annotated[Egress, typer.Option(help="Which leaving packets they copy.")] = Egress.none,
     every: Annotated[float | None, typer.Option(min=1, max=10**7, help="Keep in step, so many seconds apart.")] = None,
+    # Gains an import that removes over a tenth of the fleet; there is no figure to measure. Off because a mistake in
+    # NetBox would silently leave switches unwatched: unchecked, 32 hosts fell to 18 in seven rounds. Turn it on for one
+    # import, once a person has seen that the gear is really gone. journal/bugs/I23.md
     allow_removals: Annotated[bool, typer.Option("--allow-removals", help="Even over a tenth of the fleet.")] = False,
 ) -> None:
     """Write a topology from NetBox's devices, cables and addresses. A file that would be invalid is never written."""

@@ -37,6 +37,8 @@ def make(
 def grant(
     name: HolderName,
     config_file: ConfigFile,
+    # Gains a token that may change things, such as acknowledging an alert; there is no figure to measure. Off so that a
+    # dashboard's token cannot. Turn it on for those who are on call. journal/security.md
     operator: Annotated[bool, typer.Option("--operator/--viewer", help="An operator may acknowledge.")] = False,
 ) -> None:
     """Print a new token, in place of any that the holder had. Only its hash is kept."""

@@ -40,6 +40,9 @@ def up(
     topology: Annotated[
         Path | None, typer.Option("--topology", help="Make the lab's network that of this topology file.")
     ] = None,
+    # Gains a new, empty ledger, in about 2 s. Off because empty disks may be lost ones, and a ledger founded on them
+    # would hide that. Turn it on for a cluster's very first start only. journal/damaged-disks.md,
+    # journal/fixed-members.md
     first_start: Annotated[bool, typer.Option("--first-start", help="With --config: found a new ledger.")] = False,
 ) -> None:
     """Start every node, by default beside a small lab, and print alerts as they happen."""

@@ -301,6 +301,9 @@ async def outcome_feed(
     sample: Annotated[int, Query(description="only probes whose ID is a multiple of this")] = 1,
     partition: int = 0,
     partitions: Annotated[int, Query(description="the partitions hold every outcome once between them")] = 1,
+    # Gains a shorter feed, as most probes in a row are answered; by how much was not measured. Off because the
+    # reader must then spell the IDs out. Turn it on to read every outcome of a large fleet, as our own client does. No
+    # journal entry weighs it; journal/bugs/C18.md has the bound on such a page.
     ranges: Annotated[bool, Query(description="a row for each `count` probes in a row with one outcome")] = False,
 ) -> Response:
     """Each probe's outcome once, as an Arrow stream of `probe_id` and `outcome`.

@@ -9,6 +9,10 @@ from hopsight.inputs import Strict
 
 class Mirror(Strict):
     erspan: Literal[1, 2, 3] = 3
+    # Egress copies gain a ToR's loss towards its hosts told apart from the hosts' own; by how much was not measured.
+    # Off because not every switch makes them, and one that is wrongly said to would mislead. Turn it on for each switch
+    # that copies packets after its queues. No journal entry weighs it; see docs/outcomes.md, and
+    # journal/missing-copies.md for what a missing copy is taken to mean.
     egress: Literal["none", "edge", "all"] = Field(
         "none", description="which leaving packets are copied too; `edge` is those for a host or a prober"
     )
