@@ -14,6 +14,7 @@ CHECK_OF = {
     "dead-chip-pages-leaf": "no_false_alerts",
     "dead-chip-reads-healthy": "overdue_never_healthy",
     "eaten-replies": "never_falsely_healthy",
+    "last-hop-loss-after-a-stall": "never_falsely_healthy",
     "shut-link": "no_false_alerts",
 }
 

@@ -105,12 +105,15 @@ class LossBounds:
 
     def add_probes(self, unmarked: np.ndarray, marked: np.ndarray, now: float) -> None:
         """Those since the last call: as `Baselines.counts`; and by node, way, class, whether pinned, size and unit."""
-        probes, tors = self._probes[self._period % PERIODS], slice(self._evidence.site.fabric.first_tor, None)
+        probes, fabric = self._probes[self._period % PERIODS], self._evidence.site.fabric
+        tors = slice(fabric.first_tor, len(fabric))
         probes[0] += unmarked[..., LARGE]
         probes[1] += marked[..., 1, LARGE, RUNS]
         probes[0, tors, UP] += unmarked[tors, UP, :, 0]
-        probes[1, tors, DOWN] += marked[tors, DOWN, :, 0, LARGE, RUNS]
-        probes[1, tors, UP] += marked[tors, UP, :, 0, 0, RUNS]
+        # A probe to a host counts only as far as its loss would have: one that may be a slow host's counts for nothing.
+        to_hosts = marked[tors, DOWN, :, 0, :, RUNS] * self._evidence.baselines.telling[:, None, None]
+        probes[1, tors, DOWN] += to_hosts[..., LARGE]
+        probes[1, tors, UP] += np.minimum(marked[tors, UP, :, 0, 0, RUNS], to_hosts.sum(axis=-1))
         for period in range(self._period + 1, min(int(now / RECENT_S), self._period + PERIODS) + 1):
             self._gains[period % PERIODS] = self._probes[period % PERIODS] = 0
         self._period = int(now / RECENT_S)

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from hopsight.localizer.tuning import SILENT_S
+from hopsight.localizer.tuning import RECENT_S, SILENT_S
 from hopsight.messages import SORTS, Baseline
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
 from hopsight.rates import lean_pace
@@ -16,6 +16,8 @@ ANSWERING_SHARE = 0.75  # chosen: of a rack's probes; with fewer prompt replies 
 MUTE_SHARE = 1 / 3  # chosen: with fewer than this, its ToR is never called healthy
 SLOW_SHARE = 0.02  # measured: and with more slow ones than this, they are overloaded rather than off
 LONGEST_STALL_S = 5.0  # derived: the 6 s after which a prober calls a NIC silent, less the 1 s before it lists it
+# Derived: the promise's 10 s, less that 1 s, a report and a published view of half a second each, and a handover's 1 s.
+BROKEN_SILENCE_S = 7.0
 
 
 def _are_listed(nics: slice, listed: np.ndarray) -> np.ndarray:
@@ -30,8 +32,12 @@ class Baselines:
         self._latest: dict[str, tuple[float, Baseline]] = {}
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
         self.hosts = np.zeros((len(site.fabric) - site.fabric.first_tor, 3))  # as in Baseline, fading
+        # For each rack: of the probes that get to its ToR just now, the share whose loss would be told from a slow or
+        # silent host. After a stall, hosts answer promptly for seconds before their late replies have all come.
+        self.telling = np.ones(len(self.hosts))
         self._unheard_s = np.zeros(len(site.fabric.nic_switch))  # for each NIC, for how long it was probed in vain
         self._unheard_at = np.full(len(self._unheard_s), np.inf)  # and when that began
+        self._broken_at = np.full(len(self._unheard_s), -np.inf)  # the last gap before it had been long enough
         self._reported_at = np.full(site.nodes, -np.inf)  # when a prober last told of each ToR's hosts
         self.late_reply_at = np.full(site.nodes, -np.inf)  # for each ToR, when a prober last told of one
         self.is_probed = np.zeros(site.nodes, bool)
@@ -50,15 +56,23 @@ class Baselines:
             self.counts[self._tors][racks, DOWN] += baseline.racks
             self.counts[self._tors][racks, UP, :, 0] += baseline.racks.sum(axis=-1)
             self._note_silence(baseline, racks, now)
+            sent, noticing = baseline.hosts[:, SENT], baseline.noticing if len(baseline.noticing) else 1
+            prompt = (baseline.hosts[:, ANSWERED] / (sent * self.passing + 1e-9)).clip(max=1)
+            self.telling[racks] = np.where(sent > 0, prompt * noticing, self.telling[racks])
 
     def _note_silence(self, baseline: Baseline, racks: slice, now: float) -> None:
-        """A prober waits afresh after each gap, and whenever a rack changes hands. Here the spells add up."""
+        """A prober waits afresh after each gap, and whenever a rack changes hands. Here the spells add up. But
+        a busy host may have answered in the gap, between two stalls, so such a silence gets all the time there is."""
         starts = self._site.fabric.rack_start[racks.start : racks.stop + 1]
         nics, sizes, hosts = slice(starts[0], starts[-1]), np.diff(starts), baseline.hosts
         runs_each = hosts[:, SENT] / sizes / self._site.rates.census_run * hosts[:, ANSWERED].any()
         unheard_s = self._unheard_s[nics] + np.repeat(runs_each.clip(max=baseline.seconds), sizes)
         unheard_s[~_are_listed(nics, baseline.unheard_nics)] = 0
         began_at = np.where(unheard_s > 0, np.minimum(self._unheard_at[nics], now - baseline.seconds), np.inf)
+        reported_at = self._reported_at[self._tors][racks]
+        if (has_gap := now - baseline.seconds - reported_at > RECENT_S / 2).any():
+            is_short = np.repeat(reported_at, sizes) - self._unheard_at[nics] <= LONGEST_STALL_S
+            self._broken_at[nics][np.repeat(has_gap, sizes) & is_short] = now - baseline.seconds
         is_silent = _are_listed(nics, baseline.silent_nics)
         unheard_s[is_silent], self._unheard_at[nics] = np.inf, np.where(is_silent, -np.inf, began_at)
         self._unheard_s[nics], self._reported_at[self._tors][racks] = unheard_s, now
@@ -126,6 +140,10 @@ class Baselines:
         return self.is_short_of_replies() & (slow > SLOW_SHARE + 2 * strays) & is_own
 
     def silent_nics(self, now: float) -> np.ndarray:
-        """A stall runs its course in the gaps too, so they need have been probed for only half of that time."""
-        nics = np.flatnonzero((self._unheard_s > LONGEST_STALL_S / 2) & (now - self._unheard_at > LONGEST_STALL_S))
-        return nics[now - self._reported_at[self._site.fabric.nic_switch[nics]] < SILENT_S]
+        """A stall runs its course in the gaps too, so they need have been probed for only half of that time. It
+        counts up to their prober's last report, since nobody has told of the replies after that."""
+        nics = np.flatnonzero(self._unheard_s > LONGEST_STALL_S / 2)
+        reported_at = self._reported_at[self._site.fabric.nic_switch[nics]]
+        began_at = self._unheard_at[nics]
+        enough_s = np.where(self._broken_at[nics] > began_at, BROKEN_SILENCE_S, LONGEST_STALL_S)
+        return nics[(reported_at - began_at > enough_s) & (now - reported_at < SILENT_S)]
