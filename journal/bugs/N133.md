@@ -1,11 +1,17 @@
 # N133: A true alert lists probes that its switch did not drop
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** none: a cut of the seed did not show it, and the whole takes minutes. Run `hopsight sweep replay production:2600101`
-- **Known issue:** An alert for heavy loss at a ToR without IP-in-IP can name the right switch but list probes that it did not drop, and too high a rate.
+- **Test:** `tests/lab/sim/test_no_ip_in_ip.py::test_heavy_loss_on_its_way_up_is_paged_for_the_replies_that_it_drops`
 
-**How it showed.** In `production:2600101`, `tor-0-1` ends no IP-in-IP and loses 83% on its way up from 18.8 s. It is rightly paged 3.3 s later, but for 100%,
-and the wire bears out none of the three probes listed.
+**How it showed.** In `production:2600101`, `tor-0-1` ends no IP-in-IP and loses 83% on its way up from 18.8 s. It was rightly paged 3.3 s later, but for 100%,
+and the wire bore out none of the three probes listed.
 
-It was not traced, and no fix was tried. [X8](X8.md) failed the same check; whether the cause is the same is not known.
+**Causes.** No loopback leaves such a ToR, so all its uplinks read as shut, and its replies were thought to have no more than one link to take. "One link eats
+them" then fitted as well as the ToR, and the true fault waited. Meanwhile the lost replies made the uplinks seem dead. That made evidence of the
+loopbacks, which the ToR refuses in any case, and those proved a fault of 100%.
+
+**Fix.** Where no uplink passes loopbacks, those by which they still come down count as ways that a reply may take. And a fault that is proved by loopbacks alone,
+on a side whose links all seem dead, lists the routed probes that it lost and gives their rate. The test failed without the fix. Either part alone mends the seed's alert.
+
+**Cost.** One more pass over the last 3 s of losses, when such an alert is worded.

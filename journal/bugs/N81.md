@@ -1,14 +1,15 @@
-# N81: Corruption on one link or host's port is put on its whole switch
+# N81: Corruption on one link is put on its whole switch
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_cut_seeds.py::test_the_answer_is_right[corrupting-link]`
-- **Known issue:** An alert for corruption on one link or host's port can name the whole switch instead.
 
-**How it showed.** In `production:2600211` an alert named the link rightly, and was updated to the whole switch 1.6 s after the fault had ended. In
-`real-gear:2600202` corruption at one host's port was a `warning` for the whole ToR, and never narrowed. Both fail `every_alert_precise`.
+**How it showed.** In `production:2600211` an alert named the link rightly, and was updated to the whole switch 1.6 s after the fault had ended. The test is that
+seed, cut to 18 s. (`real-gear:2600202`, once listed here, is [N242](N242.md).)
 
-The test is the first seed, cut to 18 s. On later code the alert is widened at 14.0 s, while the fault still lasts. Without that seed's other faults
-the link is named, and stays so.
+**Cause.** A prober began to lose probes. Those that were last seen leaving the switch could have been the switch's too. Its damaged probes proved a fault
+in any case, so a fault of the whole side came free, took half of each of those losses, and fitted better than the link.
 
-Neither was traced, and no fix was tried.
+**Fix.** Where most of a fault's sure losses are damaged probes, its place is fitted to those alone. The test failed without the fix.
+
+**Cost.** One more fit and weighing for such a fault. Plain loss elsewhere in the same switch is left to the search for a second fault ([W13](W13.md)).

@@ -101,3 +101,17 @@ def test_a_link_is_not_called_shut_in_the_moment_that_a_dead_switch_returns(benc
     noticed(bench)
     bench.evidence.known.set(bench.number[leaf], None)
     assert (("link_shut", leaf) in noticed(bench)) != was_dead
+
+
+def test_a_link_that_was_hardly_tried_is_not_called_shut(bench) -> None:
+    """It loses all for two moments. In between, a prober that is short of CPU sends no marked loopback over it."""
+    leaf, found = "leaf-1-1", set()
+    others = [route for route in bench.loopbacks("tor-1-*") if not {leaf, TOR} <= {*route}]
+    bench.drop(leaf, 1, ahead=TOR)
+    for number, _ in enumerate(bench.rounds(7)):
+        if number in (8, 40):
+            bench.send(bench.loopbacks(leaf, TOR), 30, run=2)
+        bench.send(others, 200, run=2)
+        bench.send([route for route in bench.to_hosts("tor-1-*") if not {leaf, TOR} <= {*route}], 200, run=2)
+        found |= noticed(bench)
+    assert ("link_shut", leaf) not in found

@@ -74,6 +74,16 @@ def test_a_localizer_that_takes_over_a_warning_goes_on_to_settle_its_severity(ne
     assert desk.written() == [("firing", "warning"), ("updated", "critical")]
 
 
+def test_a_warning_that_is_about_to_page_is_not_said_again_for_a_new_kind(new_bench, monkeypatch):
+    desk = Desk(new_bench(searching=True), most=1500)
+    bench = desk.bench
+    monkeypatch.setattr(Events, "kind", lambda *_: "blackhole" if desk.written() else "loss")
+    bench.watch.trials.count_afresh(Trial(bench.number[TOR], Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
+    desk.run(20)
+    assert desk.written() == [("firing", "warning"), ("updated", "critical")]
+    assert desk.ledger.latest_alerts()[TOR].kind == "blackhole"
+
+
 def test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses(bench):
     bench.missing["spine-*"] = 0.6
     bench.drop("leaf-0-0", 0.001, behind="spine-*", eats_copy=True)

@@ -12,7 +12,7 @@ from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.records import AlertEvent
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE
 
 SEEDS = range(20)
 
@@ -158,3 +158,16 @@ def test_east_west_probes_alone_show_no_direction_on_a_link(bench) -> None:
     assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "up"
     proof.extent.lost[[BOUNCE, ACROSS]] = proof.extent.lost[[ACROSS, BOUNCE]]
     assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "any"
+
+
+@pytest.mark.parametrize("is_going_up", [False, True])
+def test_loopbacks_that_go_down_a_link_and_back_up_it_show_no_direction(bench, is_going_up: bool) -> None:
+    """A ToR that drops them as they come in leaves the same copies as a leaf that eats them on their way back."""
+    bench.drop("tor-1-1", 0.01, **{"ahead" if is_going_up else "behind": "leaf-1-0"})
+    bench.probe(bench.loopbacks("tor-1-*"))
+    proof = bench.verdict("leaf-1-0")
+    assert proof.fault["port"] != NONE and said_of(bench, "leaf-1-0").direction == "any"
+    if is_going_up:
+        ways = bench.loopbacks("tor-1-1")
+        bench.probe([[*down[:4], *up[4:]] for down in ways for up in ways], 1, 8000)
+        assert said_of(bench, "leaf-1-0").direction == "up"

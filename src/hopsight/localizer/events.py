@@ -7,14 +7,15 @@ import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
-from hopsight.localizer.evidence.losses import EATEN, take
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, ENTERING
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import EATEN, HOST, take
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, ENTERING, LEAVING, PROBES, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S, SILENT_S
-from hopsight.messages import CORRUPTED, LARGE, SCATTERED, WHOLE_RUN
+from hopsight.messages import CORRUPTED, LARGE, SCATTERED, SLOW_HOST, WHOLE_RUN
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, ports_of, side_of
@@ -31,8 +32,8 @@ class Events:
     def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:
         site, graph, fault, node = self._site, self._site.graph, proof.fault, int(proof.fault["node"])
         worst, hop = proof.extent.worst, proof.rows[-1]["path"][proof.hops[-1]]
+        worst, listed, hops = self._by_routed_probes(proof, now) or (worst, *self._listed(proof, now))
         interval = Loss.measured(worst["events"], worst["events"] / worst["rate"])
-        listed, hops = self._listed(proof, now)
         event = AlertEvent(
             switch=site.name_of(node),
             seq=0,
@@ -67,6 +68,32 @@ class Events:
         """A switch has one alert. With two faults in it, that may leave out neither."""
         whole = {"peer": None, "interface": None, "chip": None, "servers_affected": self._servers_below(node)}
         return event.model_copy(update=WIDEST | whole)
+
+    def _by_routed_probes(self, proof: Proof, now: float) -> tuple[np.void, np.ndarray, np.ndarray] | None:
+        """The rate, rows and hops of a fault that was proved by loopbacks alone, on a side whose links all seem dead.
+        A switch that ends no IP-in-IP loses all of those in any case. What made its links seem dead are the routed
+        probes that it lost too, so those are what it is known to drop."""
+        evidence, fault, rows = self._evidence, np.array([proof.fault])[0], proof.rows
+        if fault["mode"] == EATEN or fault["slot"] >= BY_CHIP or not rows["is_on_dead_link"].all():
+            return None
+        node, side = int(fault["node"]), int(rows[-1]["path"][proof.hops[-1]]["way"]) & 1
+        if (evidence.links.table["state"][ports_of(self._site.graph, node, side)] < State.blocked).any():
+            return None
+        routed = evidence.log.since(0)
+        routed = routed[np.searchsorted(routed["at"], now - SILENT_S) :]
+        last, losses = routed["path"][np.arange(len(routed)), routed["seen_at"]], routed["loss"]
+        is_own = (losses["nic"] >= 0) & (losses["flags"] < SLOW_HOST) & (last["weights"][:, HOST] < 0.5)
+        own = np.flatnonzero(is_own & (last["node"] == node) & (last["way"] & 1 == side))
+        if len(own) < FEW - 1:
+            return None
+        lately = np.exp((routed["at"][own] - now) / RECENT_S)  # as the counts of probes fade
+        rates = evidence.places.rates(np.array([evidence.places.first[node] + SIDE + 2 * LEAVING + side]), now)[0]
+        fault["probed"] = max(RECENT_S * rates[np.unique(last["cell"][own]), PROBES].sum(), 1)
+        fault["rate"], fault["events"] = (
+            min(lately @ losses["probes"][own] / fault["probed"], 1),
+            max(lately @ losses["events"][own], FEW - 1),
+        )
+        return fault, take(routed, own[-2 * FEW :]), routed["seen_at"][own[-2 * FEW :]]
 
     def _listed(self, proof: Proof, now: float) -> tuple[np.ndarray, np.ndarray]:
         """Its rows, and the hop at which each was lost. Loopbacks bound for a dead ToR never left a leaf that ends no
@@ -125,7 +152,7 @@ class Events:
             is_down = (way & 1 if stage else way >> 1) == stage
             # East-west probes alone show none: what goes up or down over the same link may be spared.
             ways = [DOWN if is_down else UP, *[BOUNCE] * bool(fault["port"] != NONE)]
-            is_shown = proof.extent.lost[ways].sum() >= FEW / 2
+            is_shown = proof.extent.lost[ways].sum() >= FEW / 2 and proof.extent.is_one_way
             return "any" if not is_shown else "down" if is_down else "up"
         is_told_apart = proof.extent.is_across or way != ACROSS
         return {DOWN: "down", UP: "up", ACROSS: "across"}.get(way, "any") if fault["slot"] and is_told_apart else "any"

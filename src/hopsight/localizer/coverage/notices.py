@@ -111,6 +111,8 @@ class Notices:
             # The links of a switch that was dead are not all tried again in the moment of its return.
             since = max(link["died_at"], back["passed_at"], self._refused_at[node], *self._loud_at[[node, peer]])
             is_lasting = link["shown_at"] > max(since + SILENT_S * (1 + is_policed[node]), now - ACTIVE_S)
+            # A prober that is short of CPU sheds the tests of a link. That none has passed then shows nothing.
+            is_lasting &= evidence.links.tries[port] >= 2 * FEW
             left_at, arrived_at = (
                 table["passed_at"][ports].max()
                 for ports in (self._links_of(node), graph.far_port[self._links_of(peer)])

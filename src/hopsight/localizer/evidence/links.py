@@ -70,6 +70,7 @@ class Links:
         self._lost_by_port = np.zeros(len(self.table))  # the same, for links that pass others too
         self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
         self._fresh: set[int] = set()
+        self.tries = np.zeros(len(self.table), np.int32)  # the reviews that found new deaths, since one last passed
         self._ways = site.ways
         # For each ToR: when a marked probe was last sent that its hosts answered, and that got to it; and since when
         # such have got to it without a break.
@@ -126,6 +127,9 @@ class Links:
             [State.passing, State.dead, State.doubted, State.shut],
             State.blocked,
         )
+        is_unbroken = (links["deaths"] > 0) & (links["passed_at"] < self._reviewed_at - RECENT_S)
+        self.tries[[*self._fresh]] += 1
+        self.tries[ports] *= is_unbroken
         links["blocked_at"][is_blocked], links["dead_at"][links["state"] == State.dead] = now, now
         links["dying"], links["lost"] = 0, links["lost"] * fade * (links["deaths"] > 0)
         self.table[ports], self.troubled, self._reviewed_at = links, ports[links["deaths"] > 0], now

@@ -61,6 +61,9 @@ def _note_choices(places, links, row, now):
     side = 2 * hop["node"] + (hop["way"] & 1)
     for port in range(graph.sides[side], graph.sides[side + 1]):
         row["choices"] += _is_in_use(links[port])
+    # No loopback leaves a switch that ends no IP-in-IP. But a link by which they still get to it is not shut.
+    for port in range(graph.sides[side], graph.sides[side + 1] if hop["way"] == UP and not row["choices"] else 0):
+        row["choices"] += _is_in_use(links[graph.far_port[port]])
     for port in range(graph.sides[side], graph.sides[side + 1] if hop["way"] == UP else 0):
         if _is_in_use(links[port]):
             peer, far_port, share = signed(graph.peer[port]), signed(graph.far_port[port]), 1 / row["choices"]

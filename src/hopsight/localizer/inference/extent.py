@@ -7,13 +7,13 @@ import numpy as np
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN, HOST
-from hopsight.localizer.evidence.places import PROBES, RUNS, Places
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES, RUNS, Places
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import FEW, NARROW_COST, PRECISE_ODDS, RIVAL_ODDS, SURE
 from hopsight.messages import LARGE, PINNED, SCATTERED, SORTS
-from hopsight.topology.graph import ACROSS, DOWN, UP, WAYS
+from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, WAYS
 
 SPARED_ODDS = PRECISE_ODDS + NARROW_COST
 SPARED_SHARE = 0.05  # derived: of the loss of large probes, what bit errors take of small ones
@@ -24,6 +24,7 @@ class Extent(NamedTuple):
     traffic: int  # the one class that it hits, or ANY
     spares_small: bool
     is_across: bool  # it spares what goes down through it, and what goes up
+    is_one_way: bool  # not so for a link whose lost probes had all crossed it, and were just about to cross it back
     worst: np.void  # the fault; but fitted to the large probes alone, if it loses far more of those
 
 
@@ -58,8 +59,16 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
         int(fault["traffic"]) if is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY) else ANY,
         is_spared(_odds_of_sparing(seen[..., LARGE], seen[..., 0]), "sort", fault["sort"] & ~LARGE),
         all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
+        bool(fault["port"] == NONE or rows["loss"]["events"] @ (is_sure & ~_turned_back(rows)) >= FEW / 2),
         _at_its_worst(places, weighing, hops["cell"] & LARGE != 0),
     )
+
+
+def _turned_back(rows: np.ndarray) -> np.ndarray:
+    """Which were last seen at a switch that they were to leave by the port that they came by. It may have dropped them
+    as they came in, or they were lost on the way out. The copies are the same."""
+    ports = rows["path"]["ports"][np.arange(len(rows)), rows["seen_at"]]
+    return np.asarray((ports[:, ENTERING] == ports[:, LEAVING]) & (ports[:, LEAVING] != NONE))
 
 
 def _odds_of_sparing(hit: np.ndarray, others: np.ndarray) -> np.ndarray:

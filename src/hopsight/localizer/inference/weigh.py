@@ -35,8 +35,9 @@ from hopsight.localizer.tuning import (
     NARROW_COST,
     RECENT_S,
     RIVAL_ODDS,
+    SURE,
 )
-from hopsight.messages import PINNED, SCATTERED
+from hopsight.messages import CORRUPTED, PINNED, SCATTERED
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, Graph, port_towards, ports_of, side_of, width
 
 MOST_TRIES = 3
@@ -81,6 +82,9 @@ def best_weighing(
         if found.fault["events"] > 0.75 * supposed["events"] or work[0] <= 0:
             break
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
+    if weighing and not is_congestion and work[0] > 0 and (damaging := _place_of_damage(known, weighing)):
+        found = weigh(known, damaging[0], rows, work)
+        weighing = found if found and found.margin > RIVAL_ODDS else weighing
     if not (first and weighing) or weighing.margin >= RIVAL_ODDS or is_congestion or work[0] <= 0:
         return weighing
     if link := _worst_link(known, weighing):
@@ -93,6 +97,18 @@ def best_weighing(
     if found and (found.margin > RIVAL_ODDS or found.fault["events"] > weighing.fault["events"]):
         return found
     return weighing
+
+
+def _place_of_damage(known: Known, weighing: Weighing) -> list[np.void]:
+    """The narrower fault that fits its damaged probes, if those are most of what is surely its own. They prove it
+    alone. A wider fault would then win by taking a share of any plain loss that passes by, whoever's that is."""
+    fault, rows, is_sure = weighing.fault, weighing.rows, weighing.shares > SURE
+    is_damaged = rows["loss"]["flags"] & CORRUPTED > 0
+    if fault["slot"] >= BY_PORT or is_damaged.all() or 2 * np.count_nonzero(is_sure & is_damaged) <= is_sure.sum():
+        return []
+    damaged, node = take(rows, np.flatnonzero(is_damaged)), int(fault["node"])
+    [narrow] = best_fault(known.places, node, damaged, _floors(known, node, damaged), False)
+    return [narrow] * bool(narrow["slot"] >= BY_CHIP and narrow["place"] != fault["place"] and narrow["odds"] > 0)
 
 
 def _only_link(known: Known, weighing: Weighing) -> list[np.void]:

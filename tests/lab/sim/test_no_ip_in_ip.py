@@ -1,0 +1,22 @@
+"""A ToR that ends no IP-in-IP loses every loopback. That is no part of any fault that it also has."""
+
+import pytest
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.findings import findings_of
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 4, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 10}
+GEAR = [
+    {"at": 0, "kind": "decap_limit", "switch": "tor-0-1", "per_second": 0},
+    {"at": 0, "kind": "rebalance", "switch": "*", "every_ms": 0},
+]
+
+
+@pytest.mark.parametrize("rate", [0.83, 0.6])
+def test_heavy_loss_on_its_way_up_is_paged_for_the_replies_that_it_drops(rate: float) -> None:
+    loss = {"at": 4, "kind": "loss", "switch": "tor-0-1", "rate": rate, "direction": "up", "stage": "egress"}
+    fields = {"duration": 8, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": [*GEAR, loss | {"within": 3}]}
+    record = Simulation(Scenario.model_validate(fields)).run()
+    assert not findings_of(record).problems
+    assert {probe.leg for alert in record.claims for probe in alert.evidence} == {"reply"}
