@@ -6,9 +6,10 @@ from hopsight import messages
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.mirrors import chance_missing
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, SLOTS, place_of
+from hopsight.localizer.tuning import FEW
 from hopsight.messages import CORRUPTED, DEAD_FLOW, LARGE, SILENT_HOST, SLOW_HOST, TAIL, UNMARKED, cell_of
 from hopsight.topology.fabric import mirrors_egress
-from hopsight.topology.graph import NONE, UPPER, port_towards
+from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
 from hopsight.topology.routes import MAX_HOPS, ports_of_hop, way_of_hop
 
 # How a hop may have lost a probe: after copying it, with its copy, or by the host below it.
@@ -137,6 +138,36 @@ def _fill_in_path(graph, loss):
         path[h] = between if ways == 1 else NONE
 
 
+@inner
+def _worst_mirror(graph, shares, node, side, loss, point):
+    """The chance of no copy at that point, at the neighbour on that side which is likeliest to miss it."""
+    worst = 0.0
+    for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side + 1]):
+        worst = max(worst, chance_missing(shares[graph.peer[port], 0], loss, point))
+    return worst
+
+
+@inner
+def _unseen_on_way_home(graph, shares, row):
+    """The chance that a reply passed its near hops without a copy, for those that nothing named. Where a run is short
+    or is sprayed, that is all of them."""
+    loss, path, chance = row["loss"], row["path"], 1.0
+    for at in range(signed(loss["outward_hops"]) + 2, min(row["seen_at"] + NEAR_HOPS, row["hops"] - 1)):
+        if path[at]["node"] != NONE:
+            continue
+        point, behind, before = 2 * at - 2, signed(path[at - 1]["node"]), signed(path[at - 2]["node"])
+        if behind != NONE:
+            chance *= _worst_mirror(graph, shares, behind, UPPER, loss, point)
+        elif at == row["hops"] - 2:
+            chance *= _worst_mirror(graph, shares, signed(path[at + 1]["node"]), LOWER, loss, point)
+        elif before != NONE:
+            worst = 0.0
+            for port in range(graph.sides[2 * before + UPPER], graph.sides[2 * before + UPPER + 1]):
+                worst = max(worst, _worst_mirror(graph, shares, signed(graph.peer[port]), UPPER, loss, point))
+            chance *= worst
+    return chance
+
+
 @kernel
 def observe(graph, egress, shares, shares_then, losses, at, sent_by):
     """A row for each loss. `shares` are the mirrors'; `shares_then` are as when these probes were sent."""
@@ -157,6 +188,8 @@ def observe(graph, egress, shares, shares_then, losses, at, sent_by):
         _weigh_hops(egress, shares, shares_then, row)
         for hop in row["path"][row["seen_at"] + NEAR_HOPS : row["hops"]]:
             row["beyond"] = max(row["beyond"], weight_of(hop))
+        if nic >= 0 and NEGLIGIBLE / FEW**2 < row["beyond"] < 1 and not loss["flags"] & (UNMARKED | SILENT_HOST):
+            row["beyond"] *= _unseen_on_way_home(graph, shares, row)
     return rows
 
 

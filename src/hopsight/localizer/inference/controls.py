@@ -43,7 +43,8 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
         by_known += known.beside[peer, side] * shares[peer, 0, ANY_COPY] / links
         by_known += (places.graph.far_port[port] != NONE and _may_be_dead(known, port)) / links
         for onward in range(places.graph.sides[2 * peer + side], places.graph.sides[2 * peer + side + 1]):
-            by_known += fault["pattern"] != RANDOM and known.links[onward]["state"] >= State.blocked
+            state = known.links[onward]["state"]  # routed probes go round one that is shut, and it may be so for good
+            by_known += fault["pattern"] != RANDOM and state >= State.blocked and state != State.shut
         least = least if known.links[port]["state"] == State.shut else min(least, looped)
     alike = np.zeros(len(shares))  # such losses at each other switch that leads to the same ones
     for row in logged:

@@ -305,7 +305,8 @@ def _may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
         is_down = is_whole & (losses["nic"] < 0) & (last["way"] == DOWN) & (left_by != NONE)
         is_down &= (last["node"] == fault["node"]) | (graph.peer[left_by] == fault["node"])
         by_hosts = np.count_nonzero(at_tor & (losses["flags"] & SLOW_HOST == 0))
-        if fault["port"] != NONE or np.count_nonzero(is_down) < FEW or by_hosts > FEW:
+        # They would about as often. Missing copies put a few of any loss on the way down.
+        if fault["port"] != NONE or np.count_nonzero(is_down) < max(FEW, len(rows) / (2 * FEW)) or by_hosts > FEW:
             return False
         ports = np.union1d(ports, left_by[is_down])
     # What hosts drop seems lost on the link whenever their ToR's copies go missing.

@@ -17,7 +17,7 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import QUEUE
-from hopsight.localizer.search.room import ZIGZAG_VISITS, Room
+from hopsight.localizer.search.room import LEAST_LOOPED, ZIGZAG_VISITS, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
 from hopsight.localizer.search.trial import Stage, Trial
@@ -160,7 +160,7 @@ class Dispatcher:
             {*evidence.links.having(State.blocked, State.shut, State.dead).tolist()},
             evidence.policers.limits,
         )
-        nodes = {*evidence.unreachable, *np.flatnonzero(limits[LOOPBACKS] < WATCH_RATE / 2).tolist()}
+        nodes = {*evidence.unreachable, *np.flatnonzero(limits[LOOPBACKS] < LEAST_LOOPED).tolist()}
         spared = {*np.flatnonzero(limits[LOOPBACKS] < FULL_RATE / 2).tolist()}
         for node, trial in self._trials.items():
             if (fault := trial.main_fault) is None or now - trial.lost_at > ACTIVE_S or node >= switches:

@@ -8,11 +8,12 @@ import numpy as np
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.search.streams import CROSSING, ROUTED, ZIGZAG, Stream
-from hopsight.localizer.tuning import LIMIT_SHARE
+from hopsight.localizer.tuning import LIMIT_SHARE, WATCH_RATE
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import LOWER, UPPER, ports_of
 
 ZIGZAG_VISITS = 4
+LEAST_LOOPED = WATCH_RATE / 2  # chosen: loopbacks go round a switch that lets fewer through, and leave its limit alone
 ROUNDS = 3  # in each, what one stream cannot use goes to the others
 
 
@@ -32,6 +33,7 @@ class Room:
         self._left[COPIES] *= LIMIT_SHARE / self._copies
         self._is_suspect = np.zeros(len(graph.level), bool)
         self._is_suspect[suspects] = True
+        self._is_avoided = self._evidence.policers.limits[LOOPBACKS] < LEAST_LOOPED
         self._is_limited = np.isfinite(self._left.min(axis=0))
         self._left, self._known_loads = self._left.clip(0), {}
 
@@ -61,6 +63,11 @@ class Room:
     def _loads(self, kind: int, node: int) -> tuple[np.ndarray, np.ndarray]:
         """The limits that a stream of that kind meets, and how much of each one of its probes takes."""
         nodes, visits = self._visits(kind, node)
+        if kind != ROUTED and (is_out := self._is_avoided[nodes] & (nodes != node)).any():
+            levels = self._graph.level[nodes]
+            every, used = np.bincount(levels, visits)[levels], np.bincount(levels, visits * ~is_out)[levels]
+            visits = np.where(used > 0, visits * ~is_out * every / used.clip(1e-9), visits)
+            nodes, visits = nodes[visits > 0], visits[visits > 0]
         nodes, visits, size = nodes[self._is_limited[nodes]], visits[self._is_limited[nodes]], len(self._is_limited)
         is_near = abs(self._graph.level[nodes] - self._graph.level[node]) <= (kind != ROUTED)
         matters = is_near | (self._is_suspect[nodes] & (self._graph.level[nodes] > 0))

@@ -51,6 +51,7 @@ class Trial:
     staged_at: float
     cost_s: float = 0.0  # the work of its last weighing
     spent: float = 0.0  # marked probes a second, lately
+    outage_at: float = -math.inf  # when it last seemed to have one, if they come often enough to be due a page
     # Since its counts began
     began_at: float = 0.0
     first_row: int = 0

@@ -153,7 +153,7 @@ class Trials(dict[int, Trial]):
         fresh, most = Counter(self.area_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
         is_starved = self.is_starved(now)
         for node, way, cell in self._screen.suspects(LOUDER, now - 1):
-            is_quiet = node in self and self[node].stage is Stage.quiet and not is_starved
+            is_quiet = node in self and self[node].stage is Stage.quiet and self[node].is_promising and not is_starved
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
             # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
@@ -175,8 +175,10 @@ class Trials(dict[int, Trial]):
             return False
         is_long = node not in self or now - trial.began_at > 1 or trial.fault is not None
         trial.move(Stage.suspect if trial.fault is None else Stage.proved, now)
+        if is_long or not trial.is_promising:  # one that lingers is counted afresh several times a second
+            trial.aim = aim
         if is_long:
-            trial.aim, trial.promising_since = aim, math.inf
+            trial.promising_since = math.inf
             self.count_afresh(trial, now)
         self._screen.tables.suspected[node] = 2 * SOUGHT[LOUDER]
         return True
@@ -195,6 +197,9 @@ class Trials(dict[int, Trial]):
                 break
         if weighing and weighing.is_policer and weighing.margin < 0 and weighing.fault["events"] > ENOUGH / 2:
             evidence.policers.note_policing(weighing.rival)
+        if weighing and trial.fault is None and _is_past_burst(weighing, now):
+            self._aim_afresh(trial, now)
+            return
         trial.lead = weighing.fault if weighing else None
         if weighing and trial.fault is not None:
             self._note_recurrence(trial, trial.fault, weighing)
@@ -205,6 +210,9 @@ class Trials(dict[int, Trial]):
             trial.lost_at, trial.crossed_by_then = lost_at, self._crossed(node)
         trial.promising_since, trial.rival = min(trial.promising_since, now), weighing.rival
         lead, harmless = weighing.fault, QUIET_SHARE * self._site.promise.loss
+        trial.outage_at = (
+            trial.lost_at if lead["pattern"] == OUTAGE and lead["rate"] > SOUGHT[LOUDER] / 2 else -math.inf
+        )
         is_harmless = lead["pattern"] == RANDOM and odds_against(lead["rate"], harmless, lead["events"]) < CLEAR_ODDS
         trial.is_explained = trial.is_doubted and is_explained(evidence.known, weighing)
         if trial.is_doubted and not (is_harmless or trial.is_explained) and now - trial.lost_at < ACTIVE_S:
@@ -224,6 +232,11 @@ class Trials(dict[int, Trial]):
                 self._accept(trial, proof, _aim_at(weighing), now, may_rest=not second)
         if second and trial.fault is not None and is_narrow(trial.fault):
             self._pursue(trial, second, now)
+
+    def _aim_afresh(self, trial: Trial, now: float) -> None:
+        found, trial.promising_since = self._screen.tables.suspicions[trial.node, LOUDER], math.inf
+        trial.aim = Aim(int(found["way"]), int(found["cell"])) if found["at"] > now - SILENT_S / 2 else trial.aim
+        self.count_afresh(trial, now)
 
     def _fault_or_congestion(self, trial: Trial, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
         known, node = self._evidence.known, trial.node
@@ -315,6 +328,8 @@ class Trials(dict[int, Trial]):
         cells = counts[trial.aim.cell // 4 * 4 :][:4][trial.aim.cell & LARGE :: 1 + (trial.aim.cell & LARGE)]
         by_runs = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] != RANDOM
         is_clear = _odds(trial, cells[:, RUNS if by_runs else PROBES].sum(), SOUGHT[tier]) < -CLEAR_ODDS
+        # However many runs are sent, it takes time to show that outages have stopped: there may be only a few a second.
+        is_clear &= tier == QUIETER or now - trial.outage_at > SILENT_S / 2
         is_stale = seconds > (2 * QUIET_S if tier else ACTIVE_S * (1 + 2 * trial.is_promising))
         if self.is_crowded and self._has_stopped(trial):
             self.count_afresh(trial, now)
@@ -423,6 +438,15 @@ def _claim(trial: Trial, news: float, now: float) -> float:
     growth = min(max(news / (trial.weighed + ENOUGH), 1), FEW**2)
     waited_s = now - (trial.weighed_at if trial.cost_s else trial.staged_at - RECENT_S)
     return waited_s * growth * FEW**signs / min(max(trial.cost_s, PASS_WORK / ENOUGH), PASS_WORK / FEW)
+
+
+def _is_past_burst(weighing: Weighing, now: float) -> bool:
+    """Whole runs that another cause explains better, as a policer does when it is first met, and that have all but
+    stopped. They would go on being the best fit, and hide a quiet fault for as long as they were counted."""
+    if weighing.margin >= 0 or weighing.fault["pattern"] != OUTAGE or not is_promising(weighing.fault):
+        return False
+    events = weighing.rows["loss"]["events"] * weighing.shares
+    return bool(events[weighing.rows["at"] > now - SILENT_S / 2].sum() < (events.sum() - FEW / 2) / FEW)
 
 
 def _odds(trial: Trial, probed: float, sought: float) -> float:
