@@ -1,12 +1,19 @@
 # N132: Congestion on a leaf's link to a stalled rack pages as loss
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** none: two cuts of the seed did not page, and the whole takes minutes. Run `hopsight sweep replay loud:2600001`
-- **Known issue:** A leaf's full queue towards a ToR was once paged as loss, while that ToR's hosts were stalled and it ended no IP-in-IP.
+- **Test:** `tests/localizer/test_like_for_like.py`
+- **Found by:** a sweep of new seeds
 
 **How it showed.** In `loud:2600001` queues on `leaf-3-0` fill from 27.8 s, in bursts of 5 ms, and drop 30% of what meets them then. `tor-3-0` ends no IP-in-IP,
 and from 31.5 s its hosts answer 0.5 to 12 s late. At 43.0 s the leaf is paged for 2% of loss on its link to that ToR. The place and the rate fit the
 congestion; the kind and the severity are wrong.
 
-**Cause.** Not traced, so the stall may have no part in it: with only the congestion, the stall and the seed's standing conditions, no alert came in 18 s. No fix was tried.
+**Cause.** Runs were sprayed, so the queue and a lossy link predicted just the same, and for 12 s the queue won. But the stalled rack's hosts need a cause for each port, and the
+search finds those a few at a time. Its last step added two of them to the explanation with the leaf, and it stopped there. The whole margin of 21 came from those two ports.
+This could happen to any suspect beside many other causes.
+
+**Fix.** If the last step improved the explanation with the suspect, the rivals are tried in its place once more. On made-up mixtures with a rival that predicts the same, a margin
+above 8 came in 14 of 200 before, and 37 of 200 with a large fleet's shorter search; now in none. That is the test, and it failed without the fix.
+
+**Cost.** One more step of the search, only for a suspect that is winning. The step may find yet more for the rivals' side, and then the proof waits for the next weighing.

@@ -225,7 +225,7 @@ def compare(mixture, is_hurried):
     is_left_few = with_it[0] < FIRST_TRIES  # too few losses for any proof
     if mixture.work[0] <= 0 or (is_left_few and (is_hurried or len(mixture.rows) > MANY_ENTRIES)):
         return min(best_with - best_without, 0.0), with_it, without, rates
-    best_with = grow(mixture, with_it, MOST_CAUSES)
+    best_with = replaced_at = grow(mixture, with_it, MOST_CAUSES)
     for _ in range(1 if is_hurried else FIRST_TRIES):
         before = best_with + best_without
         score, counts = _split(mixture, with_it, 1 if is_hurried else FIRST_TRIES)
@@ -234,7 +234,7 @@ def compare(mixture, is_hurried):
         score, counts = _replace(mixture, with_it)
         if score > best_without:
             best_without, without = score, counts
-        counts = without.copy()
+        counts, replaced_at = without.copy(), best_with
         _take_over(mixture, counts)
         prune(mixture, counts)
         score = grow(mixture, counts, MOST_CAUSES)
@@ -243,5 +243,10 @@ def compare(mixture, is_hurried):
         is_settled = best_with + best_without < before + 1 or not -3 * FIRST_TRIES < best_with - best_without < 20
         if is_settled or mixture.work[0] <= 0:
             break
+    # The last word is the rivals', or cause 0 would be credited with what that last search found for other losses.
+    if best_with > max(replaced_at + 1, best_without) and mixture.work[0] > 0:
+        score, counts = _replace(mixture, with_it)
+        if score > best_without:
+            best_without, without = score, counts
     margin = min(best_with - best_without, np.inf if mixture.work[0] > 0 else 0.0)
     return margin, with_it, without, prune(mixture, with_it)[1]
