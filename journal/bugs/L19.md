@@ -2,8 +2,9 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_sound_switches.py::test_a_switch_that_is_off_is_not_named_for_what_its_twin_loses`, `tests/localizer/test_loud_neighbours.py::test_a_spine_whose_links_from_above_are_shut_is_off_though_those_from_below_seem_dead`; expected to fail: `tests/lab/sim/test_sound_switches.py::test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named`
-- **Known issue:** A switch that is switched off, without maintenance, while one that shares its traffic is dead may be paged with it or in its place: most often if both happen within half a second, and now and then at 1,200 switches on a machine that is short of CPU.
+- **Test:** `tests/lab/sim/test_sound_switches.py::test_a_switch_that_is_off_is_not_named_for_what_its_twin_loses`, `tests/localizer/test_loud_neighbours.py::test_a_spine_whose_links_from_above_are_shut_is_off_though_those_from_below_seem_dead`, `tests/lab/sim/test_sound_switches.py::test_egress_copies_tell_which_of_the_two_it_was`; expected to fail: `tests/lab/sim/test_sound_switches.py::test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named`
+- **Found by:** an audit
+- **Known issue:** Where its neighbours make no egress copies, a switch that is switched off, without maintenance, within half a second of the death of one that shares its traffic may be paged with it or in its place.
 
 **How it showed.** Once in an audit, and in `beside-loud:0` and `:910031`. Then in four of the first five settings that were made for it: a spine or
 leaf was off while its twin was dead, or dropped 60% with its copies. The audit's own case was not replayed.
@@ -21,9 +22,12 @@ those carry many routed probes, and the others so few that some seem dead by cha
 
 **Cost.** In the simulator a second death beside a first was paged in 0.5 to 1.9 s, and once in 3.9 s. A dead link that is drained reads so about half a second later.
 
-**What is left.** With all of this, that drill paged the switch that was off in 1 of 5 runs, on a busy machine. There 5 of the dead twin's 8 links from above had read as
-shut for seconds, on a few routed deaths a second each, so the next links to stop were given its deaths. Why they read so was not found. Not tried: counting
-a link as dead, for its neighbours' sake, once its far end has been proved dead. No simulated run has shown it.
+**Second fix.** With all of this, that drill paged the switch that was off in 1 of 5 runs, on a busy machine. There 5 of the dead twin's 8 links from above had read as
+shut, so the next links to stop were given its deaths. [N82](N82.md) found one way for that to happen, missing copies, and mends it. A link also counts as dead, for its
+neighbours' sake, once its far end has been proved dead. That drill was not run again.
 
-And if one twin goes off just as the other dies, both stop their copies and their loopbacks at once, and the routed probes die
-in equal numbers whichever it was. The evidence is the same both ways round.
+And a port that is down makes no egress copy, while one that leads to a dead switch does. So each link notes which copy its loopbacks leave last, and a routed death
+goes to the links on which they leave the same. That tells the twins apart even if both stop in the same moment: the test for that, with `egress: all` on every switch, failed before.
+
+**What is left.** Without egress copies, twins that stop at once end their copies and their loopbacks together, and the routed probes die
+in equal numbers whichever it was. Only the path that each flow took before could tell, and only on gear that keeps flows in place when a link goes.

@@ -12,6 +12,7 @@ from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, BY_WAY, ENTERIN
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.weigh import _count_own, weigh
+from hopsight.localizer.tuning import DEAD_ODDS
 from hopsight.messages import PINNED
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, ports_of
 
@@ -133,3 +134,39 @@ def test_a_spine_whose_links_from_above_are_shut_is_off_though_those_from_below_
         set_state(bench, border, SPINE, from_above)
     place = first_place(bench, SPINE) + SIDE + 2 * ENTERING + LOWER
     assert is_proved(bench, SPINE, place, slot=BY_SIDE + ENTERING, mode=EATEN) == is_named
+
+
+@pytest.mark.parametrize(("back", "is_named"), [(State.shut, False), (State.passing, True)])
+def test_a_link_that_routing_goes_round_one_way_is_not_dead_the_other_way_beside_a_troubled_one(bench, back, is_named):
+    bench.drop(SPINE, 1, behind="border-0", eats_copy=True)
+    bench.probe(bench.loopbacks(), 1, run=2)
+    set_state(bench, "border-0", SPINE, State.dead)
+    set_state(bench, "border-0", "spine-1-1", State.blocked)
+    if back == State.shut:
+        set_state(bench, SPINE, "border-0", back)
+        link = bench.evidence.links.table[port_of(bench, SPINE, "border-0")]
+        link["odds"], link["shown"] = -DEAD_ODDS, 100
+    port = port_of(bench, SPINE, "border-0")
+    place = bench.evidence.places.of_port[port, 0] + ENTERING
+    assert is_proved(bench, SPINE, place, slot=BY_PORT + ENTERING, port=port, mode=EATEN) == is_named
+
+
+@pytest.mark.parametrize(("spine_loses", "is_named"), [(4e-5, False), (3e-4, True)])
+def test_a_share_of_a_known_faults_losses_does_not_lift_a_sound_switch_above_background(bench, spine_loses, is_named):
+    """The leaf eats its copies, so each of its losses may be the spine's. A fifth of each is put down to it."""
+    known, spine = bench.evidence.known, bench.number[SPINE]
+    bench.drop(LEAF, 0.001, eats_copy=True)
+    bench.probe(bench.loopbacks(LEAF), 1, rate=48_000)
+    known.set(bench.number[LEAF], bench.verdict(LEAF).fault)
+    first, bench.evidence.places.own(spine)[:] = bench.evidence.log.end, 0
+    bench.drop(SPINE, spine_loses, ahead="leaf-*")
+    bench.probe(bench.loopbacks(SPINE), 4, rate=96_000)
+    fault = np.zeros(1, FAULT)[0]
+    fault["node"], fault["place"], fault["slot"] = spine, first_place(bench, SPINE) + WAY + DOWN, BY_WAY
+    fault["port"], fault["traffic"], fault["rate"] = NONE, ANY, spine_loses
+    weighing = weigh(known, fault, bench.rows_near(SPINE, first))
+    shares = np.where(weighing.rows["explained"] > 0, 0.2, 1.0)
+    _count_own(weighing.fault, weighing.rows, np.arange(len(shares)), shares)
+    assert (
+        isinstance(check(bench.evidence, weighing._replace(margin=50.0, shares=shares), bench.now), Proof) == is_named
+    )

@@ -5,8 +5,10 @@ from pathlib import Path
 
 import pytest
 
+from hopsight.lab.network import clos
 from hopsight.lab.scenario import Scenario, load_scenario
 from hopsight.lab.sim.simulation import Simulation
+from hopsight.topology.schema import Mirror
 
 FABRIC = {"pods": 1, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 20}
 NOISE = {"mirror_loss": 0.026, "mirror_delay_ms": [2, 100]}
@@ -74,6 +76,14 @@ def test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named() 
     for off, dead in permutations(["spine-0-0", "spine-0-1"]):
         events = {"at": 2.5, "kind": "switch_off", "switch": off}, {"at": 2.5, "kind": "switch_down", "switch": dead}
         assert named(*events) == {dead}
+
+
+@pytest.mark.parametrize(("off", "dead"), [*permutations(["spine-0-0", "spine-0-1"])])
+def test_egress_copies_tell_which_of_the_two_it_was(off: str, dead: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    """A port that is down makes none. The lab's borders and leaves make none towards a spine in any case."""
+    monkeypatch.setattr(clos, "_mirror", lambda shape, tier: Mirror(erspan=shape.erspan, egress="all"))
+    events = {"at": 2.5, "kind": "switch_off", "switch": off}, {"at": 2.5, "kind": "switch_down", "switch": dead}
+    assert named(*events) == {dead}
 
 
 def is_only_top_switch_named(loss: dict) -> bool:

@@ -27,7 +27,7 @@ class Evidence:
     def __init__(self, site: Site, now: float) -> None:
         self.site, self.places, self.log = site, build_places(site), LossLog(ROWS_KEPT)
         self.baselines, self.mirrors = Baselines(site, now), Mirrors(site)
-        self.links = Links(site, self.baselines.multipath, self.places, now)
+        self.links = Links(site, self.baselines.multipath, self.places, self.mirrors.shares, now)
         self.policers = Policers(site, self.baselines, self.mirrors, self.places, now)
         self.known = Known.of(site, self.places, self.links.table)
         self.flows, self.history = Flows(self.known), History(self.places)

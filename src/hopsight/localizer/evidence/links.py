@@ -14,11 +14,13 @@ import numpy as np
 
 from hopsight.jit import hot, inner, kernel, signed
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, near_hops
+from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
-from hopsight.localizer.tuning import ACTIVE_S, DEAD_ODDS, DEAD_SHARE, FEW, RECENT_S, SHUT_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, COPY_MARGIN, DEAD_ODDS, DEAD_SHARE, FEW, RECENT_S, SHUT_S, SILENT_S
 from hopsight.messages import (
     CORRUPTED,
     DELIVERED,
+    LARGE,
     PINNED,
     REPLIED,
     ROUTED,
@@ -45,16 +47,20 @@ class State(IntEnum):
 
 # `deaths` are the runs of loopbacks since `died_at`, with none passing. `odds` are for dead against shut, from the
 # routed runs that are `dying`. `lost` is of loopbacks, in runs, fading. A death counts for each link that missing
-# copies leave possible; `shown_at` is the latest whose last copy was from this link's own switch. While there is none,
-# `eaten` counts the runs bound for it that vanished in that switch, without a copy though its mirror was working.
+# copies leave possible; `shown_at` is the latest whose last copy was from this link's own switch. `eaten` are the odds
+# that the runs bound for it vanish in that switch, copy and all; once that is sure, it `is_eaten` until one passes.
+# Of the deaths that its switch has `shown`, some had `left` it, by their egress copies. Where none had, the routed runs
+# that had are `beyond` this link, and died on another.
 LINK = np.dtype(
     [("state", "i8")]
     + [
         (name, "f8")
         for name in ("passed_at", "died_at", "deaths", "blocked_at", "dead_at", "shown_at", "dying", "odds", "lost")
     ]
-    + [("eaten", "f8")]
+    + [(name, "f8") for name in ("shown", "left", "beyond", "eaten")]
+    + [("is_eaten", "i8")]
 )
+EATEN_ODDS = 2 * FEW
 
 # Of the `links` that share a link's routed probes, with itself: routing is known to use the `working` ones, whose
 # shares of loss add up to `lossy`, and the `unsettled` ones may be shut or dead. `dying` is of all, and `claimed` is
@@ -63,8 +69,10 @@ BESIDE = np.dtype([(name, "f8") for name in ("links", "working", "lossy", "unset
 
 
 class Links:
-    def __init__(self, site: Site, multipath: Multipath, places: Places, now: float) -> None:
+    def __init__(self, site: Site, multipath: Multipath, places: Places, missing: np.ndarray, now: float) -> None:
+        """`missing` are the mirrors' shares, which they keep up to date."""
         self._site, self._multipath, self._places, self._reviewed_at = site, multipath, places, now
+        self._missing, self._policed = missing, np.zeros(site.nodes)  # the share of copies lately lost to policers
         self.table, self.ancestors = np.zeros(len(site.graph.peer), LINK), ancestry(site.graph, site.fabric.first_tor)
         self._lost = np.zeros(2 * site.nodes)  # loopbacks lost on leaving each side of each node, as in LINK
         self._lost_by_port = np.zeros(len(self.table))  # the same, for links that pass others too
@@ -91,6 +99,7 @@ class Links:
         _note_passed(self.table, looped, sent_at)
         hits = np.zeros(len(rows) * rows["path"].shape[1] + 1, np.int32)
         graph = self._site.graph
+        _note_eaten(self.table, self._missing, rows)
         found = _note_deaths(graph, self.table, self._lost, self.ancestors, has_vanished, rows, sent_at, hits)
         is_looped = (rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED == 0)
         ports = rows["path"]["ports"][np.arange(len(rows)), rows["seen_at"], LEAVING]
@@ -106,13 +115,11 @@ class Links:
         node: the share of probes that it is known to drop with their copies."""
         ports = np.union1d(self.troubled, np.array([*self._fresh], np.int64))
         links, fade = self.table[ports], math.exp((self._reviewed_at - now) / RECENT_S)
+        self._policed += (1 - fade) * (self._missing[:, 0, ANY_COPY] - self._missing[:, 0, LONE_COPY] - self._policed)
         links["deaths"] *= (links["deaths"] >= FEW) | (now - links["died_at"] < ACTIVE_S)
-        # A shut link takes no copy from its switch, and carries nothing the other way. This one only seemed to stop
-        # loopbacks, while a mirror lagged. They are lost before it, and as long as it is in doubt they prove nothing.
-        is_up = self.table["passed_at"][self._site.graph.far_port[ports]] > links["died_at"]
-        is_eating = is_up & (links["eaten"] > 2 * FEW) & (links["state"] != State.dead)
-        links["deaths"][is_eating], links["blocked_at"][is_eating] = 0, 0
-        links["eaten"] *= links["deaths"] > 0
+        is_eaten = self._are_eaten(ports, links)
+        links["deaths"][is_eaten], links["blocked_at"][is_eaten], links["is_eaten"][is_eaten] = 0, 0, True
+        links["eaten"] *= (links["deaths"] > 0) | (links["is_eaten"] > 0)
         is_blocked = (links["deaths"] >= FEW) & (now - links["died_at"] > SHUT_S)
         links["odds"] = (links["odds"] + self._odds(ports, links, tallies, faults, now)).clip(-DEAD_ODDS, 2 * DEAD_ODDS)
         links["odds"] *= links["deaths"] > 0
@@ -131,12 +138,24 @@ class Links:
         self.tries[[*self._fresh]] += 1
         self.tries[ports] *= is_unbroken
         links["blocked_at"][is_blocked], links["dead_at"][links["state"] == State.dead] = now, now
-        links["dying"], links["lost"] = 0, links["lost"] * fade * (links["deaths"] > 0)
+        links["dying"], links["beyond"], links["lost"] = 0, 0, links["lost"] * fade * (links["deaths"] > 0)
         self.table[ports], self.troubled, self._reviewed_at = links, ports[links["deaths"] > 0], now
         self._lost *= fade
         self._lost_by_port *= fade
         self._fresh.clear()
         tallies[:, [ROUTED, REPLIED]] = 0
+
+    def _are_eaten(self, ports: np.ndarray, links: np.ndarray) -> np.ndarray:
+        """A shut link takes no copy from its switch, and carries nothing the other way. These only seemed to stop
+        loopbacks, while a mirror lagged or was policed. Those are lost before the link, and as long as it is in doubt
+        they prove nothing. A switch that has copied some, and passes none, may end no IP-in-IP."""
+        graph, passed_at = self._site.graph, self.table["passed_at"]
+        is_so = (links["eaten"] > EATEN_ODDS) & (links["state"] != State.dead)
+        is_so &= passed_at[graph.far_port[ports]] > links["died_at"]
+        for at in np.flatnonzero(is_so & (links["shown_at"] >= links["died_at"])).tolist():
+            beside = ports_of(graph, graph.owner[ports[at]], side_of(graph, ports[at]))
+            is_so[at] = passed_at[beside].max() > links["shown_at"][at]
+        return is_so
 
     def _stopped_with_replies(
         self, ports: np.ndarray, links: np.ndarray, is_blocked: np.ndarray, has_late_replies: np.ndarray, now: float
@@ -175,7 +194,13 @@ class Links:
         elsewhere = (self._lost[2 * owner + side] - on_these) / np.maximum(looped - on_these, FEW)
         share = np.minimum(DEAD_SHARE + elsewhere.clip(0) * ways, 1)
         beside = _sum_up_beside(places, self.table, self.ancestors, self._lost_by_port, faults, ports, now)
-        odds = -(links["dying"] + beside["claimed"]) * np.log(share) - (1 - share) * expected
+        # A probe is seen to die there only if the link's own switch copied it. What a policer takes of its copies is
+        # known only roughly, so the odds are those that hold whether it takes all of that or less.
+        policed, dying = self._policed[owner].clip(0, 1 - 1 / FEW), links["dying"] - links["beyond"] + beside["claimed"]
+        most, least = (
+            -dying * np.log(share) - (1 - share) * expected * (1 - taken) for taken in (policed, policed / COPY_MARGIN)
+        )
+        odds = most.clip(max=0) + least.clip(min=0)
         # Beside a loud fault: were it shut, its routed probes would go by the other links, and die as theirs do.
         lossy, working, unsettled = beside["lossy"], beside["working"], beside["unsettled"]
         if_dead, if_shut = (lossy + unsettled) / (working + unsettled), lossy / working.clip(1)
@@ -232,6 +257,13 @@ def _lead_alike(graph, ancestors, port, other):
 
 
 @inner
+def _last_copy(link):
+    """Of what dies on it: 1 if that is its switch's egress copy, 0 if the ingress copy, and NONE until that is known. A
+    port that is down makes no egress copy, and one that leads to a dead switch does."""
+    return NONE if link["shown"] < FEW / 2 else int(link["left"] > link["shown"] / FEW)
+
+
+@inner
 def _has_first_claim(link, other):
     """On the routed probes that die, of two links on which loopbacks do: it was dead well before the other stopped, or
     the other had stopped earlier and no routed probes died then."""
@@ -240,6 +272,12 @@ def _has_first_claim(link, other):
     if link["died_at"] < other["died_at"]:
         return link["state"] == State.dead and link["died_at"] < other["died_at"] - SHUT_S
     return other["odds"] < -DEAD_ODDS / 2 and other["died_at"] < link["died_at"] - RECENT_S / 2
+
+
+@inner
+def _leads_to_dead(graph, faults, link, port, beside):
+    """Its far end has been proved to drop nearly all. It may read as shut all the same, on its few routed probes."""
+    return link["deaths"] >= FEW and graph.peer[port] != graph.peer[beside] and faults[graph.peer[port]] > 1 - 1 / FEW
 
 
 @inner
@@ -265,9 +303,12 @@ def _sum_up_beside(places, links, ancestors, lost, faults, ports, now):
             link = links[other]
             if other == port or not _lead_alike(graph, ancestors, port, other):
                 continue
-            sums["links"], sums["dying"] = sums["links"] + 1, sums["dying"] + link["dying"]
-            is_second = _has_first_claim(own, link)
-            if _has_first_claim(link, own):
+            sums["links"] += 1
+            if link["deaths"] >= FEW and NONE != _last_copy(own) != _last_copy(link) != NONE:
+                sums["working"] += 1  # the copies tell what dies on the one from what dies on the other
+                continue
+            sums["dying"], is_second = sums["dying"] + link["dying"], _has_first_claim(own, link)
+            if _has_first_claim(link, own) or _leads_to_dead(graph, faults, link, other, port):
                 sums["lossy"], sums["working"] = sums["lossy"] + 1, sums["working"] + 1
             elif is_second or (link["deaths"] >= FEW and link["passed_at"] < now - RECENT_S):
                 sums["unsettled"] += link["state"] != State.shut
@@ -293,7 +334,8 @@ def _note_passed(links, ports, sent_at):
     for port in ports:
         if 0 <= port < len(links):
             links[port]["passed_at"] = max(links[port]["passed_at"], sent_at)
-            links[port]["deaths"] *= sent_at < links[port]["died_at"] - RECENT_S / 2
+            if sent_at >= links[port]["died_at"] - RECENT_S / 2:
+                links[port]["deaths"], links[port]["eaten"], links[port]["is_eaten"] = 0, 0, False
 
 
 @inner
@@ -313,6 +355,7 @@ def may_be_shut_out(links, row):
     Nor is it if it was bound for a link that is in trouble: then all that is odd about it is a missing copy."""
     for at in range(row["seen_at"], row["hops"] - 1 if _is_run_of_loopbacks(row) else 0):
         link, is_likely = links[row["path"][at]["ports"][LEAVING]], _may_end_on_link(row, at)
+        is_likely &= at == row["seen_at"] or not link["is_eaten"]
         if is_likely and link["dead_at"] > row["sent_by"] - SHUT_S:
             return False
         has_passed = link["passed_at"] >= row["sent_by"] or not (is_likely or link["deaths"])
@@ -334,9 +377,9 @@ def worst_link(links, row):
 @inner
 def _note_dying(graph, links, ancestors, row):
     """A routed run counts in equal shares for each troubled link that it may have taken; for a shut one only if there
-    is no other."""
+    is no other; and last of all for one on which loopbacks leave other copies than it did."""
     hop, tor = row["path"][row["seen_at"]], signed(row["path"][row["loss"]["outward_hops"]]["node"])
-    node, side, choices, shut = signed(hop["node"]), hop["way"] & 1, 0, 0
+    node, side, last, choices, best = signed(hop["node"]), hop["way"] & 1, row["loss"]["last"] & 1, 0, 3
     if node == NONE:
         return
     # Where a rack has no way left, its probes are dropped at the first switch. If that is next to the ToR, a dead ToR
@@ -350,9 +393,33 @@ def _note_dying(graph, links, ancestors, row):
                 continue
             if side == LOWER and not is_above(graph, ancestors, signed(graph.peer[port]), tor):
                 continue
-            choices, shut = choices + 1 - turn, shut + (link["state"] == State.shut and not turn)
-            if turn and (link["state"] != State.shut or shut == choices):
-                link["dying"] += row["loss"]["runs"] / (choices - shut or choices)
+            is_unlike = NONE != _last_copy(link) != last
+            rank = 2 * is_unlike + (link["state"] == State.shut)
+            if not turn and rank <= best:
+                choices, best = 1 + choices * (rank == best), rank
+            elif turn and rank == best:
+                link["dying"] += row["loss"]["runs"] / choices
+                link["beyond"] += row["loss"]["runs"] / choices * (is_unlike and last == 1)
+
+
+@hot
+def _note_eaten(links, missing, rows):
+    """A run that left no copy at a link's own switch counts by how likely it was to leave one, and one that did counts
+    against. Whatever a policer takes, some copies get through it."""
+    for row in rows:
+        for at in range(row["seen_at"], min(row["seen_at"] + 2, row["hops"] - 1) if _is_run_of_loopbacks(row) else 0):
+            hop, loss = row["path"][at], row["loss"]
+            link = links[hop["ports"][LEAVING]]
+            if not (link["deaths"] or link["is_eaten"]):
+                continue
+            if at == row["seen_at"]:
+                odds = -FEW * loss["events"]
+            elif hop["weights"][SHOWN] < 1 / FEW**2:
+                odds = loss["runs"]
+            else:
+                odds = loss["events"] * (1 - missing[hop["node"], hop["cell"] & LARGE, ANY_COPY])
+            link["eaten"] = min(max(link["eaten"] + odds, 0.0), 2 * EATEN_ODDS)
+            link["is_eaten"] *= link["eaten"] > 0
 
 
 @hot
@@ -368,14 +435,15 @@ def _note_deaths(graph, links, lost, ancestors, has_vanished, rows, sent_at, hit
                 row["path"][min(at + 1, row["hops"] - 2)]["ports"][LEAVING],
             )
             link = links[port]
-            if at == row["seen_at"] + 1 < row["hops"] - 1 and row["path"][at]["weights"][SHOWN] < 1 / FEW**2:
-                link["eaten"] += loss["runs"] * (link["deaths"] > 0 and link["shown_at"] < link["died_at"])
-            if not _may_end_on_link(row, at) or link["passed_at"] >= sent_at:
+            if not _may_end_on_link(row, at) or link["passed_at"] >= sent_at or link["is_eaten"]:
                 continue
             is_doomed = onward != port and links[onward]["state"] == State.shut
             if not link["deaths"] and is_doomed and not has_vanished[graph.owner[onward]]:
                 continue  # it would have died there, and only a copy is missing
-            link["died_at"] = link["died_at"] if link["deaths"] else row["sent_by"]
+            if not link["deaths"]:
+                link["died_at"], link["shown"], link["left"] = row["sent_by"], 0, 0
+            link["shown"] += at == row["seen_at"]
+            link["left"] += at == row["seen_at"] and loss["last"] & 1 == 1
             link["deaths"] += max(loss["runs"], 1)
             link["shown_at"] = row["sent_by"] if at == row["seen_at"] else link["shown_at"]
             link["lost"] += loss["runs"] * (at == row["seen_at"] and not loss["flags"] & UNMARKED)

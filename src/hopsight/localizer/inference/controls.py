@@ -45,6 +45,8 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
         for onward in range(places.graph.sides[2 * peer + side], places.graph.sides[2 * peer + side + 1]):
             state = known.links[onward]["state"]  # routed probes go round one that is shut, and it may be so for good
             by_known += fault["pattern"] != RANDOM and state >= State.blocked and state != State.shut
+            is_eaten = known.links[onward]["is_eaten"] or known.links[onward]["eaten"] > FEW  # however runs are sprayed
+            by_known += is_eaten / links / width(places.graph, peer, side)
         least = least if known.links[port]["state"] == State.shut else min(least, looped)
     alike = np.zeros(len(shares))  # such losses at each other switch that leads to the same ones
     for row in logged:

@@ -97,13 +97,21 @@ def _critical_odds(critical: float, rate: float, events: float) -> float:
     return float(np.logaddexp.reduce(odds)) - math.log(2)
 
 
+def _odds_of_own(weighing: Weighing) -> float:
+    """Against background. A small share of each of a known fault's many losses is only an error in that one's rate, and
+    would lift a sound switch's few above it."""
+    fault, events = weighing.fault, weighing.rows["loss"]["events"] * weighing.shares
+    own = 1 - events[(weighing.rows["explained"] > 0) & (weighing.shares < 0.5)].sum() / events.sum()
+    return odds_against(own * float(fault["rate"]), BACKGROUND, own * float(fault["events"]))
+
+
 def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     site, fault, rows = evidence.site, weighing.fault, weighing.rows
     rate, events, is_congestion = float(fault["rate"]), float(fault["events"]), fault["pattern"] == QUEUE
     times = rows["at"][weighing.shares > 0.5]
     if events < FEW or len(times) < FEW - 1 or now - times[-1] > SILENT_S:
         return Wait.losses
-    if odds_against(rate, BACKGROUND, events) < ALERT_ODDS + math.log(site.nodes) or rate < site.alerting.warning / 2:
+    if _odds_of_own(weighing) < ALERT_ODDS + math.log(site.nodes) or rate < site.alerting.warning / 2:
         return Wait.losses
     if is_congestion and (
         odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW
@@ -128,6 +136,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     ):
         return Wait.rival
     if (is_like_gear and _may_be_flapping(evidence, weighing)) or (is_dead and _is_switched_off(evidence, fault)):
+        return Wait.link
+    if is_dead and _is_shut_the_other_way(evidence, fault):
         return Wait.link
     least_s = (
         SILENT_S / 2
@@ -345,6 +355,21 @@ def _is_switched_off(evidence: Evidence, fault: np.void) -> bool:
         links = evidence.links.table[graph.far_port[ports_of(graph, end, UPPER)]]
         is_avoided = (links["odds"] < -DEAD_ODDS / 2) & (links["state"] != State.dead)
         if (is_avoided | (links["state"] == State.shut)).sum() > (1 - 1 / FEW) * len(links):
+            return True
+    return False
+
+
+def _is_shut_the_other_way(evidence: Evidence, fault: np.void) -> bool:
+    """A link on which loopbacks die both ways is shut both ways, or dead both ways. If routing goes round it one way,
+    then the routed probes that seem to die the other way are those of another troubled link beside it."""
+    graph, table = evidence.site.graph, evidence.links.table
+    if not is_on_link.py_func(graph, fault):
+        return False
+    ends = int(fault["port"]), int(graph.far_port[fault["port"]])
+    for port, back in (ends, ends[::-1]):
+        beside = table[ports_of(graph, graph.owner[port], side_of(graph, port))]
+        is_avoided = table[back]["odds"] < -DEAD_ODDS / 2 and table[back]["state"] != State.dead
+        if is_avoided and table[back]["shown"] >= FEW and np.count_nonzero(beside["state"] >= State.blocked) > 1:
             return True
     return False
 
