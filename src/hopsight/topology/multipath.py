@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from hopsight.jit import hot
 from hopsight.topology.fabric import Fabric
 
 
@@ -10,13 +11,18 @@ class Multipath:
         self._switches, self._first_tor = len(fabric), fabric.first_tor
         links = [(upper, lower, 1 / len(above)) for lower, above in enumerate(fabric.above) for upper in above]
         upper, lower, share = (np.array(column) for column in zip(*links, strict=True))
-        levels = [fabric.level[upper] == level for level in range(fabric.levels - 1)]
-        self._links = [(upper[on], lower[on], share[on]) for on in levels]  # from the top
+        order = np.argsort(-fabric.level[upper], kind="stable")  # from the bottom
+        self._links = upper[order].astype(np.uint32), lower[order].astype(np.uint32), share[order]
 
     def spread(self, by_rack: np.ndarray) -> np.ndarray:
         """How many of the probes to each rack cross each switch on their way down."""
         rate = np.zeros(self._switches)
         rate[self._first_tor :] = by_rack
-        for upper, lower, share in reversed(self._links):
-            rate += np.bincount(upper, rate[lower] * share, len(rate))
+        _pass_up(*self._links, rate)
         return rate
+
+
+@hot
+def _pass_up(upper, lower, share, rate):
+    for link in range(len(upper)):
+        rate[upper[link]] += rate[lower[link]] * share[link]

@@ -15,8 +15,9 @@ import numpy as np
 from hopsight.jit import hot, inner, kernel, signed
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
-from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
+from hopsight.localizer.evidence.places import AHEAD, LEAVING, RUNS, SIDE, Places
 from hopsight.localizer.tuning import ACTIVE_S, COPY_MARGIN, DEAD_ODDS, DEAD_SHARE, FEW, RECENT_S, SHUT_S, SILENT_S
+from hopsight.memory import expect
 from hopsight.messages import (
     CORRUPTED,
     DELIVERED,
@@ -331,7 +332,8 @@ def _note_racks(tallies, replied_at, reached_at, reached_since, sent_at):
 
 @hot
 def _note_passed(links, ports, sent_at):
-    for port in ports:
+    for number, port in enumerate(ports):
+        expect(links, signed(ports[min(number + 4 * AHEAD, len(ports) - 1)]))
         if 0 <= port < len(links):
             links[port]["passed_at"] = max(links[port]["passed_at"], sent_at)
             if sent_at >= links[port]["died_at"] - RECENT_S / 2:

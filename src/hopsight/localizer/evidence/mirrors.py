@@ -4,6 +4,7 @@ import numpy as np
 
 from hopsight.jit import hot, inner, signed
 from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, RECENT_S, SILENT_S
+from hopsight.memory import expect
 from hopsight.messages import (
     CUT,
     DELIVERED,
@@ -43,8 +44,7 @@ class Mirrors:
         self._by_span = np.zeros((len(self._spans), site.nodes, RUN_END, 2), np.float32)
 
     def add(self, tallies: np.ndarray, sent_at: float) -> None:
-        nodes = tallies["key"] // TALLIES
-        self.passed_at[nodes[tallies["key"] % TALLIES < DELIVERED]] = sent_at
+        _note_passed(tallies, self.passed_at, sent_at, self.tallies, self._sums, self.shares)
         _add(tallies, self.tallies, self._sums, self.shares, self.in_view)
         span = int(sent_at / SPAN_S)
         if self._spans[slot := span % len(self._spans)] < span:
@@ -81,6 +81,18 @@ class Mirrors:
 
     def is_heard(self, now: float) -> np.ndarray:
         return now - self.copied_at < SILENT_S
+
+
+@hot
+def _note_passed(tallies, passed_at, sent_at, totals, sums, shares):
+    """It also starts to fetch what `_add` needs, which in a large fleet is seldom in the core's cache."""
+    for tally in tallies:
+        node, what = divmod(signed(tally["key"]), TALLIES)
+        if 0 <= node < len(passed_at) and what < DELIVERED:
+            passed_at[node] = sent_at
+        expect(totals, signed(tally["key"]))
+        expect(sums, (2 * node + (what >= FOR_LARGE)) * 2 * len(RATIOS))
+        expect(shares, (2 * node + (what >= FOR_LARGE)) * len(RATIOS))
 
 
 @hot

@@ -12,6 +12,7 @@ import numpy as np
 
 from hopsight.jit import hot, inner, signed
 from hopsight.localizer.tuning import RECENT_S
+from hopsight.memory import expect
 from hopsight.messages import LARGE, PINNED, SORTS
 from hopsight.site import Site
 from hopsight.topology.graph import NONE, WAYS, Graph, side_of
@@ -23,6 +24,7 @@ ALL, WAY, SIDE, SPREAD, OWN = 0, 1, 5, 9, 13
 # The places of one hop, from the widest. From BY_SIDE on they come in twos, one for each stage.
 BY_ALL, BY_WAY, BY_SIDE, BY_CHIP, BY_WHOLE_CHIP, BY_PORT, BY_LAYER, SLOTS = 0, 1, 2, 4, 6, 8, 10, 12
 PROBES, RUNS = 0, 1
+AHEAD = 6  # measured: so many crossings before its turn, what one will need is fetched from memory
 
 
 class Places(NamedTuple):
@@ -114,38 +116,81 @@ def place_of(places, node, way, port, slot):
 
 
 @inner
-def _add(places, place, cell, probes, runs, kept, now):
+def _add(places, place, cell, probes, runs, kept, now, faded):
+    """`faded` is the last time from which a place was faded, and by how much: a node's places mostly share that."""
     if place == NONE:
-        return
-    if places.updated_at[place] < now - RECENT_S / 16:
-        fade, places.updated_at[place] = np.float32(math.exp(max(places.updated_at[place] - now, -20) / RECENT_S)), now
-        for each in range(places.recent.shape[1]):
-            for unit in (PROBES, RUNS):
-                count = places.recent[place, each, unit]
-                places.recent[place, each, unit] = count * fade if count > np.float32(1e-6) else np.float32(0)
+        return faded
+    (faded_from, fade), updated_at = faded, places.updated_at[np.uint64(place)]
+    if updated_at < now - RECENT_S / 16:
+        if updated_at != faded_from:
+            faded_from, fade = updated_at, np.float32(math.exp(max(updated_at - now, -20) / RECENT_S))
+        places.updated_at[np.uint64(place)], counts = now, places.recent[np.uint64(place)]
+        for traffic in range(len(counts) // SORTS):
+            for sort in range(SORTS):
+                for unit in range(2):
+                    count = counts[np.uint64(SORTS * traffic + sort), unit]
+                    counts[np.uint64(SORTS * traffic + sort), unit] = count * fade * np.float32(count > np.float32(1e-6))
     places.recent[place, cell, PROBES] += probes
     places.recent[place, cell, RUNS] += runs
     if kept:
         places.total[place, cell, PROBES] += kept * probes
         places.total[place, cell, RUNS] += kept * runs
+    return faded_from, fade
 
 
 @inner
 def add_at(places, node, way, stage, port, cell, probes, runs, kept, now):
     """To each place by which they entered, or left. `kept` is the share of them that counts for the node's trial."""
-    for slot in range(SLOTS):
-        if stage == (slot & 1) * (slot >= BY_SIDE):
-            place = place_of(places, node, way, port, slot)
-            if port == NONE and slot == BY_PORT + stage:
+    faded, kept = (np.inf, np.float32(1)), kept * places.is_tried[node]
+    for kind in range(0, SLOTS, 2):
+        slot = kind + stage * (kind > BY_ALL)
+        for each in range(slot, slot + (1 if kind else 2 - 2 * stage)):
+            place = place_of(places, node, way, port, each)
+            if port == NONE and kind == BY_PORT:
                 place = places.first[node] + SPREAD + 2 * stage + side_at(way, stage)
-            _add(places, place, cell, probes, runs, kept * (places.is_tried[node] and slot < BY_LAYER), now)
+            faded = _add(places, place, cell, probes, runs, kept * (kind < BY_LAYER), now, faded)
+
+
+@inner
+def _port_of(places, crossing):
+    """Beyond the last port, these stand for nodes."""
+    return signed(np.uint32(crossing["key"]) // np.uint32(4 * places.total.shape[1]))
+
+
+@inner
+def _expect_counts(places, place, count):
+    cells = 2 * places.total.shape[1]
+    for at in range(place * cells, (place + count) * cells + 15, 16):
+        expect(places.recent, at)
+    expect(places.updated_at, place)
+    expect(places.updated_at, place + count - 1)
+
+
+@inner
+def _fetch_ahead(places, crossings, number):
+    """A large fleet's counts do not fit a core's cache, and waiting for them would be most of a localizer's work."""
+    graph, last = places.graph, len(crossings) - 1
+    far, port = _port_of(places, crossings[min(number + 2 * AHEAD, last)]), _port_of(places, crossings[min(number + AHEAD, last)])
+    expect(graph.owner, far)
+    expect(places.of_port, 3 * far)
+    node = port - len(graph.peer)
+    if node < 0:
+        node = signed(graph.owner[port])
+        _expect_counts(places, places.of_port[port, 0], 2)
+    if node >= len(graph.level):
+        return
+    _expect_counts(places, places.first[node], OWN)
+    size = 2 * WAYS * places.total.shape[1]
+    for at in range(node * size, (node + 1) * size + 15, 16):
+        expect(places.by_way, at)
 
 
 @hot
 def add_crossings(places, crossings, in_view, now):
     """`in_view` is the share of each node's probes, by size, whose loss its mirror would have placed."""
     graph, cells = places.graph, places.total.shape[1]
-    for crossing in crossings:
+    for number, crossing in enumerate(crossings):
+        _fetch_ahead(places, crossings, number)
         rest, cell = divmod(signed(crossing["key"]), cells)
         port, stage, other = rest >> 2, rest >> 1 & 1, rest & 1
         if 0 <= port < len(graph.peer):
@@ -155,21 +200,11 @@ def add_crossings(places, crossings, in_view, now):
             node, stages, way, port = port - len(graph.peer), range(2), 2 * stage + other, NONE
         else:
             continue
+        probes, runs = crossing["probes"], crossing["runs"]
         for stage in stages:
-            add_at(
-                places,
-                node,
-                way,
-                stage,
-                port,
-                cell,
-                crossing["probes"],
-                crossing["runs"],
-                in_view[node, cell & LARGE],
-                now,
-            )
-            places.by_way[node, way, cell, PROBES] += crossing["probes"] * (stage == ENTERING)
-            places.by_way[node, way, cell, RUNS] += crossing["runs"] * (stage == ENTERING)
+            add_at(places, node, way, stage, port, cell, probes, runs, in_view[node, cell & LARGE], now)
+            places.by_way[node, way, cell, PROBES] += probes * (stage == ENTERING)
+            places.by_way[node, way, cell, RUNS] += runs * (stage == ENTERING)
 
 
 @inner

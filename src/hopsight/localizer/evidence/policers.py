@@ -103,30 +103,32 @@ class Policers:
 
     def _adjust(self, is_policing: np.ndarray, seconds: float, now: float) -> None:
         """The most that has passed is a bound from below. A limit grows only as far as a little over that."""
-        passing, before = self._passing(now), self.limits[is_policing]
-        self._most[is_policing & np.isinf(self.limits)] = 0  # it may have been set since
-        self._most = np.maximum(self._most * math.exp(-seconds / LIMIT_S), passing)
-        ceiling = np.maximum(np.maximum(LIMIT_GROWTH[0] * self._most, self._least), self.limits)
-        self.limits[:] = np.minimum(self.limits * self._growth**seconds, ceiling)
-        self.limits[is_policing] = (
-            np.maximum(np.minimum(self._most[is_policing], before), passing[is_policing]) * LIMIT_SHARE
-        )
-        self._most[is_policing] = np.minimum(
-            self._most[is_policing], np.maximum(2 * passing[is_policing], self._least[is_policing])
-        )
-        self.limits[:] = np.maximum(self.limits, self._least)
+        nodes = np.flatnonzero((is_policing | np.isfinite(self.limits)).any(axis=0))  # few, in a large fleet
+        is_policing, limits, least = is_policing[:, nodes], self.limits[:, nodes], self._least[:, nodes]
+        most, growth, policed_at = self._most[:, nodes], self._growth[:, nodes], self.policed_at[:, nodes]
+        passing, before = self._passing(nodes, now), limits[is_policing]
+        most[is_policing & np.isinf(limits)] = 0  # it may have been set since
+        most = np.maximum(most * math.exp(-seconds / LIMIT_S), passing)
+        ceiling = np.maximum(np.maximum(LIMIT_GROWTH[0] * most, least), limits)
+        limits = np.minimum(limits * growth**seconds, ceiling)
+        limits[is_policing] = np.maximum(np.minimum(most[is_policing], before), passing[is_policing]) * LIMIT_SHARE
+        most[is_policing] = np.minimum(most[is_policing], np.maximum(2 * passing[is_policing], least[is_policing]))
         is_again = np.isfinite(before) & (passing[is_policing] > LIMIT_SHARE**2 * before)
-        self._growth[is_policing], self.policed_at[is_policing] = np.array(LIMIT_GROWTH)[is_again * 1], now
+        growth[is_policing], policed_at[is_policing] = np.array(LIMIT_GROWTH)[is_again * 1], now
+        self.limits[:, nodes], self._most[:, nodes] = np.maximum(limits, least), most
+        self._growth[:, nodes], self.policed_at[:, nodes] = growth, policed_at
 
-    def _passing(self, now: float) -> np.ndarray:
-        site, places, passing = self._site, self._places, np.zeros_like(self.limits)
+    def _passing(self, nodes: np.ndarray, now: float) -> np.ndarray:
+        site, places, passing = self._site, self._places, np.zeros((len(self.limits), len(nodes)))
         is_pinned = np.arange(SORTS * site.classes) & PINNED > 0
-        looped = places.rates(places.first[:-1], now)[:, is_pinned, PROBES].sum(axis=1)
-        passed = self._mirrors.tallies[:, LOOPED] / RECENT_S
-        passing[LOOPBACKS] = passed + self._baselines.looped * passed / (looped + 1)
-        passing[COPIES, : len(site.fabric)] = sum(self._copies.values()) / HEALTH_S
-        passing[REPLIES] = places.rates(places.first[:-1] + WAY + UP, now)[:, ~is_pinned, PROBES].sum(axis=1)
-        passing[REPLIES, site.fabric.first_tor : len(site.fabric)] += self._baselines.replies()
+        looped = places.rates(places.first[nodes], now)[:, is_pinned, PROBES].sum(axis=1)
+        passed = self._mirrors.tallies[nodes, LOOPED] / RECENT_S
+        passing[LOOPBACKS] = passed + self._baselines.looped[nodes] * passed / (looped + 1)
+        is_switch = nodes < len(site.fabric)
+        passing[COPIES, is_switch] = sum(copies[nodes[is_switch]] for copies in self._copies.values()) / HEALTH_S
+        passing[REPLIES] = places.rates(places.first[nodes] + WAY + UP, now)[:, ~is_pinned, PROBES].sum(axis=1)
+        is_tor = is_switch & (nodes >= site.fabric.first_tor)
+        passing[REPLIES, is_tor] += self._baselines.replies()[nodes[is_tor] - site.fabric.first_tor]
         return passing
 
 
