@@ -1,5 +1,6 @@
 """The lab as real processes, with this test in the place of the probers and analyzers."""
 
+import os
 import select
 import socket
 import subprocess
@@ -154,6 +155,14 @@ def test_the_command_line_injects_an_event_that_ends_by_itself(rig, outside, lab
     assert outside.exchange([rig.probe()])["prober-0"] == 1
     with pytest.raises(BadInput, match="switch: no switch tor-9-9"):
         lab.inject(parse_event({"at": 0, "kind": "switch_down", "switch": "tor-9-9"}, "test"))
+
+
+def test_on_a_full_machine_each_worker_has_the_claim_of_a_node(lab):
+    """Linux may share the cores out by session, and each node has its own."""
+    deadline = time.monotonic() + 30
+    while [os.getsid(pid) for pid in lab.pids] != lab.pids:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
 
 
 def test_an_idle_lab_sleeps_and_a_stopped_one_is_gone(lab):

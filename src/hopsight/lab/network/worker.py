@@ -42,6 +42,8 @@ def fork_worker(
     try:
         ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
         if os.getppid() == parent:
+            # Linux may share a full machine out by session. In one, all the workers would weigh as much as one node.
+            os.setsid()
             gc.freeze()  # a full collection would walk the whole topology, and hold up packets meanwhile
             network.become(number)
             _forward(network, config, number, prober, gateway, turns)
