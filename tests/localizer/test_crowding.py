@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from hopsight import messages
+from hopsight.localizer.evidence.places import Places
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.explain import Mixture, settle
 from hopsight.localizer.search.trial import Aim, Stage, Trial
@@ -103,6 +104,14 @@ def test_fewer_marked_probes_are_ordered_while_the_baseline_is_shed(new_bench):
         streams = bench.watch.dispatcher.orders([], bench.now).streams
         totals.append(streams["runs"] @ streams["run"])
     assert totals[1] < 0.6 * totals[0]
+
+
+def test_one_policer_does_not_have_every_switchs_probes_looked_up(new_bench, monkeypatch):
+    bench, looked_up, rates = new_bench(**LARGE), [], Places.rates
+    monkeypatch.setattr(Places, "rates", lambda self, at, now: looked_up.append(len(at)) or rates(self, at, now))
+    bench.evidence.policers.note_policing(bench.number[NEW])
+    bench.evidence.policers.review(bench.now + 0.15)
+    assert np.isfinite(bench.evidence.policers.limits).sum() == 1 and max(looked_up) == 1
 
 
 @pytest.mark.parametrize("others", [[], ["tor-0-0"]])

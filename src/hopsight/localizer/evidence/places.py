@@ -129,7 +129,9 @@ def _add(places, place, cell, probes, runs, kept, now, faded):
             for sort in range(SORTS):
                 for unit in range(2):
                     count = counts[np.uint64(SORTS * traffic + sort), unit]
-                    counts[np.uint64(SORTS * traffic + sort), unit] = count * fade * np.float32(count > np.float32(1e-6))
+                    counts[np.uint64(SORTS * traffic + sort), unit] = (
+                        count * fade * np.float32(count > np.float32(1e-6))
+                    )
     places.recent[place, cell, PROBES] += probes
     places.recent[place, cell, RUNS] += runs
     if kept:
@@ -170,7 +172,10 @@ def _expect_counts(places, place, count):
 def _fetch_ahead(places, crossings, number):
     """A large fleet's counts do not fit a core's cache, and waiting for them would be most of a localizer's work."""
     graph, last = places.graph, len(crossings) - 1
-    far, port = _port_of(places, crossings[min(number + 2 * AHEAD, last)]), _port_of(places, crossings[min(number + AHEAD, last)])
+    far, port = (
+        _port_of(places, crossings[min(number + 2 * AHEAD, last)]),
+        _port_of(places, crossings[min(number + AHEAD, last)]),
+    )
     expect(graph.owner, far)
     expect(places.of_port, 3 * far)
     node = port - len(graph.peer)

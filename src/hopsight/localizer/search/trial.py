@@ -71,6 +71,7 @@ class Trial:
     aside_aim: Aim | None = None
     second_at: float = -math.inf  # when such another fault last seemed likely
     proof: Proof | None = None  # the latest, until the alert has been compared with it
+    kind_checked_at: float = -math.inf  # when its alert's kind was last compared with the evidence
     lost_at: float = -math.inf  # when it last lost a probe
     recurred_at: float = -math.inf  # when one was last lost that may be its fault's
     share_at_fault: float = 1.0  # of its lead's losses, those that may be at its fault's port or chip
