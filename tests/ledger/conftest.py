@@ -9,6 +9,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 import yaml
 
@@ -64,6 +65,7 @@ class Stores:
         self.config, self._stack = load_config(self.config_file), stack
         stack.callback(shutil.rmtree, self.config.state_dir, ignore_errors=True)  # each holds 128 MB of log files
         self.supervisor = stack.enter_context(Supervisor(self.config_file, folder / "logs"))
+        self._unguarded = stack.enter_context(ExitStack())
         self.relay = stack.enter_context(closing(Relay(self.supervisor.process_groups)))
         for route in routes:
             self.relay.forward(*route)
@@ -82,7 +84,13 @@ class Stores:
 
     def start_without_guard(self, name: str) -> None:
         command = [sys.executable, "-c", WITHOUT_GUARD, str(self.config_file), name]
-        self._stack.callback(ProcessGroup(command, self.config_file.with_name(f"{name}.log")).kill)
+        self._unguarded.callback(ProcessGroup(command, self.config_file.with_name(f"{name}.log")).kill)
+
+    def kill_those_without_guard(self) -> None:
+        self._unguarded.close()
+
+    def guard_process(self, name: str) -> psutil.Process:
+        return psutil.Process(next(group for group, node in self.supervisor.process_groups().items() if node == name))
 
     def state(self, name: str) -> str | None:
         report = ask(self.config.stores[name].guard.reach)

@@ -194,7 +194,8 @@ def test_a_backup_is_read_as_etcd_serves_it(start_stores, tmp_path):
     assert {entry.key: entry for entry in database.entries(file)} == {entry.key: entry for entry in served}
 
 
-def test_a_damaged_store_is_not_copied_if_the_sound_leader_dies_during_a_join(start_stores, tmp_path, monkeypatch):
+def begin_a_join_and_kill_the_sound_leader(start_stores, tmp_path, monkeypatch):
+    """The etcd of the store that returns does not start until the gate is deleted."""
     gate, etcd = tmp_path / "gate", tmp_path / "etcd"
     etcd.write_text(f'#!/bin/sh\nwhile [ -e "{gate}" ]; do sleep 0.01; done\nexec "{find_program("etcd")}" "$@"\n')
     etcd.chmod(0o755)
@@ -211,10 +212,40 @@ def test_a_damaged_store_is_not_copied_if_the_sound_leader_dies_during_a_join(st
     stores.supervisor.start(returning)
     stores.eventually(lambda: log.read_text().count("starting etcd") > starts)
     stores.supervisor.kill(sound)
-    gate.unlink()
-    stores.eventually(lambda: stores.state(returning) in ("serving", "waiting"))
-    stores.supervisor.start(sound)
+    return stores, alert, gate
+
+
+def assert_all_come_to_hold(stores, alert) -> None:
     stores.await_serving()
     call_comparison(stores)
     clients = list(map(stores.connect, stores.names))
     stores.eventually(lambda: all(client.alerts_after(0) == [alert] for client in clients))
+
+
+def test_a_damaged_store_is_not_copied_if_the_sound_leader_dies_during_a_join(start_stores, tmp_path, monkeypatch):
+    stores, alert, gate = begin_a_join_and_kill_the_sound_leader(start_stores, tmp_path, monkeypatch)
+    sound, _, returning = stores.names
+    gate.unlink()
+    stores.eventually(lambda: stores.state(returning) in ("serving", "waiting"))
+    stores.supervisor.start(sound)
+    assert_all_come_to_hold(stores, alert)
+
+
+@pytest.mark.parametrize("how", ["killed", "paused"])
+def test_nor_if_the_joining_guard_fails_before_it_has_seen_that(start_stores, tmp_path, monkeypatch, how):
+    stores, alert, gate = begin_a_join_and_kill_the_sound_leader(start_stores, tmp_path, monkeypatch)
+    sound, damaged, returning = stores.names
+    guard, log = stores.guard_process(returning), stores.config_file.parent / f"logs/{sound}.log"
+    stores.eventually(guard.children)
+    guard.suspend()
+    gate.unlink()
+    stores.eventually(partial(stores.connect(damaged).etcd.txn, (), [put(b"on the new copy")]))
+    stores.eventually(lambda: b"on the new copy" in database_of(stores, returning).read_bytes())
+    if how == "killed":
+        stores.supervisor.restart(returning, sound)
+    else:
+        logged = len(log.read_text())
+        stores.supervisor.start(sound)
+        stores.eventually(lambda: re.search("could not join yet|serving", log.read_text()[logged:]))
+        guard.resume()
+    assert_all_come_to_hold(stores, alert)

@@ -18,6 +18,7 @@ from hopsight.ledger.disk import sync
 from hopsight.ledger.store.wal import FOUNDING_TERM, NO_LOG, Log, LogEnd, read_log
 
 _NEW, _UNSERVED, _GENERATION, _FIRST_START = "new", "unserved", "generation.", "first-start."
+_IN_DOUBT = "in-doubt"
 
 
 def new_generation() -> int:
@@ -94,6 +95,14 @@ class Copy:
         _mark(self.path, _UNSERVED)
         self.mark_generation(generation)
 
+    def mark_in_doubt(self) -> None:
+        """For a new copy that could come to be made from a damaged store."""
+        _mark(self.path, _IN_DOUBT)
+
+    def clear_doubt(self) -> None:
+        (self.path / _IN_DOUBT).unlink()
+        sync(self.path)
+
     def mark_served(self) -> None:
         for name in (_UNSERVED, _NEW):
             (self.path / name).unlink(missing_ok=True)
@@ -148,9 +157,10 @@ class Disks:
         self._retire_unless(Copy(self.aside), Copy(self.in_use).generation)
         self._delete(self.aside)
 
-    def give_up_new_copy(self) -> None:
-        """To the others this disk is then an old one."""
-        self._delete(self.in_use)
+    def give_up_copy_in_doubt(self) -> None:
+        """With it, a damaged store could outvote the sound one. To the others this disk is then an old one."""
+        if (self.in_use / _IN_DOUBT).exists():
+            self._delete(self.in_use)
 
     def delete_aside(self) -> None:
         self._delete(self.aside)

@@ -19,13 +19,14 @@ from hopsight.inputs import blaming
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
 from hopsight.ledger.rollback import note_loss, note_recovery
-from hopsight.ledger.store import advice, comparison, contents, gone, rules, stutter, upkeep
+from hopsight.ledger.store import advice, comparison, contents, gone, rescue, rules, stutter, upkeep
 from hopsight.ledger.store.database import Unreadable, entries
 from hopsight.ledger.store.disks import Copy, Disks
 from hopsight.ledger.store.node import Node
 from hopsight.ledger.store.quorum import Others
-from hopsight.ledger.store.reports import ask, serve_reports
+from hopsight.ledger.store.reports import ask, put_question, serve_reports
 from hopsight.ledger.store.rules import Report, Reports, Round
+from hopsight.ledger.store.wal import Entry, LogEnd
 from hopsight.ledger.transport import CallFailed
 from hopsight.security import tls
 
@@ -56,25 +57,25 @@ class Guard:
         self._report, self._comparisons = Report(state="starting"), upkeep.Comparisons(name, self._others.members)
         self._committed, self._joins, self._join_at, self._patience_s = (0, 0), 0, 0.0, NO_ANSWER_S
         self._sound_term: int | None = None  # see `begin_new_term`
-        self._copies_in_term: int | None = None  # that one, from when it has a new copy until it serves
+        self._copies_in_term: int | None = None  # that one, while its new copy is in doubt
         self._found_gone = gone.when_given_up(self._disks.folder)
         self._forget_damage()
 
     def run(self) -> None:
         address = str(self._config.stores[self._name].guard.listen)
+        questions = {"entries": self._give_entries}
         with blaming(f"stores.{self._name}.guard"):
-            serve_reports(address, tls.answering(self._config.security.tls), self._current_report)
+            serve_reports(address, tls.answering(self._config.security.tls), self._current_report, questions)
         own = Member(self._config.stores[self._name].client.local, self._node.member.tls)
         threading.Thread(target=stutter.watch, args=(own, self._others.members), name="stutter", daemon=True).start()
         while True:
+            self._disks.give_up_copy_in_doubt()
+            self._copies_in_term = None
             try:
                 if self._start_when_safe():
                     self._watch()
             finally:
                 self._node.stop()
-                if self._copies_in_term:  # it may be of the damaged store, and the two would outvote the sound one
-                    self._disks.give_up_new_copy()
-                    self._copies_in_term = None
 
     def _forget_damage(self) -> None:
         self._failed_starts, self._try_again_at, self._differs_from = 0, math.inf, set[str]()
@@ -132,13 +133,15 @@ class Guard:
             return self._join()
         backup = Copy(self._disks.restored)
         backup_generation, copy = backup.generation, self._report_stopped()
-        complain_at, complaint = time.monotonic() + COMPLAIN_AFTER_S, ""
+        complain_at, complaint, asked = time.monotonic() + COMPLAIN_AFTER_S, "", set[str]()
         while backup.generation == backup_generation:
             reports = self._gather()
             if decided := rules.round_to_start(reports, self._name):
                 return self._still_stands(decided) and self._start_on(decided, copy)
             if any(r.state != "waiting" for r in rules.heard(reports).values()) and self._may_join():
                 return self._join()
+            if any(self._takes_entries(copy, name, reports, asked) for name in rules.logs_to_take(reports, self._name)):
+                break  # to report the longer log, under a new stop
             if time.monotonic() > complain_at and complaint != (complaint := advice.why_waiting(reports)):
                 log.warning(complaint)
             if self._failed_starts >= FAILED_STARTS and time.monotonic() > self._try_again_at:
@@ -146,6 +149,27 @@ class Guard:
                 break
             time.sleep(BUSY_POLL_S)
         return False
+
+    def _takes_entries(self, copy: Copy, name: str, reports: Reports, asked: set[str]) -> bool:
+        """From a damaged store. `asked` has the stops that have answered already."""
+        stop, address = rules.heard(reports)[name].stop, self._config.stores[name].guard.reach
+        if stop in asked:
+            return False
+        try:
+            entries = put_question(address, self._tls, "entries", stop, rescue.ends_of_terms(copy))
+            asked.add(stop)
+            if taken := rescue.take(copy, entries):
+                log.warning("took the last entries of a damaged store's log", store=name, entries=len(entries))
+            return taken
+        except (CallFailed, OSError) as error:
+            log.warning("could not take the last entries of a damaged store's log", store=name, reason=str(error))
+            return False
+
+    def _give_entries(self, stop: str, ends_of_terms: list[LogEnd]) -> list[Entry]:
+        """In another thread. None if the log may have changed since we reported it."""
+        end = self._report.log_end
+        entries = rescue.entries_lacking(self._disks.newest(), end, ends_of_terms) if end else []
+        return entries if (self._report.state, self._report.stop) == ("waiting", stop) else []
 
     def _may_join(self) -> bool:
         """Whether the others have begun a new term without us."""
@@ -187,11 +211,17 @@ class Guard:
         self._joins = min(self._joins + 1, 10)
         self._disks.make_room()
         self._copies_in_term = self._sound_term
+        if self._copies_in_term:
+            self._in_use.mark_in_doubt()
         self._in_use.mark_generation(self._report.generation)
         self._disks.forbid_first_start()
         self._forget_damage()
         self._free_disk_if_short()
-        return self._node.start()
+        return self._start_copying()
+
+    def _start_copying(self) -> bool:
+        """A copy in doubt is hidden, so that no client reads it and no comparison counts it, even if we are paused."""
+        return self._node.start(hidden=bool(self._copies_in_term))
 
     def _free_disk_if_short(self) -> None:
         """The copy that was set aside is only a spare by now: a majority holds all of it."""
@@ -290,6 +320,12 @@ class Guard:
                 if self._copies_in_term not in (None, status.raftTerm):
                     log.warning("the leader changed while this store copied, and not every store is known to be sound")
                     return
+                if self._copies_in_term:
+                    self._node.stop()
+                    self._in_use.clear_doubt()
+                    self._copies_in_term, may_restart = None, False
+                    self._node.start()
+                    continue
                 self._committed = max(self._committed, (self._report.generation, status.raftIndex))
                 may_restart, leaderless_s = False, 0.0
                 if self._report.state != "serving":
@@ -306,7 +342,7 @@ class Guard:
                 # etcd answers once it sees its own announcement applied. If that came inside a snapshot, it
                 # misses it and announces itself again only 6 s later, or when it is restarted.
                 self._node.stop()
-                self._node.start()
+                self._start_copying()
                 may_restart = False
             elif self._must_stop(is_overdue=leaderless_s > self._patience_s):
                 log.warning("no quorum: stopping etcd so that the stores can compare their logs")
@@ -328,7 +364,6 @@ class Guard:
 
     def _take_up_service(self) -> None:
         """Its announcement follows all that it had missed, so an etcd that answers has caught up."""
-        self._copies_in_term = None
         self._disks.note_serving()
         self._forget_damage()
         self._joins, self._join_at, self._patience_s, self._found_gone = 0, 0.0, NO_ANSWER_S, {}

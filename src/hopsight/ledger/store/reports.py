@@ -1,21 +1,32 @@
-"""How guards hear from each other: connect, and read one Report as JSON."""
+"""How guards hear from each other: connect, and read one Report as a line of JSON.
 
+A caller may also send a question, as a line of JSON. Its answer then follows the report, in MessagePack.
+"""
+
+import json
 import socket
 import socketserver
 import ssl
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from typing import Any
 
+import msgpack
 from pydantic import ValidationError
 
 from hopsight.config import split_address
 from hopsight.ledger.store.rules import Report
+from hopsight.ledger.transport import CallFailed
 
 ANSWER_S = 0.5
+QUESTION_S = ANSWER_S / 2  # a caller of an older version waits for the line to close
+LONG_ANSWER_S = 10.0  # chosen: many times what it takes to read a whole log
 MAX_REPORT_BYTES = 16_384
 
+Questions = Mapping[str, Callable[..., object]]
 
-def serve_reports(address: str, tls: ssl.SSLContext | None, report: Callable[[], Report]) -> None:
+
+def serve_reports(address: str, tls: ssl.SSLContext | None, report: Callable[[], Report], questions: Questions) -> None:
     """From a thread, until the process ends."""
 
     class Answer(socketserver.BaseRequestHandler):
@@ -23,7 +34,14 @@ def serve_reports(address: str, tls: ssl.SSLContext | None, report: Callable[[],
             self.request.settimeout(ANSWER_S)
             self.request.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             with tls.wrap_socket(self.request, server_side=True) if tls else self.request as connection:
-                connection.sendall(report().model_dump_json().encode())
+                connection.sendall(report().model_dump_json().encode() + b"\n")
+                connection.settimeout(QUESTION_S)
+                with connection.makefile("rb") as file:
+                    line = file.readline(MAX_REPORT_BYTES)
+                if line:
+                    question, *arguments = json.loads(line)
+                    connection.settimeout(LONG_ANSWER_S)
+                    connection.sendall(msgpack.packb(questions[question](*arguments)))
 
     class Server(socketserver.ThreadingTCPServer):  # a caller that stalls in its handshake must hold up no other
         daemon_threads = True
@@ -47,6 +65,18 @@ def _connect(address: str, tls: ssl.SSLContext | None) -> socket.socket:
 def ask(address: str, tls: ssl.SSLContext | None = None) -> Report | None:
     try:
         with _connect(address, tls) as connection, connection.makefile("rb") as file:
-            return Report.model_validate_json(file.read(MAX_REPORT_BYTES))
+            return Report.model_validate_json(file.readline(MAX_REPORT_BYTES))
     except (OSError, ValidationError):
         return None
+
+
+def put_question(address: str, tls: ssl.SSLContext | None, question: str, *arguments: object) -> Any:
+    """Raises CallFailed."""
+    try:
+        with _connect(address, tls) as connection, connection.makefile("rb") as file:
+            connection.sendall(json.dumps([question, *arguments]).encode() + b"\n")
+            file.readline(MAX_REPORT_BYTES)
+            connection.settimeout(LONG_ANSWER_S)
+            return msgpack.unpackb(file.read())
+    except (OSError, ValueError) as error:
+        raise CallFailed(f"{address}: no answer from the guard: {error}") from error

@@ -102,6 +102,14 @@ def newer_but_damaged(reports: Reports) -> list[str]:
     return [name for name, disk in disks.items() if disk.damage and (disk.log_end or (0, 0)) > newest_sound]
 
 
+def logs_to_take(reports: Reports, me: str) -> list[str]:
+    """The damaged stores whose last entries the waiting store `me` should add to its own log: see `rescue`."""
+    own = copies(reports).get(me)
+    if not own or own.damage or not own.log_end or unheard(reports):
+        return []
+    return newer_but_damaged(reports) if all(r.state == "waiting" for r in heard(reports).values()) else []
+
+
 def round_to_start(reports: Reports, me: str) -> Round | None:
     """For the waiting store `me`. Each starter follows the one before, whose etcd it may need to ask for members."""
     stores = heard(reports)

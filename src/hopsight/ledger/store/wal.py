@@ -1,4 +1,4 @@
-"""A stopped etcd's write-ahead log, read from its files: how far it goes, and whether it is damaged.
+"""A stopped etcd's write-ahead log, in its files: how far it goes, whether it is damaged, and its entries.
 
 etcd would find most damage too, but it mends some by cutting the log short, and so must not be the first to look.
 A log is a row of frames: 8 bytes of length, then a Protocol Buffers record of a type, a running checksum and data.
@@ -7,10 +7,14 @@ A log is a row of frames: 8 bytes of length, then a Protocol Buffers record of a
 import mmap
 import re
 import struct
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import google_crc32c
+
+from hopsight.ledger.disk import sync
 
 LogEnd = tuple[int, int]  # (term, index) of the last entry: Raft's own order of which log is newer
 FOUNDING_TERM = 1  # its entries only list the members
@@ -39,6 +43,12 @@ class Log:
 NO_LOG = Log(None, None)
 
 
+class Entry(NamedTuple):
+    term: int
+    position: int  # its index in the log
+    record: bytes  # empty if it fails its checksum, or is a snapshot, which stands for all the entries up to there
+
+
 def read_log(data_dir: Path) -> Log:
     files, end, damage, committed = _files(data_dir), (0, 0), None, 0
     if not files and any(data_dir.glob("member/snap/*")):
@@ -52,12 +62,45 @@ def read_log(data_dir: Path) -> Log:
     return Log(end if any(end) else None, damage, 0 if damage else min(committed, end[1]))
 
 
+def last_entries(data_dir: Path) -> list[Entry]:
+    """As far back as they follow each other without a gap."""
+    entries = list[Entry]()
+    for path in _files(data_dir):
+        _LogFile(path, entries)
+    return entries
+
+
+def append(data_dir: Path, entries: Sequence[Entry]) -> None:
+    """To a sound log, as its etcd would for a leader: they overrule any in their places. All are added, or none."""
+    path = _files(data_dir)[-1]
+    file, added = _LogFile(path), bytearray()
+    term, vote, committed = file.numbers(_STATE) or (0, 0, 0)
+    term, vote = (term, vote) if term >= entries[-1].term else (entries[-1].term, 0)
+    state = b"\x08%b\x10%b\x18%b" % (_encode(term), _encode(vote), _encode(committed))
+    checksum = file.checksum
+    for kind, body in [*((_ENTRY, entry.record) for entry in entries), (_STATE, state)]:
+        checksum = google_crc32c.extend(checksum, body)
+        record = b"\x08%c\x10%b\x1a%b%b" % (kind, _encode(checksum), _encode(len(body)), body)
+        padding = -len(record) % _FRAME.size
+        added += _FRAME.pack(len(record) | (_PADDED | padding if padding else 0) << 56) + record + bytes(padding)
+    unfinished = data_dir / "longer-log"
+    with path.open("rb") as old, unfinished.open("wb") as new:
+        new.write(old.read(file.length) + added)
+        new.truncate(max(path.stat().st_size, new.tell()))
+    unfinished.chmod(0o600)
+    sync(unfinished)
+    unfinished.rename(path)
+    sync(path.parent)
+
+
 def _files(data_dir: Path) -> list[Path]:
     return sorted(data_dir.glob("member/wal/*.wal"))
 
 
 class _LogFile:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, entries: list[Entry] | None = None) -> None:
+        """`entries` are those of the files before, and are kept up to date."""
+        self._entries = entries
         self.last: dict[int, tuple[bytes, ...]] = {}  # the numbers in the last record of each type, still encoded
         self.length = self.checksum = 0  # at the end of the last sound record
         self.damage: str | None = None
@@ -85,6 +128,7 @@ class _LogFile:
                 return
             else:
                 self.damage = self.damage or f"{path} is damaged at byte {offset}"
+                self._pass_over(data, offset)
                 following = _RECORD.search(data, offset + _FRAME.size + 1)
                 offset = following.start() - _FRAME.size if following else len(data)
 
@@ -94,12 +138,38 @@ class _LogFile:
             return False
         record, end = framed
         kind, checksum, body = record[1][0], _decode(record[2]), data[record.end() : end]
-        expected = google_crc32c.extend(self.checksum, body) if offset and not self.damage else checksum
+        is_intact = not offset or checksum == google_crc32c.extend(self.checksum, body)
         shape = None if kind == _METADATA and kind in self.last else _SHAPES[kind].match(body)
-        if checksum != expected or not shape:
+        if not (is_intact or self.damage) or not shape:
             return False
         self.last[kind], self.checksum, self.length = shape.groups(), checksum, end + -end % _FRAME.size
+        if self._entries is not None:
+            _note(self._entries, kind, shape, is_intact)
         return True
+
+    def _pass_over(self, data: mmap.mmap, offset: int) -> None:
+        """A damaged record that has kept its shape still has its place, and the checksum that the next begins from."""
+        if self._entries is None:
+            return
+        if framed := _framed(data, offset):
+            record, end = framed
+            if shape := _SHAPES[record[1][0]].match(data[record.end() : end]):
+                self.checksum = _decode(record[2])
+                return _note(self._entries, record[1][0], shape, is_intact=False)
+        self._entries.clear()
+
+
+def _note(entries: list[Entry], kind: int, shape: re.Match[bytes], is_intact: bool) -> None:
+    if kind not in (_ENTRY, _SNAPSHOT):
+        return
+    term, position = map(_decode, shape.groups() if kind == _ENTRY else reversed(shape.groups()))
+    at = position - entries[0].position if entries else -1
+    if not is_intact:
+        entries[:] = [*entries, Entry(term, position, b"")] if kind == _ENTRY and at == len(entries) else []
+    elif kind == _ENTRY:
+        entries[at if 0 <= at <= len(entries) else 0 :] = [Entry(term, position, shape.string)]
+    elif not entries or at >= len(entries) or (at >= 0 and entries[at].term != term):  # a leader's, and not its own
+        entries[:] = [Entry(term, position, b"")]
 
 
 def _framed(data: mmap.mmap, offset: int) -> tuple[re.Match[bytes], int] | None:
@@ -130,3 +200,7 @@ def _decode(number: bytes) -> int:
     for byte in reversed(number):
         value = value << 7 | byte & 0x7F
     return value
+
+
+def _encode(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _encode(value >> 7)
