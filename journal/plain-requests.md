@@ -17,8 +17,8 @@ woke and muted the switch again; 5% loss then raised no alert. Our own client pa
 | drop it if the client has hung up | needed, but a proxy or a thread may keep the connection open |
 | the present if the node has been running, and otherwise what it knew before (chosen) | a quick succession works, and a late request is refused only if the switch was changed meanwhile |
 
-A pause is 0.2 s more than the event loop's ticks account for. A slow ledger is not one: the loop goes on ticking, and so an
-election does not turn a good request into a 409. An acknowledgement without `seq` had the same fault, and has the same cure.
+A pause is 0.2 s more than the event loop's ticks account for. A ledger that takes as long to answer counts too, since the node may be
+cut off ([N281](bugs/N281.md)): the request is then judged by what the node knew when it came. An acknowledgement without `seq` had the same fault, and has the same cure.
 
 What is left: a request that something else holds back and then delivers on a connection that stays open. The node cannot
 tell that from a new one, so for such a proxy there is still `as_of`.

@@ -1,7 +1,7 @@
-"""Requests that waited in a paused node's socket, while their client went to another node and did something else.
+"""Requests that waited at a node that was paused or cut off, while their client did something else at another.
 
 A request that says what its client had seen (`as_of`, `seq`) is safe however late it is. For one that does not, this
-node fills that in: with the present if it has been running all along, and otherwise with what it knew before the pause.
+node fills that in: with the present if it could learn that at once, and otherwise with what it knew before the wait.
 """
 
 import asyncio
@@ -54,15 +54,19 @@ class LateRequests:
     async def tick(self) -> None:
         """Runs until cancelled."""
         while True:
-            known = Known(self._tracker.revision, self._tracker.alerts)
-            self._ticks.append(_Tick(self._ticks[-1].number + 1, _now(), known))
+            self._ticks.append(_Tick(self._ticks[-1].number + 1, _now(), self._known()))
             await asyncio.sleep(TICK_S)
+
+    def _known(self) -> Known:
+        return Known(self._ledger.last_seen(), self._tracker.alerts)
 
     async def known_before(self, request: Request) -> Known:
         """Raises LedgerUnavailable."""
-        before = self._ticks[0]
+        before, on_arrival, asked_at = self._ticks[0], self._known(), _now()
         revision, alerts = await run_sync(lambda: (self._ledger.revision(), self._tracker.confirmed_alerts()))
         if await request.is_disconnected():  # also after a delay in the network, which this node cannot see
             raise HTTPException(CLIENT_GONE)
         was_paused = _now() - before.at > (self._ticks[-1].number + 1 - before.number) * TICK_S + PAUSE_S
-        return before.known if was_paused else Known(revision, alerts)
+        if was_paused:
+            return before.known
+        return on_arrival if _now() - asked_at > PAUSE_S else Known(revision, alerts)

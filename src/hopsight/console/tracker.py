@@ -12,7 +12,7 @@ from hopsight.config import Config
 from hopsight.console.coverage import Picture, Reading
 from hopsight.console.curves import Curves
 from hopsight.ledger.alert_state import Alert, AlertState
-from hopsight.ledger.client import Ledger, LedgerUnavailable, moment
+from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.history import History
 from hopsight.ledger.store.advice import ask_for_advice
 from hopsight.records import LostWrites
@@ -51,7 +51,6 @@ class Tracker:
         self.alerts = AlertState()
         self.curves = Curves()
         self.trouble: str | None = None  # what is wrong with the ledger, as a sentence for the operator
-        self.revision = 0  # the last that it has seen
         self._config, self._fabric, self._ledger, self._history = config, fabric, ledger, history
         self._has_quorum, self._generation = True, 0
         self._lost: dict[str, LostAlert] = {}
@@ -117,7 +116,7 @@ class Tracker:
         if (now := time.monotonic()) >= due_at:
             lineage = self._ledger.rollbacks.check()
             found, last_alert = self._ledger.read_coverage()
-            self.revision, self._has_quorum = moment(lineage.current.id, found.revision), True
+            self._has_quorum = True
             if lineage.current.id != self._generation or last_alert < self.alerts.cursor:  # the second, without guards
                 self._catch_up()
                 self._reading, self._generation = Reading(), lineage.current.id

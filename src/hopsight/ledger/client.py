@@ -220,6 +220,11 @@ class Ledger:
         reply = self.etcd.txn((), [get(keys.GENERATION)])
         return moment(keys.number_held(found(reply)[0]), reply.header.revision)
 
+    def last_seen(self) -> int:
+        """As `revision`, but from memory: no earlier than any write that was confirmed to this client."""
+        generation = self.rollbacks.lineage.current.id
+        return moment(generation, self.etcd.seen.get(keys.checked_digits(generation) if generation else b"", 0))
+
     def _change_maintenance(self, switch: str, change: Message, as_of: int | None) -> list[Maintenance]:
         """Only if there was no change after the moment `as_of`, by default the present. Returns what is in force."""
         deadline, changed = self.etcd.deadline(), keys.named(keys.MAINTENANCE_CHANGED, switch)

@@ -44,7 +44,7 @@ class AlertFeed:
         return bool(self._to_wake)
 
     def close(self) -> None:
-        """Waiting polls return at once."""
+        """Waiting polls end at once."""
         self._closed = True
         self._wake_all()
 
@@ -57,7 +57,9 @@ class AlertFeed:
         lineage = self._lineage
         if wait_s and not self._closed:
             await self._await_commit(wait_s)
-        if (position_in(cursor) >= self._end or lineage is not self._lineage) and not self._closed:
+        if position_in(cursor) >= self._end or lineage is not self._lineage:
+            if self._closed:
+                raise LedgerUnavailable("this api node is stopping")
             await self._check(cursor)
 
     def recent_page(self, cursor: str, most: int = ALERTS_PER_READ) -> bytes | None:
