@@ -1,18 +1,29 @@
 # R2: A store that finds the other two differing stays out
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_spreading_damage.py::test_the_old_disk_of_a_store_that_returns_shows_which_of_the_others_is_sound`; open: `::test_a_store_rejoins_two_that_differ_in_a_value_that_it_never_had`
-- **Known issue:** If a bit flips in a value with no checksum that was written while one store was away, that store stays out, and the ledger survives no further failure until a person acts.
+- **Test:** `tests/ledger/test_spreading_damage.py::test_a_store_rejoins_two_that_differ_in_a_value_that_it_never_had`, and the tests on either side of it; `tests/ledger/test_checksums.py`
 
 **How it showed.** A bit flipped in a value with no checksum, and another store restarted before the next comparison. It could not tell
 which of the two was sound, and stayed out.
 
-**Fix.** Its old disk is the third witness. An entry never changes, so that disk has every live entry that is no newer than its last. A
-store with such an entry that the disk lacks is damaged, and the other is copied. The next comparison replaces the damaged one.
+**First fix.** Its old disk is the third witness. An entry never changes, so that disk has every live entry that is no newer than its last. That left
+a value written after the store went, or an empty disk. And if either of the two then stopped, all three waited for a person.
 
-**What is left.** If the value was written after the store left, or its disk is empty, two copies differ and no third exists: nothing can
-say which is right. To copy either would let it outvote the other, and delete what may be the only sound copy. So the store still stays out,
-and tries again every 30 s.
+**Fix.** Each guard keeps the checksums that etcd lacks (`store/checksums.py`). It watches its own etcd, which tells of each entry before any disk has held it, and reads the older
+entries once. A checksum covers the key and the revisions too. A returning store asks both guards for theirs. They are also written to a file as they come, and so tell two stopped stores apart.
+The three cases were seen to fail without it.
 
-**Attacked.** Its changed test is as strict: the case that it had is now a test that demands more. See also [N103](N103.md).
+| also considered | why not |
+| --- | --- |
+| a checksum in every value | it misses keys and counts, and changes a dozen formats |
+| look the value up in etcd's log | that holds only the last minutes, and no counts |
+| join either, without a vote | the damage would stay for good |
+
+**A test was changed.** `test_a_store_that_returns_keeps_its_disk_if_nothing_shows_which_of_the_others_is_sound` had the very case that now has an answer. It pauses the damaged store's guard as well,
+so that still nothing shows it, and requires the same as before.
+
+**Cost.** COST
+
+**Where nothing can show it.** A checksum must be older than the damage. There is none in a store's first second of service, for the last entries before a loss of power, or for the key of a seal from before its store's last start.
+If just such a bit flips, and the third store has no copy of it either, two copies differ and nothing tells them apart. The stores then keep both, and wait.

@@ -103,12 +103,12 @@ class Stores:
         with closing(Member(self.config.stores[name].client.reach)) as member:
             return member.call("Maintenance/Status", rpc.StatusRequest(), 0.5)
 
-    def leader(self) -> str:
+    def leader(self, *names: str) -> str:
         def leads(name: str) -> bool:
             status = self.status(name)
             return status.leader == status.header.member_id
 
-        return self.eventually(lambda: next(filter(leads, self.names), None))
+        return self.eventually(lambda: next(filter(leads, names or self.names), None))
 
     def copy_disk(self, name: str) -> Path:
         self.supervisor.pause(name)

@@ -6,6 +6,7 @@ import time
 import psutil
 import pytest
 
+from hopsight.lab.callers import family_of
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.store.founding import allow_first_start
 from hopsight.ledger.store.node import Node
@@ -118,7 +119,7 @@ def test_a_slow_copy_is_not_restarted_for_a_store_that_waits_its_turn(stores):
     while not (copying := [name for name in lost if (stores.config.state_dir / name / "etcd/member/wal").exists()]):
         time.sleep(0.001)
     group = next(group for group, name in stores.supervisor.process_groups().items() if name == copying[0])
-    (etcd,) = psutil.Process(group).children()
+    _, etcd = map(psutil.Process, family_of(group))  # to look at every process would take longer than the copy
     etcd.suspend()
     time.sleep(5)
     assert not has_ended(etcd)

@@ -14,7 +14,8 @@ from hopsight.lab.stores.trial import LONG_LOG
 from hopsight.ledger import codec, keys
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd import get, put, rpc
-from hopsight.ledger.store import backup, comparison, database
+from hopsight.ledger.store import backup, checksums, comparison, database
+from hopsight.ledger.store.disks import Copy
 from hopsight.ledger.store.node import find_program
 from hopsight.ledger.transport import CallFailed
 
@@ -74,6 +75,7 @@ def test_a_store_that_returns_keeps_its_disk_if_nothing_shows_which_of_the_other
     stores.supervisor.kill("store-2")
     stores.eventually(lambda: stores.ledger.register("node", "10.0.0.1:7") or True)
     spoil_a_value_with_no_checksum(stores, "store-1")
+    stores.guard_process("store-1").suspend()  # or its checksums would show it
     stores.supervisor.start("store-2")
     stores.await_complaint("store-0 and store-1 differ", "store-2")
     stores.supervisor.restart("store-0", "store-1")
@@ -121,6 +123,76 @@ def test_a_store_rejoins_two_that_differ_in_a_value_that_it_never_had(stores):
     log = stores.config_file.parent / "logs/store-2.log"
     stores.eventually(lambda: stores.state("store-2") == "serving" or "differ" in log.read_text())
     assert stores.state("store-2") == "serving"
+    assert stores.eventually(stores.connect("store-2").members) == {"node": "10.0.0.1:7"}
+    assert_all_come_to_know_the_node(stores)
+
+
+def assert_all_come_to_know_the_node(stores) -> None:
+    clients = list(map(stores.connect, stores.names))
+    stores.eventually(lambda: all(client.members() == {"node": "10.0.0.1:7"} for client in clients))
+
+
+def await_saved_checksums(stores, name: str) -> None:
+    """Of all that has been written."""
+    copy, revision = Copy(stores.config.state_dir / name / "etcd"), stores.status(name).header.revision
+    stores.eventually(lambda: any(saved.has_older and saved.last >= revision for saved in checksums.saved(copy)))
+
+
+def test_an_empty_store_joins_two_that_differ_in_a_value_from_before_their_last_start(stores):
+    stores.ledger.register("node", "10.0.0.1:7")
+    stores.supervisor.restart()
+    stores.await_serving()
+    await_saved_checksums(stores, "store-1")
+    stores.supervisor.kill("store-2")
+    stores.replace_disk("store-2", None)
+    spoil_a_value_with_no_checksum(stores, "store-1")
+    stores.supervisor.start("store-2")
+    stores.await_serving()
+    assert_all_come_to_know_the_node(stores)
+
+
+@pytest.mark.parametrize("where", ["an older key", "the last value"])
+def test_two_stopped_stores_that_differ_need_no_person_though_the_third_is_far_behind(stores, where):
+    """It can only be given a snapshot of one of them, which settles nothing."""
+    stores.supervisor.kill("store-2")
+    write_a_long_log(stores)
+    stores.eventually(lambda: stores.ledger.register("node", "10.0.0.1:7") or True)
+    if where == "an older key":
+        await_saved_checksums(stores, "store-1")
+    else:
+        stores.eventually(lambda: b"10.0.0.1:7" in database_of(stores, "store-1").read_bytes())
+        time.sleep(0.3)  # for that commit to end
+    stores.supervisor.kill()
+    flip_last_byte_of(stores, "store-1", rb"hopsight/member/node" if where == "an older key" else rb"10\.0\.0\.1:7")
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    assert all(stores.eventually(stores.connect(name).members) == {"node": "10.0.0.1:7"} for name in stores.names)
+
+
+@pytest.mark.parametrize("has_checksum", [True, False])
+def test_a_damaged_leader_and_the_store_that_took_its_snapshot_do_not_outvote_the_sound_one(stores, has_checksum):
+    stores.ledger.register("node", "10.0.0.1:7")
+    stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
+    damaged = stores.leader()
+    paused, sound = (name for name in stores.names if name != damaged)
+    stores.supervisor.pause(paused)
+    alone = stores.connect(damaged)
+    for _ in range(20):  # more than waits on its way to the paused store
+        stores.eventually(partial(alone.etcd.txn, (), [put(b"filler", random.randbytes(2**20))]))
+    write_a_long_log(stores)
+    if has_checksum:
+        flip_last_byte_of(stores, damaged, re.escape(codec.encode_alert(alert)[:-8]))
+    else:
+        spoil_a_value_with_no_checksum(stores, damaged)
+    if (leader := stores.leader(damaged, sound)) != damaged:
+        move = rpc.MoveLeaderRequest(targetID=stores.status(damaged).header.member_id)
+        stores.connect(leader).etcd.call("Maintenance/MoveLeader", move)
+    before = database_of(stores, paused).stat().st_ino
+    stores.supervisor.resume(paused)
+    stores.eventually(lambda: database_of(stores, paused).stat().st_ino != before and stores.status(paused))
+    call_comparison(stores)
+    for client in map(stores.connect, stores.names):
+        stores.eventually(lambda c=client: (c.alerts_after(0), c.members()) == ([alert], {"node": "10.0.0.1:7"}))
 
 
 def test_a_large_ledger_is_compared_too(stores):

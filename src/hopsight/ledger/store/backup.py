@@ -39,14 +39,15 @@ def back_up(config: Config, file: Path) -> None:
     with contextlib.ExitStack() as stack:
         stack.callback(unfinished.unlink, missing_ok=True)
         context = credentials(config.security.tls)
-        members = {at: stack.enter_context(contextlib.closing(Member(at, context))) for at in config.etcd_endpoints}
-        for address, member in members.items():
+        addresses = zip(config.etcd_endpoints if config.etcd else config.stores, config.etcd_endpoints, strict=True)
+        members = {name: stack.enter_context(contextlib.closing(Member(at, context))) for name, at in addresses}
+        for name, member in members.items():
             try:
-                _refuse_unless_sound(members, address)  # afterwards, a damaged store may have been replaced
+                _refuse_unless_sound(config, members, name)  # afterwards, a damaged store may have been replaced
                 _download(member, unfinished)
                 if any(map(contents.is_damaged_record, database.entries(unfinished))):
-                    raise CallFailed(f"{address} holds a damaged record")
-                _refuse_unless_sound(members, address)
+                    raise CallFailed(f"{member.address} holds a damaged record")
+                _refuse_unless_sound(config, members, name)
             except (CallFailed, database.Unreadable) as error:
                 problems.append(str(error))
                 continue
@@ -55,10 +56,10 @@ def back_up(config: Config, file: Path) -> None:
     raise LedgerUnavailable("; ".join(dict.fromkeys(problems)))
 
 
-def _refuse_unless_sound(members: dict[str, Member], address: str) -> None:
+def _refuse_unless_sound(config: Config, members: dict[str, Member], name: str) -> None:
     """The snapshot's checksum is made as it is sent, so it covers whatever damage the database has."""
-    if len(members) > 1 and address not in comparison.sound_stores(members):
-        raise CallFailed(f"{address} does not answer, or differs from the other stores")
+    if len(members) > 1 and name not in comparison.sound_stores(members, comparison.from_guards(config)):
+        raise CallFailed(f"{members[name].address} does not answer, or differs from the other stores")
 
 
 def _download(member: Member, file: Path) -> None:

@@ -9,17 +9,22 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
+from hopsight.config import Config
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import Member, Message, rpc
 from hopsight.ledger.store import contents, database
+from hopsight.ledger.store.checksums import Checksums
+from hopsight.ledger.store.reports import put_question
 from hopsight.ledger.transport import CallFailed
+from hopsight.security import tls
 
 CALL_S = 1.0
 TRIES = 3  # a compaction, or another store's comparison, may fall between two stores' answers
 
 Sums = dict[str, tuple[int, int]]  # for each store that answered: its revision at the comparison, and its checksum
+ChecksumsOf = Callable[[str], Checksums]
 Answer = TypeVar("Answer")
 
 
@@ -27,20 +32,64 @@ class StoresDiffer(CallFailed):
     """And nothing shows which is sound."""
 
 
-def sound_stores(members: Mapping[str, Member], old_database: Callable[[], Path | None] = lambda: None) -> set[str]:
-    """Those that most agree with. Failing that, those that neither a checksum nor an old copy shows to be damaged."""
-    sums = compare(members, call=True)
-    if most := agreeing(sums):
-        return most
-    is_unlike_old = _unlike(old_database())
+class Verdict(NamedTuple):
+    sound: set[str]
+    damaged: list[str]  # last, those in which the damage was seen; first, those that only agree with them
 
-    def is_damaged(entry: Message) -> bool:
-        return contents.is_damaged_record(entry) or is_unlike_old(entry)
 
-    left = {name for name in sums if not any(map(is_damaged, contents.entries(members[name])))}
-    if len({sums[name] for name in left}) != 1:
+def sound_stores(
+    members: Mapping[str, Member],
+    checksums_of: ChecksumsOf = lambda _: Checksums(),
+    old_database: Callable[[], Path | None] = lambda: None,
+) -> set[str]:
+    """At a new comparison. If a guard does not answer, its checksums show nothing."""
+
+    def if_any(name: str) -> Checksums:
+        with contextlib.suppress(CallFailed):
+            return checksums_of(name)
+        return Checksums()
+
+    return judge(members, compare(members, call=True), if_any, old_database).sound
+
+
+def judge(
+    members: Mapping[str, Member],
+    sums: Sums,
+    checksums_of: ChecksumsOf,
+    old_database: Callable[[], Path | None] = lambda: None,
+) -> Verdict:
+    """Sound are those that most agree with, unless a checksum shows otherwise: one may be a copy of another.
+
+    Failing that, those that neither a checksum nor an old copy shows to be damaged.
+    """
+    most, seen = agreeing(sums), set[str]()
+    is_unlike_old = _unlike(None if most else old_database())
+
+    def is_damaged(group: set[str]) -> bool:
+        tests = {name: checksums_of(name).as_test() for name in group}  # first, since they must be of an earlier moment
+        for name, fails in tests.items():
+            entries = contents.entries(members[name])
+            if any(contents.is_damaged_record(entry) or fails(entry) or is_unlike_old(entry) for entry in entries):
+                seen.add(name)
+        return bool(seen & group)
+
+    sound = most
+    if most != set(sums) and (not most or is_damaged(most)):
+        groups = [{name for name in sums if sums[name] == each} for each in set(sums.values())]
+        left = [group for group in groups if group != most and not is_damaged(group)]
+        sound = left[0] if len(left) == 1 else most
+    if not sound:
         raise StoresDiffer(f"{' and '.join(sums)} differ, and nothing shows which is sound")
-    return left
+    return Verdict(sound, sorted(set(sums) - sound, key=lambda name: (name in seen, name)))
+
+
+def from_guards(config: Config) -> ChecksumsOf:
+    def checksums_of(name: str) -> Checksums:
+        if name not in config.stores:  # an etcd that someone else runs
+            return Checksums()
+        return Checksums(*put_question(config.stores[name].guard.reach, tls.calling(config.security.tls), "checksums"))
+
+    return checksums_of
 
 
 def agreeing(sums: Sums) -> set[str]:

@@ -54,11 +54,11 @@ def is_damaged_record(entry: Message) -> bool:
     return not codec.is_intact(entry.value) if entry.key.startswith(WITH_CHECKSUM) else fails_checksum(entry)
 
 
-def entries(member: Member) -> Iterator[Message]:
+def entries(member: Member, start: bytes = b"\0", end: bytes = b"\0") -> Iterator[Message]:
     """Each page is of the present, since etcd does not keep a revision for long."""
-    start, limit = b"\0", KEYS_PER_READ
+    limit = KEYS_PER_READ
     while True:
-        page = rpc.RangeRequest(key=start, range_end=b"\0", limit=limit)
+        page = rpc.RangeRequest(key=start, range_end=end, limit=limit)
         reply = member.call("KV/Range", page, READ_S)
         yield from reply.kvs
         if not reply.more:

@@ -27,6 +27,11 @@ class Unreadable(Exception):
 
 def entries(path: Path) -> Iterator[Message]:
     """As a client would have got them, those that were since replaced included. Raises Unreadable."""
+    return (entry for _, entry, is_deleted in changes(path) if not is_deleted)
+
+
+def changes(path: Path) -> Iterator[tuple[int, Message, bool]]:
+    """In order: each one's revision, its entry, and whether it deleted that key. Raises Unreadable."""
     try:
         with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
             size = _META.unpack_from(data)[0]
@@ -34,8 +39,7 @@ def entries(path: Path) -> Iterator[Message]:
             bucket = dict(_pairs(data, root * size, size))[b"key"]
             (root,) = _BUCKET.unpack_from(bucket)
             for revision, entry in _pairs(data, root * size, size) if root else _pairs(bucket, _BUCKET.size, size):
-                if revision[17:] != _DELETED:
-                    yield _KeyValue.FromString(entry)
+                yield int.from_bytes(revision[:8]), _KeyValue.FromString(entry), revision[17:] == _DELETED
     except Exception as error:  # a damaged file can fail in any way
         raise Unreadable(f"{path} cannot be read as a database: {error}") from error
 

@@ -83,6 +83,10 @@ class Copy:
         return self.path / "member/snap/db"
 
     @property
+    def checksums(self) -> Path:
+        return self.path / "checksums"
+
+    @property
     def database_id(self) -> int:
         """Changes when a leader's snapshot takes the place of the database."""
         return self.database.stat().st_ino if self.database.exists() else 0

@@ -19,12 +19,11 @@ from hopsight.inputs import blaming
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
 from hopsight.ledger.rollback import note_loss, note_recovery
-from hopsight.ledger.store import advice, comparison, contents, gone, rescue, rules, stutter, upkeep
-from hopsight.ledger.store.database import Unreadable, entries
+from hopsight.ledger.store import advice, checksums, comparison, contents, gone, rescue, rules, stutter, upkeep
 from hopsight.ledger.store.disks import Copy, Disks
 from hopsight.ledger.store.node import Node
 from hopsight.ledger.store.quorum import Others
-from hopsight.ledger.store.reports import ask, put_question, serve_reports
+from hopsight.ledger.store.reports import Questions, ask, put_question, serve_reports
 from hopsight.ledger.store.rules import Report, Reports, Round
 from hopsight.ledger.store.wal import Entry, LogEnd
 from hopsight.ledger.transport import CallFailed
@@ -54,7 +53,9 @@ class Guard:
         with blaming(f"state_dir: {self._disks.folder}"):
             self._disks.folder.mkdir(parents=True, exist_ok=True)
         self._tls, self._others = tls.calling(config.security.tls), Others(config, name)
-        self._report, self._comparisons = Report(state="starting"), upkeep.Comparisons(name, self._others.members)
+        self._report, self._checksums_of = Report(state="starting"), comparison.from_guards(config)
+        self._comparisons = upkeep.Comparisons(name, self._others.members, self._checksums_of)
+        self._recorder: checksums.Recorder | None = None  # while it serves
         self._committed, self._joins, self._join_at, self._patience_s = (0, 0), 0, 0.0, NO_ANSWER_S
         self._sound_term: int | None = None  # see `begin_new_term`
         self._copies_in_term: int | None = None  # that one, while its new copy is in doubt
@@ -63,7 +64,7 @@ class Guard:
 
     def run(self) -> None:
         address = str(self._config.stores[self._name].guard.listen)
-        questions = {"entries": self._give_entries}
+        questions: Questions = {"entries": self._give_entries, "checksums": self._give_checksums}
         with blaming(f"stores.{self._name}.guard"):
             serve_reports(address, tls.answering(self._config.security.tls), self._current_report, questions)
         own = Member(self._config.stores[self._name].client.local, self._node.member.tls)
@@ -75,7 +76,10 @@ class Guard:
                 if self._start_when_safe():
                     self._watch()
             finally:
+                if self._recorder:
+                    self._recorder.close()
                 self._node.stop()
+                self._recorder = None
 
     def _forget_damage(self) -> None:
         self._failed_starts, self._try_again_at, self._differs_from = 0, math.inf, set[str]()
@@ -120,7 +124,7 @@ class Guard:
             damage=copy.log.damage or (f"etcd does not work on {copy.path}" if wont_start else None),
             unserved=copy.is_unserved,
             differs_from=sorted(self._differs_from),
-            has_bad_record=bool(self._differs_from) and _has_bad_record(copy),
+            has_bad_record=bool(self._differs_from) and checksums.is_damaged(copy),
         )
         if self._report.damage:
             log.error(self._report.damage)
@@ -171,6 +175,10 @@ class Guard:
         entries = rescue.entries_lacking(self._disks.newest(), end, ends_of_terms) if end else []
         return entries if (self._report.state, self._report.stop) == ("waiting", stop) else []
 
+    def _give_checksums(self) -> checksums.Checksums:
+        """In another thread."""
+        return recorder.checksums() if (recorder := self._recorder) else checksums.Checksums()
+
     def _may_join(self) -> bool:
         """Whether the others have begun a new term without us."""
         if time.monotonic() < self._join_at or not (other := self._others.find_quorum()):
@@ -193,11 +201,11 @@ class Guard:
 
         def old_database() -> Path | None:
             copy = self._disks.newest()
-            return copy.database if copy.generation == self._report.generation else None
+            return copy.database if copy.generation == self._report.generation and not self._differs_from else None
 
         began_at = time.monotonic()
         try:
-            return comparison.sound_stores(self._others.members, old_database)
+            return comparison.sound_stores(self._others.members, self._checksums_of, old_database)
         except comparison.StoresDiffer as error:
             self._join_at = time.monotonic() + LONGEST_REST_S
             raise CallFailed(f"{error}; restart neither before reading docs/stores.md") from error
@@ -329,7 +337,7 @@ class Guard:
                 self._committed = max(self._committed, (self._report.generation, status.raftIndex))
                 may_restart, leaderless_s = False, 0.0
                 if self._report.state != "serving":
-                    self._take_up_service()
+                    self._take_up_service(status)
                 elif began_at - upkept_at > UPKEEP_S or gone.given_up_in(self._disks.folder):
                     upkept_at = began_at
                     if not self._upkeep(status):
@@ -362,19 +370,31 @@ class Guard:
         log.error("etcd has exited")
         time.sleep(min(self._failed_starts * BUSY_POLL_S, CALM_POLL_S))
 
-    def _take_up_service(self) -> None:
+    def _take_up_service(self, status: Message) -> None:
         """Its announcement follows all that it had missed, so an etcd that answers has caught up."""
+        self._record_checksums(status)
+        self._comparisons.trusted_database = 0 if self._sound_term else self._in_use.database_id
+        self._sound_term = None
         self._disks.note_serving()
         self._forget_damage()
         self._joins, self._join_at, self._patience_s, self._found_gone = 0, 0.0, NO_ANSWER_S, {}
         self._update_report(state="serving")
         log.info("serving")
 
+    def _record_checksums(self, status: Message) -> None:
+        """Afresh, if a leader's snapshot has taken the place of the database."""
+        if self._recorder and self._recorder.database_id == self._in_use.database_id:
+            return
+        if self._recorder:
+            self._recorder.close()
+        self._recorder = checksums.Recorder(self._node.member, self._in_use, status.header.revision)
+
     def _upkeep(self, status: Message) -> bool:
         """Whether this copy may go on serving."""
+        self._record_checksums(status)
         reports = self._gather()
-        if rules.is_outvoted(reports, self._name) or self._differs_from_most(status):
-            log.error("the other stores agree on contents that differ from ours, so this copy is replaced")
+        if rules.is_outvoted(reports, self._name) or self._is_damaged(status):
+            log.error("our contents differ from those of the sound stores, so this copy is replaced")
             self._differs_from = set(self._config.stores) - {self._name}
             return False
         gone.take_back(self._disks.folder, rules.heard(reports))
@@ -384,17 +404,11 @@ class Guard:
             upkeep.shrink(self._node.member, status)
         return True
 
-    def _differs_from_most(self, status: Message) -> bool:
+    def _is_damaged(self, status: Message) -> bool:
         try:
-            return self._comparisons.is_outvoted(self._node.member, status)
+            return self._comparisons.must_be_replaced(self._node.member, status, self._in_use.database_id)
         except CallFailed:
             return False
-
-
-def _has_bad_record(copy: Copy) -> bool:
-    with contextlib.suppress(Unreadable):
-        return any(map(contents.is_damaged_record, entries(copy.database)))
-    return False
 
 
 def _awake_since(began_at: float) -> float:

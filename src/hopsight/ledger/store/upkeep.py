@@ -1,5 +1,6 @@
 """Looking after the disks of a cluster that is serving."""
 
+import contextlib
 import secrets
 import time
 from collections.abc import Mapping
@@ -17,26 +18,33 @@ COMPARE_S = 60.0
 
 
 class Comparisons:
-    """From time to time the leader names a revision, and every store looks whether the others outvote it there."""
+    """From time to time the leader names a revision, and every store looks whether it is damaged there."""
 
-    def __init__(self, name: str, others: Mapping[str, Member]) -> None:
-        self._name, self._others = name, others
+    def __init__(self, name: str, others: Mapping[str, Member], checksums_of: comparison.ChecksumsOf) -> None:
+        self._name, self._others, self._checksums_of = name, others, checksums_of
         self._seen, self._call_at = "", time.monotonic() + COMPARE_S
+        self.trusted_database = 0  # the ID of one that was compared, or copied while no store differed
 
-    def is_outvoted(self, member: Member, status: Message) -> bool:
+    def must_be_replaced(self, member: Member, status: Message, database: int) -> bool:
         """Raises CallFailed, and then looks again the next time."""
-        if status.leader == status.header.member_id and time.monotonic() > self._call_at:
-            self._call_at = time.monotonic() + COMPARE_S
+        is_due = status.leader == status.header.member_id and time.monotonic() > self._call_at
+        if is_due or database != self.trusted_database:  # a leader's snapshot has the leader's damage
             contents.call_comparison(member, keys.COMPARED, secrets.token_hex(8))
+            self._call_at, self.trusted_database = time.monotonic() + COMPARE_S, database
         occasion, _ = contents.last_comparison(member, keys.COMPARED)
         if occasion == self._seen or not self._others:
             return False
         members = {self._name: member, **self._others}
-        sums = comparison.compare(members, call=False)
+        sums, quorum = comparison.compare(members, call=False), len(members) // 2 + 1
         if self._name not in sums:
             return False
-        self._seen, most = occasion, comparison.agreeing(sums)
-        return self._name not in most and len(most) > len(members) // 2
+        replaced: list[str] = []
+        if len(sums) > quorum:  # or the others could not go on without us
+            with contextlib.suppress(comparison.StoresDiffer):
+                sound, damaged = comparison.judge(members, sums, self._checksums_of)
+                replaced = damaged if len(sound) >= quorum else damaged[:1]
+        self._seen = occasion
+        return self._name in replaced
 
 
 def flag_full_disks(leader: Member, reports: Reports, min_free_mb: int) -> None:
