@@ -7,6 +7,7 @@ import math
 import time
 from collections import Counter, deque
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgpack
 import zmq
@@ -46,10 +47,33 @@ class Peer:
     socket: zmq.Socket
 
 
+class Heard(NamedTuple):
+    topology: int
+    dated: float
+    at: float
+
+
+class Rank(NamedTuple):
+    """Of the nodes that share a topology. A file's date only breaks a tie: a rollback may bring back an old one."""
+
+    is_at_work: bool
+    analyzers: int
+    probers: int
+    dated: float
+    topology: int
+
+
+def _rank(topology: int, heard: dict[str, Heard]) -> Rank:
+    dates = {label: each.dated for label, each in heard.items() if each.topology == topology}
+    roles = Counter(label.partition("/")[0] for label in dates)
+    return Rank(bool(roles[PROBER] and roles[LOCALIZER]), roles[ANALYZER], roles[PROBER], max(dates.values()), topology)
+
+
 class Mailbox:
-    def __init__(self, config: Config, role: str, name: str, topology: int = 0) -> None:
-        """Letters name switches and classes by number, so they pass only between nodes with the same `topology`."""
-        self.name, self.label, self._topology = name, f"{role}/{name}", topology
+    def __init__(self, config: Config, role: str, name: str, topology: int = 0, dated: float = 0) -> None:
+        """Letters name switches and classes by number, so they pass only between nodes with the same `topology`.
+        `dated` is when its file was written."""
+        self.name, self.label, self._topology, self._dated = name, f"{role}/{name}", topology, dated
         self.counters: Counter[str] = Counter()
         self._liveness = Liveness(self.label)
         self.ledger = self._liveness.ledger
@@ -71,7 +95,8 @@ class Mailbox:
             raise BadInput(f"{self.label}: cannot listen: {error.strerror}") from error
         self._configured = {label: service.reach for label, service in services.items()}
         self._collected_at = time.monotonic()
-        self._foreign_at: dict[str, float] = {}  # by role: when one with another topology was last heard
+        self._heard: dict[str, Heard] = {}  # by label
+        self._foreign_at = -math.inf  # when a node with another topology was last heard
         self.meet({})
 
     def meet(self, registered: dict[str, str]) -> None:
@@ -100,9 +125,16 @@ class Mailbox:
 
     @property
     def is_astray(self) -> bool:
-        """Whether the cluster is at work on another topology than this node's, and no prober on this one."""
-        heard_at = min(self._foreign_at.get(role, -math.inf) for role in (PROBER, LOCALIZER))
-        return self._collected_at - heard_at < LIVE_S and not self.live(PROBER)
+        """Whether the cluster is at work on another topology than this node's. If both have a prober and a localizer,
+        each would get some of the copies and take the rest for lost. So all nodes rank them alike, and one goes on."""
+        now = self._collected_at
+        if now - self._foreign_at >= LIVE_S:
+            return False
+        own = Heard(self._topology, self._dated, now)
+        heard = {label: each for label, each in (self._heard | {self.label: own}).items() if now - each.at < LIVE_S}
+        ranks = {topology: _rank(topology, heard) for topology in {each.topology for each in heard.values()}}
+        ours = ranks.pop(self._topology)
+        return any(theirs.is_at_work and (theirs > ours or not self.live(PROBER)) for theirs in ranks.values())
 
     def send(self, role: str, name: str, message: tuple) -> None:
         """A role reads the clock once, after `collect`, and the process may have been paused since."""
@@ -113,7 +145,7 @@ class Mailbox:
             self._write(label, encode(message))
 
     def _write(self, label: str, body: bytes = b"") -> None:
-        header = msgpack.packb([self._topology, *self._liveness.header_for(label, time.monotonic())])
+        header = msgpack.packb([self._topology, self._dated, *self._liveness.header_for(label, time.monotonic())])
         try:
             _send_in_parts(self._peers[label].socket, b"".join((bytes([len(header)]), header, body)))
             self._liveness.note_sent(label, accepted=True)
@@ -137,12 +169,13 @@ class Mailbox:
 
     def _open(self, letter: bytes) -> tuple[str, tuple] | None:
         end = 1 + int.from_bytes(letter[:1])
-        topology, *fields = msgpack.unpackb(letter[1:end])
+        topology, dated, *fields = msgpack.unpackb(letter[1:end])
         header, body, now = Header(*fields), memoryview(letter)[end:], time.monotonic()
+        if header.label in self._peers and not header.stranded:
+            self._heard[header.label] = Heard(int(topology), float(dated), now)
         if topology != self._topology:
             self.counters["letters_from_another_topology"] += 1
-            if header.label in self._peers:
-                self._foreign_at[header.label.partition("/")[0]] = now
+            self._foreign_at = now
         elif not self._liveness.believes(header, now):
             self.counters["letters_stale"] += bool(body)
         elif body:

@@ -252,6 +252,8 @@ class Coverage:
     untested: list[str] = field(default_factory=list)  # what `healthy` says nothing about, in sentences
     # For the next localizer: whether each switch's mirror worked for as long as it was seen to pass probes.
     mirrored: np.ndarray = field(default_factory=lambda: np.zeros(0, bool))
+    # Those of them that one with another topology may need, by name and address: the silent, or all if a change is due.
+    mirrored_names: list[str] = field(default_factory=list)
 
 
 class Publication(NamedTuple):

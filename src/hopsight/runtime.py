@@ -87,7 +87,7 @@ class Node:
     def __init__(self, config: Config, role: str, name: str) -> None:
         self.topology = TopologyWatch(config)
         self.site = Site.of(self.topology.fabric, config.promise, config.probing, config.secret(), config.alerting)
-        self.mailbox, self.running = Mailbox(config, role, name, self.site.fingerprint), True
+        self.mailbox, self.running = Mailbox(config, role, name, self.site.fingerprint, self.topology.dated), True
         self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
         self._clerks: list[ThreadClerk] = []
         self._registrar, self._members_at = self.clerk(), 0.0

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
@@ -117,3 +118,18 @@ def test_a_token_for_another_machine_goes_in_the_clear_only_if_the_address_says_
 
     assert b"hst_secret" in first_bytes("http://api-0.example")
     assert b"hst_secret" not in first_bytes("api-0.example")
+
+
+def test_a_follower_is_told_of_each_shut_link_of_a_switch_and_each_server_that_is_off(capsys):
+    def printed(*notices: Notice) -> list[str]:
+        changes.show(SimpleNamespace(stale=False, blind=False, notices=notices))
+        return capsys.readouterr().out.splitlines()
+
+    changes = display.NoticeChanges()
+    first, second = (Notice(kind="link_shut", switch="leaf", text=f"its link to tor-{n} is shut") for n in (1, 2))
+    printed(first)
+    assert ["tor-2" in line for line in printed(first, second)] == [True]
+    assert ["notice over" in line and "tor-1" in line for line in printed(second)] == [True]
+    printed(Notice(kind="hosts_off", switch="tor", text="h-1: off"))
+    (line,) = printed(Notice(kind="hosts_off", switch="tor", text="h-1, h-2: off"))
+    assert "h-2" in line and "over" not in line

@@ -73,3 +73,14 @@ def test_a_localizer_that_takes_over_does_not_page_a_link_from_its_other_end(ben
     bench.watch.trials.clear()
     Desk(bench, first.ledger).prove(LEAF, proofs[LEAF])
     assert [(event.switch, event.peer) for _, event in first.ledger.alerts] == [(TOR, LEAF)]
+
+
+def test_a_link_that_is_proved_from_both_ends_in_one_pass_pages_once(bench):
+    bench.drop(LEAF, 0.05, ahead=TOR)
+    bench.probe(bench.to_hosts("tor-0-*"), rate=48_000)
+    proofs, desk = bench.named(), Desk(bench)
+    write, desk.write = desk.write, lambda: None
+    for end in (LEAF, TOR):
+        desk.prove(end, proofs[end])
+    write()
+    assert [{event.switch, event.peer} for _, event in desk.ledger.alerts] == [{LEAF, TOR}]

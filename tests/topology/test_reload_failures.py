@@ -1,13 +1,15 @@
 """Something else goes wrong while the topology changes."""
 
 import errno
+import json
 import subprocess
 import time
 from contextlib import closing
 
 import pytest
 
-from hopsight.config import Config
+from hopsight.config import Config, load_config
+from hopsight.inputs import BadInput
 from hopsight.lab.cluster import Cluster
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.scenario import Scenario, Shape
@@ -15,6 +17,7 @@ from hopsight.ledger.client import Ledger
 from hopsight.topology import reload
 from hopsight.topology.load import build_fabric
 from hopsight.topology.outline import Outline
+from hopsight.topology.replace import replace_topology
 
 SHAPE = Shape(pods=2, tors_per_pod=3, leaves_per_pod=2, spines_per_plane=2, borders=2, hosts_per_tor=(4, 4))
 SCENARIO = Scenario(duration=1, fabric=SHAPE, cluster={"probers": 1, "analyzers": 1, "stores": 1, "apis": 1})
@@ -56,3 +59,26 @@ def test_a_check_that_could_not_be_started_is_tried_again(tmp_path, monkeypatch)
     while not watch.outdated:
         assert time.monotonic() < deadline
         time.sleep(0.05)
+
+
+def test_running_nodes_take_up_a_topology_that_has_lost_a_prober_as_one_that_starts_would(tmp_path):
+    """Or the next node to be restarted would be alone on it."""
+    (tmp_path / "topology.json").write_text(topology_of(SCENARIO).model_dump_json())
+    probers = {f"prober-{n}": {"mailbox": 10 + n, "replies": 20 + n, "gateway": 1} for n in range(2)}
+    probers["prober-0"] = {"mailbox": 10, "uplinks": {"border-0": "eth0", "border-1": "eth1", "gone": "eth2"}}
+    analyzer = {"mailbox": 2, "localizer": 3, "capture": 4, "health": 5}
+    settings = {"topology": "topology.json", "secret_file": "secret", "etcd": [6], "apis": {"api": {"http": 7}}}
+    (file := tmp_path / "c.json").write_text(json.dumps(settings | {"probers": probers, "analyzers": {"a": analyzer}}))
+    watch, deadline = reload.TopologyWatch(load_config(file)), time.monotonic() + 60
+    (tmp_path / "topology.json").write_text(CHANGED.model_dump_json())
+    while not watch.outdated:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def test_an_import_does_not_take_a_prober_away_unasked(tmp_path):
+    both = topology_of(Scenario(duration=1, fabric=SHAPE, cluster={"probers": 2}))
+    replace_topology(file := tmp_path / "topology.json", both, False)
+    with pytest.raises(BadInput, match="prober-1"):
+        replace_topology(file, CHANGED, False)
+    assert replace_topology(file, CHANGED, True)

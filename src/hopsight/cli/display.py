@@ -89,16 +89,21 @@ def show_notice(notice: Notice, word: str = "notice") -> None:
     say(_clock(time.time()), _state(word, 14), notice.text, notice.switch and f" (at {notice.switch})")
 
 
+def _subject(notice: Notice) -> tuple[str, ...]:
+    """A switch has a notice for each link that is shut, and for each host that has moved."""
+    return notice.kind, notice.switch, *[notice.text] * (notice.kind in ("link_shut", "host_moved"))
+
+
 class NoticeChanges:
     """Prints each notice when it begins and when it ends. Losing touch is one too, and ends no other."""
 
     def __init__(self, shown: Iterable[Notice] = ()) -> None:
-        self._shown = {(notice.kind, notice.switch): notice for notice in shown}
+        self._shown = {_subject(notice): notice for notice in shown}
 
     def show(self, coverage: CoverageReport | None) -> None:
         """None if no api node answers."""
         if coverage and not coverage.stale:
-            now = {(notice.kind, notice.switch): notice for notice in coverage.notices}
+            now = {_subject(notice): notice for notice in coverage.notices}
             if coverage.blind:  # with every prober gone, no localizer says so
                 now.setdefault(("blind", ""), Notice(kind="blind", switch="", text=BLIND))
         else:
@@ -106,8 +111,9 @@ class NoticeChanges:
             now = self._shown | {("blind", ""): Notice(kind="blind", switch="", text=text)}
         for key in sorted(self._shown.keys() - now.keys()):
             show_notice(self._shown[key], "notice over")
-        for key in sorted(now.keys() - self._shown.keys()):
-            show_notice(now[key])
+        for key, notice in sorted(now.items()):
+            if key not in self._shown or (notice.kind in ("hosts_off", "hosts_silent") and notice != self._shown[key]):
+                show_notice(notice)
         self._shown = now
 
 

@@ -26,13 +26,16 @@ def check(
     topology: Annotated[Path | None, typer.Argument(help="Instead of the configuration's.")] = None,
     config_file: ConfigFile = None,
     as_json: AsJson = False,
+    # Gains a topology that lacks a configured prober or uplink; there is no figure to measure. Off because a person
+    # should be told of that. Only running nodes turn it on, to check a new file. journal/bugs/N310.md
+    running: Annotated[bool, typer.Option("--running", hidden=True)] = False,
 ) -> None:
     """Validate a topology, and with --config that the two suit each other. Lists every mistake, and then exits 2."""
     from hopsight.topology.check import check_files
     from hopsight.topology.load import fabric_of
     from hopsight.topology.outline import Outline
 
-    path, described = check_files(topology, config_file)
+    path, described = check_files(topology, config_file, running)
     outline = Outline.of(fabric_of(described))
     if as_json:
         print(outline.model_dump_json())

@@ -26,7 +26,7 @@ from hopsight.console.late_requests import LateRequests
 from hopsight.console.notify.courier import Courier
 from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.console.readers.followers import MAX_WAIT_S, MOST_EVENTS, Followers
-from hopsight.console.readers.turns import FROM_MEMORY, LISTS, LOOKUPS, NEWEST_PAGES, PAGES
+from hopsight.console.readers.turns import FROM_LEDGER, FROM_MEMORY, LISTS, LOOKUPS, NEWEST_PAGES, PAGES
 from hopsight.console.readers.unsent import UnsentLimit
 from hopsight.console.schema import (
     AS_OF_HEADER,
@@ -172,7 +172,7 @@ async def status(node: Node) -> Status:
     return node.status()
 
 
-@router.get("/metrics", response_class=PlainTextResponse, dependencies=LOOKUPS.for_route)
+@router.get("/metrics", response_class=PlainTextResponse, dependencies=FROM_LEDGER.for_route)
 def prometheus_metrics(node: Node) -> Response:
     """Every role's metrics, for Prometheus. Scrape each api node."""
     tracker = node.tracker
@@ -283,7 +283,7 @@ async def alert_feed(node: Node, request: Request, cursor: Cursor = "", wait_s: 
     feed = node.alert_feed
     await feed.await_events(cursor, wait_s)
     if not (page := feed.recent_page(cursor, MOST_EVENTS)):
-        async with LOOKUPS.turn(request):
+        async with FROM_LEDGER.turn(request):
             page = await feed.page(cursor)
     return Response(page, media_type="application/json")
 

@@ -78,12 +78,13 @@ def encode_coverage(coverage: Coverage) -> bytes:
     tallies, date = (coverage.rechecks, coverage.peers), (coverage.after_revision, coverage.after_s)
     doubts = [suspect.model_dump() for suspect in coverage.suspects], coverage.untested
     rest = coverage.topology, *date, coverage.clean_s, *doubts, coverage.mirrored.tobytes()
-    return _pack(reasons, floors, notices, coverage.nodes, *tallies, *rest)
+    return _pack(reasons, floors, notices, coverage.nodes, *tallies, *rest, coverage.mirrored_names)
 
 
 def decode_coverage(data: bytes) -> Coverage:
     reasons, floors, notices, nodes, rechecks, peers, topology, revision, after_s, *rest = _unpack(data)
-    clean_s, suspects, untested, *mirrored = rest  # an older version's view lacks the last
+    clean_s, suspects, untested, *mirrors = rest  # an older version's view lacks the last
+    mirrored, mirrored_names = mirrors + [b"", []][len(mirrors) :]
     return Coverage(
         np.frombuffer(reasons, np.uint8),
         np.frombuffer(floors, "<f4"),
@@ -97,5 +98,6 @@ def decode_coverage(data: bytes) -> Coverage:
         clean_s,
         [Suspect(**suspect) for suspect in suspects],
         untested,
-        np.frombuffer(b"".join(mirrored), bool),
+        np.frombuffer(mirrored, bool),
+        mirrored_names,
     )

@@ -25,6 +25,7 @@ from hopsight.ledger.client import ALERTS_PER_READ, Ledger
 from hopsight.ledger.etcd import get, times_written
 from hopsight.ledger.lineage import BadCursor, Lineage
 from hopsight.ledger.outcomes import Selection
+from hopsight.ledger.timed_reads import TimedReads
 from hopsight.records import AlertEvent, Seal, batch_of
 
 ALERT_RECHECK_S = 1.0  # in case no watch is working
@@ -60,7 +61,7 @@ class History:
     def __init__(self, config: Config, ledger: Ledger) -> None:
         self._ledger, self._etcd = ledger, ledger.etcd
         self._index = ArchiveIndex(config, ledger.etcd)
-        self._file = functools.lru_cache(CACHED_FILES)(self._index.read)
+        self._file = TimedReads(functools.lru_cache(CACHED_FILES)(self._index.read))
         self._backlog = Backlog(ledger.etcd)
         self._bell = Bell(ledger.etcd, keys.ALERT)
 

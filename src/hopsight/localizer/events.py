@@ -6,10 +6,20 @@ from functools import lru_cache
 import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY
+from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, ENTERING, LEAVING, PROBES, SIDE
+from hopsight.localizer.evidence.places import (
+    BY_CHIP,
+    BY_PORT,
+    BY_SIDE,
+    BY_WHOLE_CHIP,
+    ENTERING,
+    LEAVING,
+    PROBES,
+    SIDE,
+    WAY,
+)
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
@@ -56,13 +66,50 @@ class Events:
         if BY_CHIP <= fault["slot"] < BY_PORT and fault["precise"] > 2 * PRECISE_ODDS:
             event.chip = int(graph.chip[hop["ports"][fault["slot"] & 1]])
         if (port := int(fault["port"])) != NONE:
-            peer, number = int(graph.peer[port]), int(site.listed[port])
+            peer = int(graph.peer[port])
             event.peer, event.servers_affected = (
                 site.name_of(peer),
                 self._servers_below(peer if side_of(graph, port) else node),
             )
-            event.interface = site.fabric.port_name[number] or f"port {number - site.fabric.port_start[node]}"
+            event.interface = self._interface(node, port)
         return event
+
+    def _interface(self, node: int, port: int) -> str:
+        fabric, number = self._site.fabric, int(self._site.listed[port])
+        return fabric.port_name[number] or f"port {number - fabric.port_start[node]}"
+
+    def read_signature(self, node: int, event: AlertEvent) -> tuple[np.void, Aim]:
+        """The fault that an alert stands for. If its part cannot be found, the whole switch is followed."""
+        places, fault, aim = self._evidence.places, np.zeros(1, FAULT)[0], Aim(DOWN, 0)
+        fault["place"], fault["port"], fault["traffic"] = places.first[node], NONE, ANY
+        fault["pattern"] = QUEUE if event.kind == "congestion" else RANDOM
+        if len(event.signature) == len(SIGNED) + 4:
+            *values, way, cell, port, topology = event.signature
+            signed = dict(zip(SIGNED, values, strict=True))
+            if topology != self._site.fabric.fingerprint:
+                signed["place"], port = self._find_part(node, event, signed["slot"], way)
+                signed["port"] = port if signed["slot"] >= BY_PORT else NONE
+            if signed["place"] != NONE:
+                for name, value in signed.items():
+                    fault[name] = value
+                aim = Aim(way, cell % places.total.shape[1], port)
+                fault["traffic"] = min(fault["traffic"], self._site.classes - 1)
+        fault["node"], fault["rate"] = node, event.loss.estimate if event.loss else 1
+        return fault, aim
+
+    def _find_part(self, node: int, event: AlertEvent, slot: int, way: int) -> tuple[int, int]:
+        """Its place, and a port of it. Another topology numbers both anew, so they are found by the alert's names."""
+        site, places, stage, kind = self._site, self._evidence.places, slot & 1, slot & ~1
+        side = way & 1 if stage else way >> 1
+        if slot < BY_CHIP:
+            return int(places.first[node]) + (slot * (WAY + way) if slot < BY_SIDE else SIDE + 2 * stage + side), NONE
+        if kind == BY_PORT:
+            ports = [at for at in ports_of(site.graph, node, side) if site.name_of(site.graph.peer[at]) == event.peer]
+            ports.sort(key=lambda at: self._interface(node, at) != event.interface)  # a host may have two NICs there
+        else:
+            ports = [at for at in ports_of(site.graph, node, side) if site.graph.chip[at] == event.chip]
+        place = int(places.of_port[ports[0], (kind == BY_CHIP) + 2 * (kind == BY_WHOLE_CHIP)]) if ports else NONE
+        return (NONE, NONE) if place == NONE else (place + stage, ports[0])
 
     def of_whole_switch(self, event: AlertEvent, node: int) -> AlertEvent:
         """A switch has one alert. With two faults in it, that may leave out neither."""

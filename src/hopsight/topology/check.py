@@ -16,8 +16,11 @@ from hopsight.topology.watchable import watchable
 FIELDS = {name: TypeAdapter(kind) for name, kind in get_type_hints(Switch).items() if name in Switch.model_fields}
 
 
-def check_files(topology: Path | None, config_file: Path | None) -> tuple[Path, TopologyFile]:
-    """Without `topology`, it is the configuration's. The BadInput has a line for each mistake."""
+def check_files(topology: Path | None, config_file: Path | None, running: bool = False) -> tuple[Path, TopologyFile]:
+    """Without `topology`, it is the configuration's. The BadInput has a line for each mistake.
+
+    Nodes that are `running` must take up what one that starts would, or it would be left alone on the new topology.
+    """
     lines: list[str] = []
     config = None
     if config_file:
@@ -37,6 +40,10 @@ def check_files(topology: Path | None, config_file: Path | None) -> tuple[Path, 
     except BadInput as error:
         raise BadInput("\n".join([*lines, str(error)])) from error
     if config and config_file and described:
+        if running and (left := {name: own for name, own in config.probers.items() if name in described.probers}):
+            config.probers, switches = left, {switch.name for switch in described.switches}
+            for own in left.values():
+                own.uplinks = {top: name for top, name in own.uplinks.items() if top in switches} or own.uplinks
         lines += Source(config_file).report(_misfits(config, described if mistakes else watchable(described).clos))
     lines += Source(topology).report(mistakes)
     if lines or not described:

@@ -47,5 +47,5 @@ def check_prober(config: Config, name: str, fabric: Fabric) -> None:
     if name not in fabric.prober_names:
         raise BadInput(f"{config.topology}: probers: has no {name}")
     top, uplinks = fabric.names[: np.count_nonzero(fabric.level == 0)], config.probers[name].uplinks
-    if uplinks and set(uplinks) != set(top):
+    if uplinks and not set(uplinks) >= set(top):
         raise BadInput(f"{config.path}: probers.{name}.uplinks: needs one for each of {', '.join(top)}")

@@ -29,7 +29,7 @@ class TopologyWatch:
         self._config = config
         self._checked = self._stamp()  # before loading, so that no change slips in between
         self._differs = False
-        self.fabric = load_fabric(config.topology)
+        self.fabric, self.dated = load_fabric(config.topology), config.topology.stat().st_mtime
         threading.Thread(target=self._watch, name="topology", daemon=True).start()
 
     @property
@@ -58,7 +58,7 @@ class TopologyWatch:
 
     def _check(self, stamp: list[tuple[int, int, int]]) -> None:
         """In a process of its own: parsing a large file would hold up this one's packets for seconds."""
-        command = [sys.executable, "-m", "hopsight", "check", "--json", "--config", str(self._config.path)]
+        command = [sys.executable, "-m", "hopsight", "check", "--json", "--running", "--config", str(self._config.path)]
         check = subprocess.run(["nice", *command], capture_output=True, text=True)
         if check.returncode == 0:
             outline, self._checked = Outline.model_validate_json(check.stdout), stamp

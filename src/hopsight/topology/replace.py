@@ -40,6 +40,12 @@ def replace_topology(path: Path, new: TopologyFile, allow_removals: bool) -> boo
 
 def _removed(path: Path, old: TopologyFile, new: TopologyFile, earlier: Parts) -> Parts:
     """All that has gone since a person last allowed removals, and has not come back."""
+    before_links, links = _probers_links(old), _probers_links(new)
+    if changed := (links - before_links) | {link for link in before_links if link[0] not in new.probers}:
+        raise BadInput(
+            f"{path}: is unchanged, since a prober would go or gain a link, such as {' to '.join(min(changed))}."
+            " If that is right, change the configuration to suit, and import once with --allow-removals"
+        )
     kept, removed = _parts(new), {}
     devices = {*new.hosts, *new.probers, *(switch.name for switch in new.switches)}
     for what, before in _parts(old).items():
@@ -57,6 +63,11 @@ def _removed(path: Path, old: TopologyFile, new: TopologyFile, earlier: Parts) -
                 + f", such as {' to '.join(min(gone)[:2])}. If that is right, import once with --allow-removals"
             )
     return removed
+
+
+def _probers_links(described: TopologyFile) -> set[Part]:
+    """The configuration names these too, and the nodes refuse a topology that does not suit it."""
+    return {(peer, switch.name) for switch in described.switches for peer in switch.ports if peer in described.probers}
 
 
 def _parts(described: TopologyFile) -> Parts:

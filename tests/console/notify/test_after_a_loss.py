@@ -13,7 +13,8 @@ import httpx
 import numpy as np
 import pytest
 
-from hopsight.console.client import Refused
+from hopsight.console.client import Client, Refused
+from hopsight.console.notify.webhooks import RECOVERED_TRIED_S
 from hopsight.lab.cluster import Cluster
 from hopsight.lab.scenario import Scenario
 from hopsight.ledger.client import Ledger, LedgerUnavailable
@@ -195,6 +196,17 @@ def test_a_receiver_that_knows_only_alerts_gets_them_after_an_outage(site, until
     site.fire("tor-0-0")
     site.until(lambda: ("ledger.recovered", []) in site.heard())
     until(lambda: ("alert.firing", "tor-0-0") in site.heard(), 25)
+
+
+def test_such_a_receiver_is_not_said_to_be_failing_afterwards(site, until):
+    site.receiver.rejects, site.receiver.rejects_with = b'"type": "ledger.', 404
+    site.cluster.nodes.kill(*site.config.stores)
+    site.start()
+    site.until(lambda: ("ledger.recovered", []) in site.heard())
+    time.sleep(2 * RECOVERED_TRIED_S)
+    for address in site.cluster.addresses:
+        with Client([address]) as client:
+            until(lambda client=client: "webhook" not in " ".join(client.status().troubles), 25)
 
 
 def test_lost_writes_page_at_once(tools, until):

@@ -34,6 +34,20 @@ def test_alerts_arrive_worst_first_without_disturbing_a_note_being_typed(page, d
     expect(page.locator(".alerts > li")).to_have_count(1)
 
 
+def test_a_note_keeps_the_keyboard_when_its_own_alert_moves_up(page, desk):
+    desk.append("tor-1-1", loss=0.6)
+    desk.append("tor-1-2", loss=0.3)
+    page.goto(f"http://{desk.addresses[0]}")
+    page.get_by_label("Your name").fill("ada")
+    page.get_by_label("Note on tor-1-2").fill("draining, ")
+    desk.append("tor-1-2", "updated", loss=0.9)
+    expect(page.locator(".alerts .sentence").first).to_contain_text("tor-1-2")
+    page.keyboard.type("see Eth1/4\n")
+    expect(page.get_by_text("Acknowledged by ada: draining, see Eth1/4")).to_be_visible()
+    for switch in ("tor-1-1", "tor-1-2"):
+        desk.append(switch, "resolved")
+
+
 def test_an_alert_keeps_its_url_after_a_later_one_on_the_same_switch(page, desk):
     first = desk.append("tor-0-2", loss=0.25)
     desk.append("tor-0-2", "resolved")

@@ -71,6 +71,15 @@ def test_no_all_clear_is_given_for_a_part_that_no_probe_crosses(fault: dict, dra
     assert [event.state for at, event in alerts if at < 40] == ["firing"]
 
 
+@pytest.mark.parametrize("kind", ["switch_off", "switch_down"])
+def test_no_all_clear_is_given_for_a_link_whose_far_end_is_off_or_dead(kind: str) -> None:
+    link = LOSS | {"switch": "leaf-1-0", "peer": "tor-1-1", "rate": 0.05, "direction": "down", "stage": "egress"}
+    far_end = told(3, link)[0][1].peer
+    alerts = told(48, link, {"at": 7, "kind": kind, "switch": far_end})
+    assert alerts[0][1].peer == far_end
+    assert not [event for at, event in alerts if at < 48 and event.state == "resolved"]
+
+
 def test_an_open_alert_stops_saying_one_class_or_one_way_when_others_are_lost() -> None:
     tor = LOSS | {"switch": "tor-0-1", "stage": "egress"}
     alerts = told(

@@ -42,6 +42,7 @@ class AlertmanagerCourier(Courier):
         token = read_secret(peer.token_file, "token_file").decode() if peer.token_file else None
         self._headers = {"authorization": f"Bearer {token}"} if token else {}
         self._saw_at = time.monotonic()  # when this node was last not blind
+        self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
 
     def _step(self) -> None:
         # The ledger is read only once the peer has answered. So nothing stale piles up at a peer that is paused,
@@ -98,11 +99,14 @@ class AlertmanagerCourier(Courier):
         """A node that is cut off cannot know whether another sees. The other's heartbeat at the peer tells it."""
         blindness = self._tracker.picture().blindness
         if not blindness:
-            self._saw_at = time.monotonic()
+            self._saw_at, self._expects_beat = time.monotonic(), True
             summary = "hopsight is watching. If this stops, the lack of alerts means nothing."
             heartbeat = self._health_alert(HEARTBEAT, "none", summary, peer_now, HEARTBEAT_LIFE_S)
             return [heartbeat, *(_resolved(alert, peer_now) for alert in _named(BLIND, held))]
         beats = [_unix_s(alert["endsAt"]) - HEARTBEAT_LIFE_S for alert in _named(HEARTBEAT, held)]
+        if self._expects_beat and not beats:  # the peer has restarted, and a node that sees needs time to tell it
+            self._saw_at = time.monotonic()
+        self._expects_beat = any(peer_now - beat < BLIND_FOR_S for beat in beats)
         if min([time.monotonic() - self._saw_at, *(peer_now - beat for beat in beats)]) < BLIND_FOR_S:
             return []
         summary = f"hopsight is blind, so no switch is watched: {'; '.join(blindness)}"

@@ -62,7 +62,7 @@ class WebhookCourier(Courier):
         self._url, self._key = str(hook.url), _read_key(hook.secret_file)
         self._history, self._deliveries, self._lost_alerts = history, deliveries, lost_alerts
         self._seen: Progress | None = None
-        self._seen_at = 0.0
+        self._seen_at, self._reached = 0.0, tuple[object, ...]()
         self._tried_after: int | None = None  # the position after which this node last tried
         self._crashed_at, self._crashing_s = math.inf, 0.0  # its last answer there if CRASH, and how long those stood
         self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
@@ -75,8 +75,10 @@ class WebhookCourier(Courier):
             return
         if progress != self._seen:
             self._seen, self._seen_at = progress, time.monotonic()
-        if progress.position != self._tried_after:
-            self._clear_trouble()  # another node got it through
+        reached = progress.position, progress.told, progress.closed, progress.rejected
+        if progress.position != self._tried_after or reached != self._reached:
+            self._clear_trouble()  # another node got it through, or it was given up
+        self._reached = reached
         if progress.claimed and time.monotonic() - self._seen_at < CLAIM_S:
             self._stopped.wait(CLAIM_POLL_S)
         elif begun := untold(progress, lineage):

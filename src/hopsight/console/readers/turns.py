@@ -45,6 +45,7 @@ class Queue:
 # Apart, so that `/status` still answers at once while the ledger does not, and a trace waits for no bulk reader.
 FROM_MEMORY = Queue(2)
 LISTS = Queue(4)  # of open alerts and of maintenance, which a client reads before it writes
+FROM_LEDGER = Queue(4)  # the metrics and old alerts, which must not wait behind a read of the archive
 LOOKUPS = Queue(4)
 PAGES = Queue(2, gives_way=True)  # of outcomes, or of every switch: making one takes up to some 100 MB
 NEWEST_PAGES = Queue(2, gives_way=True)  # of outcomes that have a deadline, so they wait for no reader of the history

@@ -40,6 +40,7 @@ class Surveyor:
         self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
         self.notices = Notices(evidence, trials)
+        self.is_leaving = False  # for another topology
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
 
     def hear(self, analyzer: str, health: MirrorHealth, now: float) -> None:
@@ -57,6 +58,8 @@ class Surveyor:
         that had not been located keeps its notice until there has been time to see it again. A switch that died
         meanwhile will never show this localizer that its mirror worked."""
         if view.topology != self._site.fabric.fingerprint:
+            names, ours = set(view.mirrored_names), self._names(range(len(self._site.fabric)))
+            self._evidence.mirrors.take_over(np.array([name in names for name in ours]), self._started_at)
             return
         self._evidence.mirrors.take_over(view.mirrored, self._started_at)
         number, is_new = self._site.fabric.number, now - self._started_at < SILENT_S
@@ -66,6 +69,10 @@ class Surveyor:
             if (trial := self._trials.get(number[name])) and not trial.is_promising:
                 # A standby knows only of the time since it began, and in that it must not have seen the fault.
                 trial.clean_s = max(trial.clean_s, seconds * (is_new or not trial.was_seen))
+
+    def _names(self, switches: Iterable[int]) -> list[str]:
+        """With another address it is another mirror session."""
+        return [f"{self._site.name_of(switch)} {self._site.fabric.address[switch]}" for switch in switches]
 
     def blindness(self, now: float) -> str | None:
         baselines = self._evidence.baselines.fresh(now).values()
@@ -85,6 +92,9 @@ class Surveyor:
         found = [("blind", -1, BLIND.format(why))] if (why := self.blindness(now)) else self.notices.of(reasons, now)
         found = [*dict.fromkeys([*found, *self._inherited * (now - self._started_at < WINDOW_S + SILENT_S)])]
         floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
+        mirrors, mirrored = self._evidence.mirrors, self._evidence.would_show_death()[: len(site.fabric)]
+        is_silent = mirrors.working_at[: len(site.fabric)] < max(mirrors.copied_at.max(), self._started_at) - SILENT_S
+        is_silent |= np.isinf(mirrors.copied_at[: len(site.fabric)])
         return Coverage(
             reasons,
             np.where(UNOBSERVED[reasons] | (reasons == Reason.loss_not_located), 1, floors.clip(max=1)).astype(
@@ -99,7 +109,8 @@ class Surveyor:
                 Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()
             ],
             untested=self._untested(),
-            mirrored=self._evidence.would_show_death()[: len(site.fabric)],
+            mirrored=mirrored,
+            mirrored_names=self._names(np.flatnonzero(mirrored & (is_silent | self.is_leaving)).tolist()),
         )
 
     def _with_chips_beside(self, switches: Iterable[int]) -> list[int]:

@@ -85,13 +85,19 @@ class Evidence:
         )
 
     def is_drained(self, node: int, port: int, now: float) -> bool:
-        """Whether routing goes round that switch, or round the link at that port, so that nothing tests it."""
+        """Whether routing goes round that switch, or round the link at that port, or the link's far end is off or dead,
+        so that nothing tests it."""
         graph = self.site.graph
         if node in self.unreachable and self.is_away(node, now):
             return True
         if node < self.site.fabric.first_tor and self.can_loop[node] and self._leads_nowhere(node, now):
             return True
-        if port == NONE or graph.far_port[port] == NONE or not self.can_loop[[node, graph.peer[port]]].all():
+        if port == NONE or graph.far_port[port] == NONE:
+            return False
+        peer = int(graph.peer[port])
+        if (peer in self.unreachable and self.is_away(peer, now)) or self.is_dead(now, peer):
+            return True
+        if not self.can_loop[[node, peer]].all():
             return False  # a link to a switch that ends no IP-in-IP only looks shut
         return bool((self.links.table["state"][[port, graph.far_port[port]]] == State.shut).any())
 
@@ -102,10 +108,10 @@ class Evidence:
         is_surely = self.can_loop[below] | (self.mirrors.passed_at[below] < now - SILENT_S)
         return bool((is_surely & (self.links.table["state"][ports] == State.shut)).all())
 
-    def is_dead(self, now: float) -> np.ndarray:
+    def is_dead(self, now: float, nodes: int | slice = slice(None)) -> np.ndarray:
         """For each node: whether it has been proved to lose much of all that reaches it, and sends no copies."""
-        faults = self.known.faults
-        return ~self.mirrors.is_heard(now) & (faults["rate"] > 1 / FEW) & (faults["port"] == NONE)
+        faults = self.known.faults[nodes]
+        return ~self.mirrors.is_heard(now, nodes) & (faults["rate"] > 1 / FEW) & (faults["port"] == NONE)
 
     def would_show_death(self) -> np.ndarray:
         """For each node: whether it could be named, were it to fall silent. Where no loopback returns from a ToR and

@@ -79,8 +79,8 @@ class Mirrors:
         passed_at = np.minimum(self.passed_at, self.copied_at.max())
         return (self.working_at > passed_at - SILENT_S / 2) & (self.shares[:, 0, ANY_COPY] < DARK_SHARE)
 
-    def is_heard(self, now: float) -> np.ndarray:
-        return now - self.copied_at < SILENT_S
+    def is_heard(self, now: float, nodes: int | slice = slice(None)) -> np.ndarray:
+        return now - self.copied_at[nodes] < SILENT_S
 
 
 @hot

@@ -42,6 +42,9 @@ function alertList() {
       row.element.className = line.state;
       fill(row.words, severityTag(line), " ", alertLink(line));
       row.hand.draw(line);
+      // A row that is moved loses the keyboard, so the others are moved round it.
+      const isInUse = row.element.contains(document.activeElement);
+      while (isInUse && element.children[at] !== row.element) element.append(element.children[at]);
       if (element.children[at] !== row.element) element.insertBefore(row.element, element.children[at]);
     });
   }

@@ -1,0 +1,35 @@
+"""A hung S3 server or mount holds a read for minutes, or for ever. It must not hold the API's readers too."""
+
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+
+from hopsight.ledger.archive import ArchiveUnavailable, Segment
+
+READ_S = 4.0  # chosen: half the time after which a command turns to another api node
+
+
+class TimedReads:
+    """A read that is overdue goes on by itself, and until it ends no other is begun. Thread-safe."""
+
+    def __init__(self, read: Callable[[Segment], bytes]) -> None:
+        self._read, self._began_at = read, dict[Future[bytes], float]()
+
+    def __call__(self, segment: Segment) -> bytes:
+        now, answer = time.monotonic(), Future[bytes]()
+        if all(now - began_at < READ_S for began_at in self._began_at.copy().values()):
+            self._began_at[answer] = now
+            (reader := threading.Thread(target=self._work, args=(segment, answer), daemon=True)).start()
+            reader.join(READ_S)
+        if not answer.done():
+            raise ArchiveUnavailable(f"the archive has left a read unanswered for {READ_S:.0f} s")
+        return answer.result()
+
+    def _work(self, segment: Segment, answer: Future[bytes]) -> None:
+        try:
+            answer.set_result(self._read(segment))
+        except Exception as error:
+            answer.set_exception(error)
+        finally:
+            del self._began_at[answer]

@@ -1,0 +1,34 @@
+"""An api node that is cut off from the ledger knows that another sees only by the heartbeat at the Alertmanager."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from hopsight.config import Alertmanager, Notify
+from hopsight.console.notify import alertmanager
+from hopsight.console.notify.alertmanager import BLIND_FOR_S, HEARTBEAT, HEARTBEAT_LIFE_S
+
+
+@pytest.fixture
+def pages(monkeypatch):
+    """Whether the blind node pages at that second, if the peer holds a heartbeat of that age."""
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(alertmanager, "time", clock)
+    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"]))
+    courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
+
+    def at(second: float, beat_age_s: float | None) -> bool:
+        clock.now, ages = second, [] if beat_age_s is None else [beat_age_s]
+        held = [courier._health_alert(HEARTBEAT, "none", "", second - age, HEARTBEAT_LIFE_S) for age in ages]
+        return bool(courier._own_health(held, second))
+
+    return at
+
+
+def test_a_peer_that_has_forgotten_the_heartbeat_is_given_time_to_hear_it_again(pages):
+    assert [pages(100, 1), pages(130, None), pages(135, None), pages(137, 1)] == [False] * 4
+    assert [pages(140, None), pages(141 + BLIND_FOR_S, None)] == [False, True]
+
+
+def test_blindness_that_has_paged_pages_again_at_once_at_a_restarted_peer(pages):
+    assert [pages(100, BLIND_FOR_S + 1), pages(101, None)] == [True, True]

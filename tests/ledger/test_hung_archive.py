@@ -1,0 +1,33 @@
+"""An S3 server or a mount that takes a read and never answers."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+from hopsight.config import Archive, Config
+from hopsight.ledger.archive import ArchiveUnavailable, Segment
+from hopsight.ledger.archive_index import ArchiveIndex
+from hopsight.ledger.history import History
+
+
+def test_it_holds_one_reader_for_a_few_seconds_and_no_other(monkeypatch):
+    is_back, began = threading.Event(), []
+    monkeypatch.setattr(ArchiveIndex, "read", lambda _, segment: began.append(segment) or (is_back.wait(60) and b"x"))
+    monkeypatch.setattr("hopsight.ledger.history.Bell", Mock())
+    history = History(Config.model_construct(archive=Archive(), apis={}), SimpleNamespace(etcd=None))
+    first, second = (Segment(first=n, last=n, archived_at=0) for n in (1, 2))
+    with closing(history), ThreadPoolExecutor() as pool:
+        try:
+            for segment in (first, second):
+                assert isinstance(pool.submit(history._file, segment).exception(8), ArchiveUnavailable)
+        finally:
+            is_back.set()
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline:
+            with suppress(ArchiveUnavailable):
+                assert history._file(first) == b"x"
+                break
+        assert began == [first], "what came late is kept, so a slow archive can still be read"

@@ -1,0 +1,57 @@
+"""What a localizer takes over from one that had another topology, in which every switch has another number."""
+
+import numpy as np
+import pytest
+
+from hopsight.ledger.codec import decode_coverage, encode_coverage
+from hopsight.localizer.events import SIGNED, Events
+from hopsight.localizer.search.trial import Aim
+from hopsight.plan import Avoided
+from hopsight.topology.graph import DOWN, NONE
+
+GROWN = {"borders": 3}
+
+
+@pytest.mark.parametrize(
+    ("switch", "how"),
+    [("leaf-1-0", {"ahead": "tor-1-2"}), ("leaf-1-0", {"ahead": "tor-*"}), ("leaf-1-0", {"large_only": True})],
+    ids=["a link", "one side", "large packets"],
+)
+def test_an_open_alert_is_followed_at_the_same_part(new_bench, switch, how):
+    """If the whole switch were followed, its sound ports would earn the all-clear for one that is shut."""
+    old, new = new_bench(), new_bench(**GROWN)
+    for bench in (old, new):
+        bench.drop(switch, 0.05, **how)
+        for large in (False, True):
+            bench.probe(bench.to_hosts("leaf-1-*"), rate=48_000, large=large)
+    proof, wanted = old.verdict(switch), new.verdict(switch).fault
+    event = Events(old.evidence).of(proof, Aim(DOWN, 0, int(proof.fault["port"])), old.now)
+    fault, aim = Events(new.evidence).read_signature(new.number[switch], event)
+    assert old.number[switch] != new.number[switch]
+    assert ([fault[name] for name in SIGNED], aim.port) == ([wanted[name] for name in SIGNED], wanted["port"])
+
+
+def test_the_whole_switch_is_followed_once_the_link_has_left_the_topology(new_bench):
+    old, new = new_bench(), new_bench(tors_per_pod=3)
+    old.drop("leaf-1-0", 0.05, ahead="tor-1-3")
+    old.probe(old.to_hosts("leaf-1-*"), rate=48_000)
+    event = Events(old.evidence).of(old.verdict("leaf-1-0"), Aim(DOWN, 0), old.now)
+    fault, _ = Events(new.evidence).read_signature(node := new.number["leaf-1-0"], event)
+    assert (event.peer, fault["port"], fault["place"]) == ("tor-1-3", NONE, new.evidence.places.first[node])
+
+
+@pytest.mark.parametrize("dies", ["long before", "during the change"])
+def test_a_dead_switch_can_still_be_named_and_one_that_was_never_heard_cannot(new_bench, dies):
+    old, new = new_bench(), new_bench(hosts_per_tor=5)
+    old.missing["tor-1-3"] = 1
+    old.probe(old.loopbacks(), seconds=1)
+    if dies == "long before":
+        old.missing["tor-1-1"] = 1
+        old.probe(old.loopbacks("tor-0-*"), seconds=5)
+    old.watch.surveyor.is_leaving = dies == "during the change"
+    view = decode_coverage(encode_coverage(old.watch.surveyor.report([], [], {}, Avoided(), old.now)))
+    new.watch.surveyor.take_over(view, new.now)
+    new.missing = {"tor-1-1": 1, "tor-1-3": 1}
+    new.probe(new.loopbacks("tor-0-*"), seconds=4)
+    could_be_named = new.evidence.would_show_death()[np.array([new.number["tor-1-1"], new.number["tor-1-3"]])]
+    assert could_be_named.tolist() == [True, False]

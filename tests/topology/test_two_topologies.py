@@ -1,0 +1,47 @@
+"""Machines with a prober and an analyzer each, whose topology files differ. Real mailboxes."""
+
+import time
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import pytest
+
+from hopsight.config import Config
+from hopsight.lab.ports import Ports
+from hopsight.mailbox import Mailbox
+from hopsight.messages import ANALYZER, LOCALIZER, PROBER
+
+OLD, NEW = (7, 100.0), (5, 200.0)  # a topology's fingerprint, and its file's date
+
+
+@pytest.mark.parametrize(
+    ("files", "goes_on"),
+    [([OLD, NEW, NEW], NEW), ([NEW, OLD, OLD], OLD), ([OLD, NEW], NEW)],
+    ids=["one missed the change", "one has it early", "as many of each"],
+)
+def test_all_nodes_agree_on_which_stand_aside(tmp_path: Path, files: list[tuple], goes_on: tuple) -> None:
+    with ExitStack() as stack:
+        port, machines = stack.enter_context(closing(Ports())).take, range(len(files))
+        (tmp_path / "secret").write_text("sixteen bytes, or a few more")
+        settings = {
+            "topology": "unused",
+            "secret_file": tmp_path / "secret",
+            "probers": {f"p{n}": {"mailbox": port(), "replies": 1, "gateway": 1} for n in machines},
+            "analyzers": {
+                f"a{n}": {"mailbox": port(), "localizer": port(), "capture": 1, "health": 1} for n in machines
+            },
+            "etcd": [1],
+            "apis": {"api": {"http": 1}},
+        }
+        config = Config.model_validate(settings)
+        nodes = {
+            stack.enter_context(closing(Mailbox(config, role, name, *file))): file != goes_on
+            for n, file in enumerate(files)
+            for role, name in ((PROBER, f"p{n}"), (ANALYZER, f"a{n}"), (LOCALIZER, f"a{n}"))
+        }
+        deadline = time.monotonic() + 20
+        while not all(node.live(PROBER) and node.is_astray == is_astray for node, is_astray in nodes.items()):
+            assert time.monotonic() < deadline, [node.label for node in nodes if node.is_astray]
+            for node in nodes:
+                node.collect()
+            time.sleep(0.02)
