@@ -84,7 +84,7 @@ class Dispatcher:
         trials, least_left = self._trials, self._left * (1 - FOCUS) / 2
         # In a large fleet, the many suspects that one cause makes of its area share one suspect's claim.
         beside = Counter(trials.area_of[node] for node in wanted if trials.is_crowded)
-        claims = {node: (1 + trials[node].is_promising) / max(beside[trials.area_of[node]], 1) for node in wanted}
+        claims = {node: _claim(trials[node]) / max(beside[trials.area_of[node]], 1) for node in wanted}
         order = sorted(wanted, key=lambda node: (trials[node].spent + trials.is_crowded * WATCH_RATE) / claims[node])
         later = [stream for node in order for stream in wanted[node]]
         for turn in np.array_split(order, max(1, min(FEW, len(order)))):
@@ -174,3 +174,8 @@ class Dispatcher:
                 (nodes if rate > LOUD else spared).add(node)
         self.avoided = Avoided(*(tuple(sorted(numbers)) for numbers in (ports, nodes, spared - nodes)))
         return self.avoided
+
+
+def _claim(trial: Trial) -> float:
+    """To the probes that are short."""
+    return (1 + trial.is_promising) * (1 if trial.is_likely else 1 / FEW**2)

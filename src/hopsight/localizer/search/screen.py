@@ -21,12 +21,13 @@ from hopsight.localizer.tuning import (
     FEW,
     KNOWN_MARGIN,
     LARGE_FLEET,
+    LOUD,
     NOISE_PROBES,
     SOUGHT,
     SUSPECT_ODDS,
 )
 from hopsight.messages import HELD, LARGE, PINNED, SLOW_HOST, SORTS, TAIL, UNMARKED
-from hopsight.topology.graph import NONE
+from hopsight.topology.graph import DOWN, NONE, UP
 
 LOUDER, QUIETER = range(2)
 MOST_LEADS = 16
@@ -37,7 +38,8 @@ BATCH_S = 0.04  # derived: the losses of one follow-up round are told together, 
 TEST = np.dtype(
     [("odds", "f4", 2), ("at_probes", "f8"), *((name, "f4") for name in ("lost", "probed", "noise", "gap"))]
 )
-SUSPICION = np.dtype([("excess", "f4"), ("way", "i2"), ("cell", "i2"), ("at", "f8")])  # its odds, less those needed
+# Its `excess` is its odds, less those needed. Its `loss` is the share that its test has lately lost.
+SUSPICION = np.dtype([("excess", "f4"), ("way", "i2"), ("cell", "i2"), ("at", "f8"), ("loss", "f4")], align=True)
 
 
 class Tables(NamedTuple):
@@ -86,11 +88,22 @@ class Screen:
         self._reviewed_at = now
 
     def suspects(self, tier: int, since: float) -> list[tuple[int, int, int]]:
-        """The node, way and cell of each, the likeliest first."""
+        """The node, way and cell of each, the likeliest first. A loud fault takes the odds of all on its paths as high
+        as they go, and then stands out only by the share that it loses."""
         found = self.tables.suspicions[:, tier]
         nodes = np.flatnonzero((found["excess"] > 0) & (found["at"] > since))
-        nodes = nodes[np.argsort(-found["excess"][nodes])]
+        loss = found["loss"][nodes]
+        nodes = nodes[np.lexsort((-found["excess"][nodes], -loss * (loss > LOUD)))]
         return list(zip(nodes.tolist(), found["way"][nodes].tolist(), found["cell"][nodes].tolist(), strict=True))
+
+    def likeliest(self, node: int) -> tuple[int, int] | None:
+        """The way and cell of its worst test, if that still points to the promised loss, with the probes since its last
+        loss taken off."""
+        tests, probes = self.tables.tests[node], self.tables.probes[node][..., ::-1].cumsum(axis=-1)[..., ::-1]
+        odds = tests["odds"][..., LOUDER] - SOUGHT[LOUDER] * (probes - tests["at_probes"]).clip(0)
+        way, traffic, size = map(int, np.unravel_index(odds.argmax(), odds.shape))
+        cell = SORTS * traffic + size + PINNED * (way not in (DOWN, UP))
+        return (way, cell) if odds[way, traffic, size] > self.tables.needed else None
 
     def forget_loud(self, node: int) -> np.ndarray:
         """Until a loud cause at that node is known, all that share a path with it seem to lose. Returns those."""
@@ -205,3 +218,4 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
                         if turn and excess > max(best - 1, found["excess"] * (found["at"] > now - 1)):
                             found["excess"], found["way"], found["at"] = excess, way, now
                             found["cell"] = hop["cell"] & ~LARGE | size
+                            found["loss"] = (test["lost"] - FEW / 2) / (test["probed"] + ENOUGH)

@@ -52,6 +52,8 @@ class Trial:
     cost_s: float = 0.0  # the work of its last weighing
     spent: float = 0.0  # marked probes a second, lately
     outage_at: float = -math.inf  # when it last seemed to have one, if they come often enough to be due a page
+    is_screened: bool = True  # whether the screen still suspects it
+    aimed_until: float = -math.inf  # its aim is not the screen's to change
     # Since its counts began
     began_at: float = 0.0
     first_row: int = 0
@@ -90,6 +92,11 @@ class Trial:
     @property
     def is_promising(self) -> bool:
         return self.lead is not None and is_promising(self.lead)
+
+    @property
+    def is_likely(self) -> bool:
+        """To turn out faulty, by its own marked probes or by the baseline."""
+        return self.is_promising or (self.stage is Stage.suspect and self.is_screened)
 
     @property
     def main_fault(self) -> np.void | None:

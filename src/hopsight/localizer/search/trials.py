@@ -30,6 +30,7 @@ from hopsight.localizer.tuning import (
     FEW,
     FULL_RATE,
     LARGE_FLEET,
+    LOUD,
     PRECISE_ODDS,
     QUEUE_DROPS,
     QUIET_RATE,
@@ -158,7 +159,8 @@ class Trials(dict[int, Trial]):
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
             # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
             is_apart = self.is_crowded and fresh[self.area_of[node]] < FEW / 2
-            if fresh.total() < most * (FEW if is_apart else 1):
+            is_loud = self._screen.tables.suspicions[node, LOUDER]["loss"] > LOUD  # so it needs few probes
+            if fresh.total() < max(most * (FEW if is_apart else 1), 2 * FEW * is_loud):
                 fresh[self.area_of[node]] += self._suspect(node, Aim(way, cell), now)
         room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
@@ -323,6 +325,8 @@ class Trials(dict[int, Trial]):
     def _clear(self, trial: Trial, now: float) -> None:
         """A sequential test of the sought loss against background."""
         node, tier, seconds = trial.node, QUIETER if trial.stage is Stage.quiet else LOUDER, now - trial.began_at
+        if trial.stage is Stage.suspect and not trial.is_promising:
+            self._follow_screen(trial, now)
         is_top = trial.aim.way == BOUNCE and node < self._site.fabric.first_tor
         counts = self._evidence.places.own(node)[SIDE + UPPER if is_top else WAY + trial.aim.way]
         cells = counts[trial.aim.cell // 4 * 4 :][:4][trial.aim.cell & LARGE :: 1 + (trial.aim.cell & LARGE)]
@@ -339,7 +343,7 @@ class Trials(dict[int, Trial]):
             self._cleared_at[node, tier] = -math.inf
             self.end(node)
         elif is_clear and tier == LOUDER and self._may_eat_replies(trial):
-            trial.aim = Aim(BOUNCE, trial.aim.cell | PINNED)
+            trial.aim, trial.aimed_until = Aim(BOUNCE, trial.aim.cell | PINNED), now + ACTIVE_S / 2
             self.count_afresh(trial, now)
         elif is_clear or (is_stale and not trial.is_doubted):
             self._screen.clear(node, tier)
@@ -355,6 +359,14 @@ class Trials(dict[int, Trial]):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead if not is_stale else None
+
+    def _follow_screen(self, trial: Trial, now: float) -> None:
+        """Behind a policer a trial takes seconds. In those the baseline may clear it, or show a loss that it is not
+        aimed at, and which the screen would take for noise once the trial had ended."""
+        likeliest = self._screen.likeliest(trial.node)
+        trial.is_screened = likeliest is not None
+        if likeliest and trial.aim.port == NONE and now > max(trial.aimed_until, trial.began_at + 1):
+            trial.aim = Aim(*likeliest)
 
     def _may_eat_replies(self, trial: Trial) -> bool:
         """Replies that a ToR drops with their copies look like its hosts' own losses. Only loopbacks can tell."""
