@@ -8,7 +8,7 @@ import pytest
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
-from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, BY_WAY, ENTERING, SIDE, WAY
+from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, SIDE, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.weigh import _count_own, weigh
@@ -170,3 +170,17 @@ def test_a_share_of_a_known_faults_losses_does_not_lift_a_sound_switch_above_bac
     assert (
         isinstance(check(bench.evidence, weighing._replace(margin=50.0, shares=shares), bench.now), Proof) == is_named
     )
+
+
+@pytest.mark.parametrize(("elsewhere", "is_named"), [(0.5, False), (1, True)], ids=["a few were due there", "many"])
+def test_a_link_is_not_named_while_chance_may_have_spared_its_far_ends_other_links(new_bench, elsewhere, is_named):
+    """If the fault is the whole ToR's, five losses fail to come on its other links once in 150 times."""
+    bench = new_bench(pods=1, leaves_per_pod=4)
+    bench.drop(TOR, 0.001, behind=LEAF, eats_copy=True)
+    others = [route for route in bench.loopbacks(TOR) if LEAF not in route]
+    for _ in bench.rounds(1):
+        bench.send(bench.loopbacks(LEAF, TOR), 100)
+        bench.send(others, round(100 * elsewhere))
+    port = port_of(bench, LEAF, TOR)
+    place = bench.evidence.places.of_port[port, 0] + LEAVING
+    assert is_proved(bench, LEAF, place, slot=BY_PORT + LEAVING, port=port, mode=SHOWN) == is_named

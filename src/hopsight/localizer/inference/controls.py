@@ -12,7 +12,7 @@ from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, place_of, total_at
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
-from hopsight.localizer.tuning import DEEPEST_DROP, FEW, LOUD, RECENT_S, STRAY_SHAPE
+from hopsight.localizer.tuning import DEEPEST_DROP, FEW, LOUD, RECENT_S, RIVAL_ODDS, STRAY_SHAPE
 from hopsight.messages import LARGE, PINNED, SCATTERED, SORTS
 from hopsight.topology.graph import NONE, port_towards, side_of, width
 
@@ -142,7 +142,7 @@ def _other_links(row, at, stage, unit, is_routed_too):
 @kernel
 def is_far_end_clear(known, fault, rows, hops, events, logged, is_tor):
     """For a fault on one link: the switch at its far end must have been probed by its other links, and lose far
-    less."""
+    less. Were the fault that switch's, chance could spare all of its links but any one."""
     graph, far_port = known.places.graph, known.places.graph.far_port[fault["port"]]
     peer, side, expected, lost = signed(graph.owner[far_port]), side_of(graph, far_port), 0.0, 0.0
     stage, mode, step = (LEAVING, SHOWN, -1) if fault["mode"] == EATEN else (ENTERING, EATEN, 1)
@@ -170,4 +170,5 @@ def is_far_end_clear(known, fault, rows, hops, events, logged, is_tor):
                     worst_link(known.links, row) and fault["rate"] < 1 / FEW
                 )
                 lost += row["loss"]["events"] * (is_hit(fault, hop["cell"]) and not is_anothers)
-    return width(graph, peer, side) == 1 or expected > FEW + 1 + FEW * lost
+    links = width(graph, peer, side)
+    return links == 1 or expected > RIVAL_ODDS + math.log(links) + FEW * lost
