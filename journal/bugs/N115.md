@@ -3,9 +3,13 @@
 - **State:** open
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_look_alikes.py::test_nor_is_one_whose_mirror_stops_just_as_its_hosts_drop_everything`
+- **Found by:** an attack on the fix for L14
 - **Known issue:** A ToR that no loopback can visit is paged as down if its mirror stops in the second that its whole rack falls silent.
 
 **How it showed.** In the simulator, with no IP-in-IP. It is the price of the fix for [L14](L14.md).
 
 **Why it stays.** Probes end at the leaves, and no copy or reply comes from below them: packet for packet, that is a dead ToR. Waiting 6 s for any
 late reply ([N111](N111.md)) helps only where there is one. Without L14's fix such a ToR is never paged when it does die, which is far likelier.
+
+**No fix is possible with these probes.** The ToR's only ways to show life are a copy, a loopback that returns, and a host's reply, and the case takes away all three. The leaves' copies, egress
+copies included, are the same for a dead ToR, whose ports stay up. Only a packet that the ToR answers itself, such as a ping, could tell, and hopsight sends none.

@@ -3,7 +3,8 @@
 - **State:** partly fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_full_queues.py::test_a_queue_that_drops_most_of_a_run_is_not_taken_for_an_outage`, `tests/localizer/test_deep_queue.py`; expected to fail: `tests/lab/sim/test_full_queues.py::test_nor_is_one_that_drops_all_of_it`
-- **Known issue:** A full queue that drops nine packets in ten or more while it is full can page as loss.
+- **Found by:** the simulator
+- **Known issue:** A full queue that drops nearly everything while it is full, over about 95%, can page as loss. So can one that drops 90%, if it takes fewer than ten runs of probes a second.
 
 **How it showed.** In the simulator, queues that dropped 75% paged 5 ToRs of 6.
 
@@ -13,7 +14,13 @@
 enough, a queue that drops 90% must be ruled out too, on the last 10 s and not only on the trial's count. At 85% no ToR of 6 was paged.
 At 92% the second part took it from 5 ToRs of 12 to 2 of 24. Six outages were alerted, or in one case missed, just as without it.
 
+**Second fix.** That test saw only half of the runs that were spoiled in part: one that loses its end at a ToR may be a host's doing, and was left out. So a queue that dropped 92% had
+hardly any odds against it. Those runs now count, less what the hosts' own losses would make of them, and the odds must be those that any rival needs. Queues that drop 92% and 95% paged
+3 ToRs of 18 before, and none now; the test's two new cases failed without it.
+
+**Cost.** Six frequent outages were paged after 1.8 to 3.8 s, and not 1.2 to 2.2 s.
+
 **What is left.** The runs that tell the two apart grow rarer as the share nears one, and a queue that drops everything leaves the very
-copies that an outage does. Longer runs would tell sooner at 92%, but would find quiet outages later. That was not tried.
+copies that an outage does. In the lab the two are one and the same rule for a port. Longer runs would not help: worked out, they tell no more for each probe that is sent.
 
 **Attacked.** Queues that drop 80% paged neither a ToR nor a leaf, and outages of 0.2 and 1 ms were alerted within 4 s. An outage beside such a queue was not ([N116](N116.md)).

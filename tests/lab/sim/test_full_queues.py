@@ -6,7 +6,7 @@ from hopsight.lab.sim.simulation import Simulation
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 
 
-@pytest.mark.parametrize("drop", [0.6, 0.75])
+@pytest.mark.parametrize("drop", [0.6, 0.75, 0.92, 0.95])
 def test_a_queue_that_drops_most_of_a_run_is_not_taken_for_an_outage(drop: float) -> None:
     """Four senders to one port lose three packets in four. ERSPAN 2 has no clock to show the wait of the others."""
     events = [{"at": 1, "kind": "congestion", "switch": "tor-*", "direction": "down", "rate": 0.005, "drop": drop}]

@@ -13,7 +13,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, place_of, total_at
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
 from hopsight.localizer.tuning import DEEPEST_DROP, FEW, LOUD, RECENT_S, RIVAL_ODDS, STRAY_SHAPE
-from hopsight.messages import LARGE, PINNED, SCATTERED, SORTS
+from hopsight.messages import LARGE, PINNED, SCATTERED, SORTS, TAIL
 from hopsight.topology.graph import NONE, port_towards, side_of, width
 
 
@@ -112,22 +112,29 @@ def routed_lost_at(graph, port, logged, since):
 
 
 @kernel
-def outage_odds(known, fault, logged, since):
+def outage_odds(known, fault, logged, since, missing):
     """Against a queue that drops DEEPEST_DROP, by the runs that were lost whole and those that were lost for the most
-    part. It reads past the start of the trial's count, or a queue that lasts would get chance after chance."""
-    odds = 0.0
+    part. It reads past the start of the trial's count, or a queue that lasts would get chance after chance.
+
+    Half of the short runs that a queue spoils in part lose their end, and at a ToR so do those that a host cuts, if its
+    egress copies are `missing`. Those count as far as they are more than the hosts' share."""
+    odds = by_ends = ends = by_hosts = 0.0
     for row in logged:
         loss, hop = row["loss"], row["path"][row["seen_at"]]
-        if row["at"] < since or not acts_at(known.places, fault, hop) or hop["weights"][HOST] > 0.5:
+        may_be_hosts = hop["weights"][HOST] > 0.5
+        if row["at"] < since or not acts_at(known.places, fault, hop) or (may_be_hosts and not loss["flags"] & TAIL):
             continue
+        by_hosts += loss["events"] * (may_be_hosts and hop["weights"][SHOWN] < 0.5)
         if hop["weights"][SHOWN] < 0.5 or known_rate(known, row, fault["node"]):
             continue
         whole = DEEPEST_DROP ** loss["arrived"] / (1 - (1 - DEEPEST_DROP) ** loss["arrived"])
         if loss["together"] == loss["arrived"]:
             odds -= loss["events"] * math.log(whole)
         elif 2 * loss["together"] >= loss["arrived"] and (loss["nic"] >= 0 or loss["flags"] & SCATTERED):
-            odds += loss["events"] * math.log(STRAY_SHAPE / (1 + STRAY_SHAPE - whole))
-    return odds
+            against = loss["events"] * math.log(STRAY_SHAPE / (1 + STRAY_SHAPE - whole))
+            odds, by_ends = odds + against * (not may_be_hosts), by_ends + against * may_be_hosts
+            ends += loss["events"] * may_be_hosts
+    return odds + (by_ends * max(1 - FEW * missing * by_hosts / ends, 0.0) if ends and missing < 1 / FEW else 0.0)
 
 
 @inner

@@ -54,6 +54,7 @@ from hopsight.localizer.tuning import (
     SURE,
 )
 from hopsight.messages import CORRUPTED, PINNED, SCATTERED, SLOW_HOST, TAIL, WHOLE_RUN
+from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, NONE, UPPER, ports_of, side_of
 
 
@@ -172,7 +173,9 @@ def _is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) ->
         return False
     # Only many runs tell a yet deeper one from an outage, so that is asked where they come fast.
     is_fast = fault["events"] > ENOUGH / FEW * (now - weighing.rows["at"][0])
-    if is_fast and outage_odds(evidence.known, fault, evidence.log.since(0), now - 2 * ACTIVE_S) < PRECISE_ODDS:
+    has_egress = fault["node"] < len(evidence.site.fabric) and evidence.site.fabric.egress[fault["node"]] != EGRESS_NONE
+    missing = float(evidence.mirrors.shares[fault["node"], :, ANY_COPY].max()) if has_egress else 1.0
+    if is_fast and outage_odds(evidence.known, fault, evidence.log.since(0), now - 2 * ACTIVE_S, missing) < RIVAL_ODDS:
         return True
     sizes = losses["arrived"].astype(float)
     whole = DEEP_DROP**sizes / (1 - (1 - DEEP_DROP) ** sizes)
