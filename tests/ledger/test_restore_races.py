@@ -2,13 +2,23 @@
 
 import itertools
 import shutil
+import time
+from contextlib import closing, suppress
+from functools import partial
 
 import pytest
+import yaml
 
+from hopsight.config import load_config
 from hopsight.inputs import BadInput
+from hopsight.lab.ports import Ports
 from hopsight.ledger.store import backup
+from hopsight.ledger.store.advice import ask_for_advice
+from hopsight.ledger.store.gone import give_up
+from hopsight.ledger.store.guard import CALM_POLL_S
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Report
+from hopsight.supervisor import Supervisor
 
 pytestmark = pytest.mark.cluster
 
@@ -57,6 +67,56 @@ def test_a_restored_copy_that_lands_beside_a_serving_store_does_not_undo_later_w
     stores.supervisor.restart()
     stores.await_serving()
     assert stores.feed()[0] == confirmed
+
+
+@pytest.mark.parametrize("others", ["went on without it", "were out of its reach"])
+def test_a_restore_that_was_overtaken_while_its_store_was_down_does_not_undo_later_writes(
+    stores, tmp_path, monkeypatch, others
+):
+    backup.back_up(stores.config, tmp_path / "backup")
+    if others == "went on without it":
+        stores.supervisor.kill()
+        backup.restore(stores.config, "store-0", tmp_path / "backup")
+        stores.supervisor.start("store-1", "store-2")
+        stores.eventually(lambda: stores.state("store-1") == stores.state("store-2") == "waiting")
+        give_up(stores.config, "store-0")
+    else:
+        stores.supervisor.kill("store-0")
+        monkeypatch.setattr(backup, "ask", lambda *_: None)
+        backup.restore(stores.config, "store-0", tmp_path / "backup")
+    stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
+    time.sleep(2 * CALM_POLL_S)
+
+    stores.supervisor.restart(*stores.names)
+    stores.await_serving()
+    assert stores.eventually(lambda: [stores.ledger.alerts_after(0)]) == [[alert]]
+
+
+@pytest.mark.parametrize("change", ["addresses", "number"])
+def test_stores_that_are_started_on_a_changed_configuration_ask_for_the_restore_and_take_it(
+    start_stores, tmp_path, change
+):
+    stores = start_stores(how_many=3)
+    confirmed = stores.seal_batches(5)
+    backup.back_up(stores.config, tmp_path / "backup")
+    stores.supervisor.kill()
+    settings = yaml.safe_load(stores.config_file.read_text())
+    with closing(Ports()) as ports:
+        for name in stores.names if change == "addresses" else ():
+            settings["stores"][name]["peer"] = ports.take()
+        for name in ("store-3", "store-4") if change == "number" else ():
+            settings["stores"][name] = {use: ports.take() for use in ("client", "peer", "guard")}
+        stores.config_file.write_text(yaml.safe_dump(settings))
+        stores.config, stores.names = load_config(stores.config_file), tuple(settings["stores"])
+        with Supervisor(stores.config_file, tmp_path / "logs") as nodes:
+            nodes.start(*stores.names)
+            for _ in range(2):  # each of two rounds may last until etcd is overdue
+                with suppress(TimeoutError):
+                    stores.eventually(lambda: "restore-ledger" in (ask_for_advice(stores.config) or ""))
+            assert "restore-ledger" in ask_for_advice(stores.config)
+            backup.restore(stores.config, "store-0", tmp_path / "backup")
+            stores.await_serving()
+            assert stores.eventually(stores.feed)[0] == confirmed
 
 
 def test_a_second_restore_takes_the_place_of_the_first_under_a_waiting_guard(stores, tmp_path):

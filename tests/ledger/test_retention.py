@@ -9,6 +9,7 @@ import pytest
 from hopsight.ledger import archive, archive_clock, archive_index, archiver
 from hopsight.ledger.archive import SECONDS_PER_DAY, Hole
 from hopsight.ledger.archiver import Archiver
+from hopsight.ledger.store import backup
 
 pytestmark = pytest.mark.cluster
 
@@ -56,6 +57,27 @@ def test_files_go_once_their_time_has_passed_however_many_archivers_count_it(sta
             mover._work()
         kept[clocks.passed_s] = len(files(stores))
     assert (kept[900], kept[1100]) == (1, 0)
+
+
+def test_files_that_were_dropped_since_a_backup_are_no_holes_after_its_restore(start_stores, clocks, tmp_path):
+    stores = start_stores(how_many=1, file_seconds=1e-6, retention_days=1000 / SECONDS_PER_DAY)
+    mover = Archiver(stores.config, stores.ledger)
+    stores.seal_batches(2)
+    mover._work()
+    backup.back_up(stores.config, tmp_path / "backup")
+    for clocks.passed_s in range(0, 1101, 50):
+        mover._work()
+    assert not files(stores)
+    stores.supervisor.kill()
+    backup.restore(stores.config, "store-0", tmp_path / "backup")
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    assert stores.command("query", "SELECT count(*) FROM batches").returncode == 0
+    restarted, sealed = Archiver(stores.config, stores.connect()), stores.seal_batches(2)
+    for _ in range(2):
+        restarted._work()
+    assert not restarted.holes and len(files(stores)) == 1
+    assert stores.feed(2)[0] == sealed
 
 
 def test_a_file_that_was_lost_halfway_through_its_trimming_can_be_put_back(stores, monkeypatch):

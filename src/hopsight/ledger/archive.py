@@ -2,14 +2,17 @@
 
     outcomes/DAY/TIME-FIRST-LAST.parquet    the seals at those positions
     identity/ID/POSITION                    empty: this is the archive with that ID, written up to that position
+    identity/ID/clock.MILLISECONDS          empty: the archive's clock, when a file was last dropped for its age
 
 The second tells the archive from a bare mount point, from another machine's own folder and from an old copy.
+The third outlasts a restore, which brings back the ledger's entries for such files and sets that clock back.
 """
 
 import calendar
 import contextlib
 import errno
 import functools
+import math
 import re
 import time
 import uuid
@@ -28,6 +31,7 @@ from hopsight.ledger.etcd import LedgerUnavailable
 from hopsight.records import Seal, epoch_of
 
 SECONDS_PER_DAY = 86_400
+_CLOCK = "clock."
 _FILE_TIME = "%Y-%m-%d/%H%M%S"
 _FILE_NAME = re.compile(r"outcomes/(\d{4}-\d\d-\d\d/\d{6})-(\d+)-(\d+)\.parquet$")
 
@@ -149,6 +153,23 @@ class Archive:
     @_as_archive_trouble
     def remove(self, segment: Segment) -> None:
         self._delete(segment.file)
+
+    @_as_archive_trouble
+    def note_clock(self, identity: str, now: float) -> None:
+        """A full archive may have no room even for this, and must still drop its files."""
+        earlier, now_ms = self._clocks(identity), math.ceil(now * 1000)
+        with contextlib.suppress(OSError):
+            self._put(identity, f"identity/{identity}/{_CLOCK}{now_ms}", b"")
+            for mark in sorted({*earlier, now_ms})[:-2]:  # as in `write`, the one before stays
+                self._delete(f"identity/{identity}/{_CLOCK}{mark}")
+
+    @_as_archive_trouble
+    def noted_clock(self, identity: str) -> float:
+        return max(self._clocks(identity), default=0) / 1000
+
+    def _clocks(self, identity: str) -> list[int]:
+        names = (file.base_name for file in self._list(f"identity/{identity}"))
+        return [int(name.removeprefix(_CLOCK)) for name in names if name.startswith(_CLOCK)]
 
     @_as_archive_trouble
     def segments(self) -> list[Segment]:

@@ -25,12 +25,12 @@ class ArchiveClock:
         self._now: float | None = None
         self._read_at = 0.0
 
-    def advance(self) -> float:
+    def advance(self, at_least: float = 0.0) -> float:
         """Raises LedgerUnavailable."""
         while (stored := read(self._etcd)) is None:
             self._set()
         step_s, self._read_at = min(time.monotonic() - self._read_at, self._longest_step_s), time.monotonic()
-        self._now = stored if self._now is None else max(stored, self._now + step_s)
+        self._now = max(stored, at_least, 0.0 if self._now is None else self._now + step_s)
         value = _value(self._now)
         self._etcd.txn([holds_less_than(keys.ARCHIVE_CLOCK, value)], [put(keys.ARCHIVE_CLOCK, value)])
         return self._now

@@ -68,6 +68,10 @@ class ArchiveIndex:
             raise ArchiveUnavailable(f"{where} is not the ledger's archive: it is unmounted, unshared or an old copy")
         return adopted[0]
 
+    def noted_clock(self) -> float:
+        """The time by which files have been dropped. Raises ArchiveUnavailable, as `prove` does."""
+        return self.archive.noted_clock(self.prove().value.decode())
+
     def segments(self, start: int = 0, per_read: int = SEGMENTS_PER_READ) -> Iterator[Segment]:
         """The files that have been written, from the one that holds or follows position `start`."""
         while True:
@@ -90,8 +94,8 @@ class ArchiveIndex:
         try:
             return self.archive.read(segment)
         except Hole as hole:
-            self.prove()
-            if segment.is_older_than(self._retention_days, archive_clock.read(self._etcd) or time.time()):
+            now = max(archive_clock.read(self._etcd) or time.time(), self.noted_clock())
+            if segment.is_older_than(self._retention_days, now):
                 raise Expired from hole
             with contextlib.suppress(LedgerUnavailable):  # the archivers' own checks will come to it
                 self._record(segment, hole)

@@ -104,8 +104,10 @@ class Archiver:
         self._founded, is_due = self._index.found(self._api), self._is_due()
         if not (self._founded or is_due):
             return  # the other api nodes may still be starting
-        self._clock.advance()
-        self._index.prove()  # also with nothing to write, or a node with the wrong folder would never say so
+        now = self._clock.advance()
+        noted = self._index.noted_clock()  # also with nothing to write, or a node with a wrong folder would not say so
+        if noted > now:
+            self._clock.advance(noted)
         is_due |= self._failure is not None
         while is_due and self._archive_and_expire():
             is_due, self._moved_at = self._is_due(), time.monotonic()
@@ -165,12 +167,14 @@ class Archiver:
     def expire(self, now: float) -> None:
         """Drops the oldest files, if they were past their retention at `now`, by the archive's clock."""
         oldest, trimmed = self._etcd.read(get_under(keys.SEGMENT, limit=SEGMENTS_PER_EXPIRY), get(keys.TRIMMED))
-        for entry in oldest:
+        for number, entry in enumerate(oldest):
             segment = Segment.model_validate_json(entry.value)
             if not segment.is_older_than(self._settings.retention_days, now) or segment.last > keys.number_held(
                 trimmed
             ):
                 break
+            if number == 0:
+                self._index.archive.note_clock(self._index.prove().value.decode(), now)
             self._index.archive.remove(segment)
             self._index.prove()  # or the file would stay for ever in an archive that is unmounted just now
             self._etcd.txn([as_read(entry.key, [entry])], _unlisting(segment))

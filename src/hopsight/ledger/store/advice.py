@@ -31,6 +31,8 @@ def why_waiting(reports: Reports) -> str:
         return "no quorum: waiting for the stores to elect a leader"
     if not any(disk.log_end or disk.damage for disk in disks.values()):
         return f"no quorum: every disk is empty; on the very first start, run `hopsight found-ledger`, or {RESTORE}"
+    if made_for := next((disk.made_for for disk in disks.values() if disk.made_for), None):
+        return f"no quorum: the ledger is of stores at {', '.join(made_for)}; configure those again, or {RESTORE}"
     troubles = [f"{name} has no copy of the ledger" for name in stores if name not in disks]
     troubles += [f"{name}: {disk.damage}" for name, disk in disks.items() if disk.damage]
     troubles += [f"{name} has the newest writes" for name in rules.newer_but_damaged(reports)]

@@ -108,7 +108,10 @@ def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
         raise BadInput(f"{restores}: {error.strerror}; a restore is noted there, for the next one") from error
     Copy(unfinished).begin_generation(generation)
     try:
-        _refuse_if_running(config)  # the store that the others waited for may have come back meanwhile
+        reports = _refuse_if_running(config)  # the store that the others waited for may have come back meanwhile
+        served_at = [each.served_at for each in (*reports, Copy(disks.in_use), Copy(disks.aside))]
+        if (now := new_generation()) >= max(generation, *served_at):  # or this machine's clock is behind
+            Copy(unfinished).mark_restored(now)
         if disks.restored.exists():
             disks.restored.rename(work / "replaced")
         unfinished.rename(disks.restored)

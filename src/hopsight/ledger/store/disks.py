@@ -18,7 +18,7 @@ from hopsight.ledger.disk import sync
 from hopsight.ledger.store.wal import FOUNDING_TERM, NO_LOG, Log, LogEnd, read_log
 
 _NEW, _UNSERVED, _GENERATION, _FIRST_START = "new", "unserved", "generation.", "first-start."
-_IN_DOUBT = "in-doubt"
+_IN_DOUBT, _SERVED_AT, _RESTORED_AT = "in-doubt", "served-at.", "restored-at."
 
 
 def new_generation() -> int:
@@ -107,10 +107,30 @@ class Copy:
         (self.path / _IN_DOUBT).unlink()
         sync(self.path)
 
+    @property
+    def restored_at(self) -> int:
+        """In milliseconds of Unix time, like the next. 0 once it has served."""
+        return _marked(self.path, _RESTORED_AT)
+
+    @property
+    def served_at(self) -> int:
+        return _marked(self.path, _SERVED_AT)
+
+    def mark_restored(self, now_ms: int) -> None:
+        _mark(self.path, f"{_RESTORED_AT}{now_ms}")
+
     def mark_served(self) -> None:
-        for name in (_UNSERVED, _NEW):
-            (self.path / name).unlink(missing_ok=True)
+        for mark in (self.path / _UNSERVED, self.path / _NEW, *self.path.glob(f"{_RESTORED_AT}*")):
+            mark.unlink(missing_ok=True)
+        self.note_time_of_service()
         sync(self.path)
+
+    def note_time_of_service(self) -> None:
+        mark = self.path / f"{_SERVED_AT}{new_generation()}"
+        if earlier := next(self.path.glob(f"{_SERVED_AT}*"), None):
+            earlier.rename(mark)
+        else:
+            mark.touch()
 
 
 class Disks:
@@ -173,13 +193,16 @@ class Disks:
         """It came too late. Left there, it would replace the ledger at the next outage, however much later."""
         self._retire_unless(Copy(self.restored), Copy(self.in_use).generation)
 
+    def retire(self, copy: Copy) -> None:
+        self._move(copy.path, self.folder / f"former-{new_generation()}-{copy.path.name}")
+
     def _retire_unless(self, copy: Copy, generation: int) -> None:
         if copy.generation == generation:
             return
         if copy.is_blank:
             self._delete(copy.path)
         else:
-            self._move(copy.path, self.folder / f"former-{new_generation()}-{copy.path.name}")
+            self.retire(copy)
 
     def _move(self, old: Path, new: Path) -> None:
         old.rename(new)

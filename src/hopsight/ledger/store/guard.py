@@ -21,7 +21,7 @@ from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
 from hopsight.ledger.rollback import note_loss, note_recovery
 from hopsight.ledger.store import advice, checksums, comparison, contents, gone, rescue, rules, stutter, upkeep
 from hopsight.ledger.store.disks import Copy, Disks
-from hopsight.ledger.store.node import Node
+from hopsight.ledger.store.node import Node, peer_url
 from hopsight.ledger.store.quorum import Others
 from hopsight.ledger.store.reports import Questions, ask, put_question, serve_reports
 from hopsight.ledger.store.rules import Report, Reports, Round
@@ -83,6 +83,7 @@ class Guard:
 
     def _forget_damage(self) -> None:
         self._failed_starts, self._try_again_at, self._differs_from = 0, math.inf, set[str]()
+        self._made_for = list[str]()
 
     @property
     def _in_use(self) -> Copy:
@@ -123,6 +124,8 @@ class Guard:
             log_end=self._end_before_failures if wont_start else copy.log.end,
             damage=copy.log.damage or (f"etcd does not work on {copy.path}" if wont_start else None),
             unserved=copy.is_unserved,
+            served_at=copy.served_at,
+            made_for=self._made_for,
             differs_from=sorted(self._differs_from),
             has_bad_record=bool(self._differs_from) and checksums.is_damaged(copy),
         )
@@ -140,6 +143,10 @@ class Guard:
         complain_at, complaint, asked = time.monotonic() + COMPLAIN_AFTER_S, "", set[str]()
         while backup.generation == backup_generation:
             reports = self._gather()
+            if later := rules.served_since(reports, copy.restored_at):
+                log.error("the ledger has been served since a backup was restored here, so that is not used", by=later)
+                self._disks.retire(copy)
+                break
             if decided := rules.round_to_start(reports, self._name):
                 return self._still_stands(decided) and self._start_on(decided, copy)
             if any(r.state != "waiting" for r in rules.heard(reports).values()) and self._may_join():
@@ -274,6 +281,8 @@ class Guard:
             if is_loaded or not decided.empty:  # only an empty etcd needs ours to start: the others load meanwhile
                 self._update_report(round=decided)  # which tells the next starter to follow
             if not self._report.digest and self._node.status() and self._node.has_cluster_version():
+                if not is_loaded and not self._node.lists_the_members() and self._is_for_other_stores():
+                    return False
                 with contextlib.suppress(CallFailed, LedgerUnavailable):
                     self._update_report(digest=self._make_digest(decided, database))
             reports = self._gather()
@@ -283,6 +292,8 @@ class Guard:
             if rules.is_void(reports, decided):
                 return False
             if waited_s > self._patience_s:
+                if is_loaded and self._is_for_other_stores():
+                    return False
                 log.error("etcd does not answer", starters=decided.starters)
                 # It is this disk's fault if another starter has answered, and may be if etcd has not even loaded.
                 self._failed_starts += FAILED_STARTS if digests else not is_loaded
@@ -294,6 +305,14 @@ class Guard:
             if not self._report.digest and all(reports[name] for name in decided.starters):
                 waited_s += _awake_since(began_at)
         return False
+
+    def _is_for_other_stores(self) -> bool:
+        """Once etcd has replayed its log. It keeps to the members that it was founded with, whatever we configure."""
+        listed = self._node.listed_members()
+        if listed and listed != sorted(peer_url(self._config, name) for name in self._config.stores):
+            log.error("this copy is of stores at other addresses", addresses=listed)
+            self._made_for, self._failed_starts, self._try_again_at = listed, FAILED_STARTS, math.inf
+        return bool(self._made_for)
 
     def _make_digest(self, decided: Round, database: int) -> str:
         """Whoever has made one holds the whole ledger."""
@@ -342,6 +361,8 @@ class Guard:
                     upkept_at = began_at
                     if not self._upkeep(status):
                         return
+                with contextlib.suppress(OSError):
+                    self._in_use.note_time_of_service()
                 if self._disks.restored.exists():
                     log.error("a backup was restored here while the ledger was running, so it is not used")
                     self._disks.retire_restored()

@@ -71,8 +71,10 @@ def _tls_flags(files: Tls) -> dict[str, object]:
 
 
 def unused_port_beside(address: str) -> str:
+    """It is left with a closed connection, so for a minute the kernel gives it to nobody by chance."""
     host = split_address(address)[0]
-    with socket.create_server((host, 0)) as probe:
+    with socket.create_server((host, 0)) as probe, socket.create_connection(probe.getsockname()):
+        probe.accept()[0].close()
         return f"{host}:{probe.getsockname()[1]}"
 
 
@@ -138,7 +140,11 @@ class Node:
 
     def lists_the_members(self) -> bool:
         """An empty etcd asks its peers for them, and exits if one is still replaying its log and lists too few."""
-        return len(self._get(self._store.peer.local, "/members") or ()) == self._size
+        return len(self.listed_members()) == self._size
+
+    def listed_members(self) -> list[str]:
+        """Their peer addresses. None if etcd does not answer."""
+        return sorted(member["peerURLs"][0] for member in self._get(self._store.peer.local, "/members") or ())
 
     def has_cluster_version(self) -> bool:
         """An empty etcd joins only members that have agreed on one, which their first leader sees to."""

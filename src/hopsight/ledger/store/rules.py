@@ -43,6 +43,8 @@ class Report(BaseModel):
     log_end: LogEnd | None = None
     damage: str | None = None  # why etcd cannot be started on its disk
     unserved: bool = False  # no client has written to this generation, so its copy lacks nothing
+    served_at: int = 0  # when its copy last had a quorum and clients, in milliseconds of Unix time
+    made_for: list[str] = []  # the stores' peer addresses in its copy, if they are not those of the configuration
     first_start: int = 0  # the generation of a new ledger, if an operator has asked for one
     committed: tuple[int, int] = (0, 0)  # the highest generation and log index that it has seen or heard to be
     round: Round | None = None  # on which it started
@@ -100,6 +102,11 @@ def newer_but_damaged(reports: Reports) -> list[str]:
     disks = copies(reports)
     newest_sound = max((disk.log_end or (0, 0) for disk in disks.values() if not disk.damage), default=(0, 0))
     return [name for name, disk in disks.items() if disk.damage and (disk.log_end or (0, 0)) > newest_sound]
+
+
+def served_since(reports: Reports, restored_at: int) -> list[str]:
+    """The stores that have overtaken a restore. Its generation is the later one, and would undo what they confirmed."""
+    return [name for name, report in heard(reports).items() if 0 < restored_at < report.served_at]
 
 
 def logs_to_take(reports: Reports, me: str) -> list[str]:
