@@ -49,6 +49,7 @@ class NicCaps:
         self._site, self.load = site, load
         self._accounts = np.zeros(len(site.rack_of), ACCOUNT)
         self._owned_since = np.full(len(load.rate), math.inf)
+        self._shared_at = np.full(len(load.rate), -math.inf)
         self._room = np.zeros(len(load.rate), ROOM)
         self._sending = np.zeros(0, CHARGE)
         self._sent: deque[tuple[float, np.ndarray]] = deque()
@@ -59,6 +60,10 @@ class NicCaps:
         since, mine = np.full_like(self._owned_since, math.inf), slice(racks.start, racks.stop)
         since[mine] = np.minimum(self._owned_since[mine], now)
         self._owned_since = since
+
+    def share(self, racks: range, now: float) -> None:
+        """Another prober is taking these over. Any that are still ours get as little follow-up as if they were new."""
+        self._shared_at[racks.start : racks.stop] = now
 
     def is_new(self, now: float) -> np.ndarray:
         """For each rack, whether it is ours, and another prober may still be sending to it."""
@@ -72,7 +77,7 @@ class NicCaps:
         while self._sent[0][0] < now - 1:
             _refund(self._accounts, self._sent.popleft()[1])
         load, room, owned_s = self.load, self._room, now - self._owned_since
-        share = np.where(owned_s >= HANDOVER_S, 1.0, HANDOVER_SHARE * (owned_s >= 0))
+        share = np.where(np.minimum(owned_s, now - self._shared_at) >= HANDOVER_S, 1.0, HANDOVER_SHARE * (owned_s >= 0))
         spare = self._site.probing.nic_cap - load.rounding - (1 + EDGES_S) * load.highest_rate
         room["in_second"] = share * (spare - late_s * load.highest_rate)
         room["in_round"] = (
