@@ -169,3 +169,18 @@ def test_a_restore_waits_for_a_store_that_is_trying_a_damaged_disk_again(start_s
     monkeypatch.setattr(backup, "ask", lambda *_: Report(state=next(states)))
     backup.restore(stores.config, "store-0", tmp_path / "backup")
     assert (stores.config.state_dir / "store-0/restored").exists()
+
+
+@pytest.mark.parametrize("trouble", ["MB on this disk", "not a sound backup"])
+def test_a_restore_that_fails_says_why_and_leaves_nothing_behind(start_stores, tmp_path, monkeypatch, trouble):
+    stores, file = start_stores(how_many=1), tmp_path / "backup"
+    backup.back_up(stores.config, file)
+    stores.supervisor.kill()
+    if trouble == "not a sound backup":
+        file.write_bytes(b"?" + file.read_bytes()[1:])
+    else:
+        usage = shutil.disk_usage(tmp_path)._replace(free=100 << 20)
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    with pytest.raises(BadInput, match=trouble):
+        backup.restore(stores.config, "store-0", file)
+    assert [path.name for path in (stores.config.state_dir / "store-0").iterdir()] == ["etcd"]

@@ -32,6 +32,7 @@ from hopsight.ledger.etcd import (
     put,
     times_written,
 )
+from hopsight.ledger.room import Compactor
 
 SEALS_PER_FILE = 8192
 SEALS_PER_TRIM = (MAX_TXN_OPS - 2) // 2
@@ -57,6 +58,7 @@ class Archiver:
         self.holes: list[str] = []  # a sentence for each file that is known to be lost
         self._etcd, self._settings, self._api = ledger.etcd, config.archive, api or next(iter(config.apis))
         self._index, self._backlog = ArchiveIndex(config, ledger.etcd), Backlog(ledger.etcd)
+        self._compactor = Compactor(ledger.etcd, config.archive) if config.etcd else None
         self._stopped, self._founded = threading.Event(), False
         self._failure: str | None = None
         self._pause_s, self._moved_at = self._settings.file_seconds / CHECKS_PER_FILE, time.monotonic()
@@ -101,6 +103,8 @@ class Archiver:
         return self._pause_s if self._founded else min(self._pause_s, FOUNDING_CHECK_S)
 
     def _work(self) -> None:
+        if self._compactor:
+            self._compactor.step()
         self._founded, is_due = self._index.found(self._api), self._is_due()
         if not (self._founded or is_due):
             return  # the other api nodes may still be starting

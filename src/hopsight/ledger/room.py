@@ -1,15 +1,20 @@
 """Back-pressure. Intents are refused long before etcd is full, so seals and alerts always have room."""
 
+import contextlib
 import random
+import time
 from dataclasses import dataclass
 
 from hopsight.config import Archive
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import Etcd, get, rpc, times_written
+from hopsight.ledger.transport import CallFailed
 
 MOST_BYTES = 6 * 2**30  # three quarters of the stores' quota, at which etcd refuses every write for good
 ALERTS_SAMPLED = 32
 ENTRY_BYTES = 100  # that etcd adds to a value: its key, revisions and place in a page
+HISTORY_S, COMPACT_S = 10.0, 1.0  # our own stores keep old revisions for as long
+COMPACT_FROM_BYTES = 256 * 2**20  # chosen: an eighth of etcd's default quota
 
 
 @dataclass(frozen=True)
@@ -44,6 +49,26 @@ def measure_room(etcd: Etcd, limits: Archive) -> Room:
     elif used_bytes >= MOST_BYTES:
         refusal = f"probing is stopped: with its alerts the ledger holds {used_bytes >> 20} MB, which is near its quota"
     return Room(used_bytes, backlog_bytes, unarchived, refusal)
+
+
+class Compactor:
+    """For an etcd that someone else runs, which by default keeps every old revision. If it compacts, this need not."""
+
+    def __init__(self, etcd: Etcd, limits: Archive) -> None:
+        self._etcd, self._limits = etcd, limits
+        self._revision, self._due_at = 0, 0.0
+
+    def step(self) -> None:
+        """Raises LedgerUnavailable."""
+        if time.monotonic() < self._due_at:
+            return
+        old, self._revision = self._revision, self._etcd.txn((), ()).header.revision
+        self._due_at, most = time.monotonic() + HISTORY_S, min(COMPACT_FROM_BYTES, (self._limits.backlog_mb << 20) / 4)
+        if old and measure_room(self._etcd, self._limits).backlog_bytes > most:
+            for member in self._etcd.members:
+                with contextlib.suppress(CallFailed):  # also if another has compacted further
+                    member.call("KV/Compact", rpc.CompactionRequest(revision=old), COMPACT_S)
+                    return
 
 
 def _bytes_of_alerts(etcd: Etcd, count: int) -> int:

@@ -21,6 +21,7 @@ from hopsight.ledger.store.founding import disks_of
 from hopsight.ledger.store.node import Node, find_program, initial_cluster, peer_url, unused_port_beside
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Report, heard
+from hopsight.ledger.store.wal import LOG_BYTES
 from hopsight.ledger.transport import CallFailed, credentials
 from hopsight.records import LostWrites, epoch_of
 from hopsight.security import tls
@@ -88,14 +89,36 @@ def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
     """Gives this machine's store a copy, from which its guard starts a ledger. Returns that ledger's first epoch."""
     disks = disks_of(config, name)
     reports = _refuse_if_running(config)
-    work, restores = disks.folder / "restoring", file.with_name(RESTORES_FILE)
+    work = disks.folder / "restoring"
     shutil.rmtree(work, ignore_errors=True)
     work.mkdir(parents=True)
-    generation, local = _next_generation(reports, disks, file), _with_majority_here(config, name)
+    try:
+        generation = _next_generation(reports, disks, file)
+        last = _make_copy(config, name, file, work, generation, after_probe)
+        reports = _refuse_if_running(config)  # the store that the others waited for may have come back meanwhile
+        served_at = [each.served_at for each in reports] + [Copy(at).served_at for at in (disks.in_use, disks.aside)]
+        if (now := new_generation()) >= max(generation, *served_at):  # or this machine's clock is behind
+            Copy(work / name).mark_restored(now)
+        if disks.restored.exists():
+            disks.restored.rename(work / "replaced")
+        (work / name).rename(disks.restored)
+        sync(disks.folder)
+    finally:
+        shutil.rmtree(work)
+    return last + 1
+
+
+def _make_copy(config: Config, name: str, file: Path, work: Path, generation: int, after_probe: int) -> int:
+    """In the folder `name` under `work`. Returns the last epoch that will never be given."""
+    restores, local = file.with_name(RESTORES_FILE), _with_majority_here(config, name)
     nodes = {store: Node(local, store, work / store) for store in _majority(config, name)}
+    needed = len(nodes) * ((file.stat().st_size if file.is_file() else 0) + LOG_BYTES)
+    if (free := shutil.disk_usage(work).free) < needed:
+        raise BadInput(
+            f"{work.parent}: a restore needs {(needed >> 20) + 1} MB on this disk, and {free >> 20} are free"
+        )
     for member, node in nodes.items():
         _unpack(local, member, file, node.data_dir, generation)
-    unfinished = nodes[name].data_dir
     try:
         with restores.open("a+") as earlier:
             earlier.seek(0)
@@ -106,19 +129,8 @@ def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
         sync(restores)
     except OSError as error:
         raise BadInput(f"{restores}: {error.strerror}; a restore is noted there, for the next one") from error
-    Copy(unfinished).begin_generation(generation)
-    try:
-        reports = _refuse_if_running(config)  # the store that the others waited for may have come back meanwhile
-        served_at = [each.served_at for each in (*reports, Copy(disks.in_use), Copy(disks.aside))]
-        if (now := new_generation()) >= max(generation, *served_at):  # or this machine's clock is behind
-            Copy(unfinished).mark_restored(now)
-        if disks.restored.exists():
-            disks.restored.rename(work / "replaced")
-        unfinished.rename(disks.restored)
-        sync(disks.folder)
-    finally:
-        shutil.rmtree(work)
-    return last + 1
+    Copy(work / name).begin_generation(generation)
+    return last
 
 
 def _refuse_if_running(config: Config) -> list[Report]:

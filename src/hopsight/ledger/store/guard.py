@@ -25,7 +25,7 @@ from hopsight.ledger.store.node import Node, peer_url
 from hopsight.ledger.store.quorum import Others
 from hopsight.ledger.store.reports import Questions, ask, put_question, serve_reports
 from hopsight.ledger.store.rules import Report, Reports, Round
-from hopsight.ledger.store.wal import Entry, LogEnd
+from hopsight.ledger.store.wal import LOG_BYTES, Entry, LogEnd
 from hopsight.ledger.transport import CallFailed
 from hopsight.security import tls
 
@@ -34,7 +34,6 @@ NO_ANSWER_S = 15.0  # longer than etcd takes to load a usual ledger, or to annou
 UPKEEP_S = 5.0
 COMPLAIN_AFTER_S = 3.0
 LONGEST_REST_S = 30.0  # between joins that fail, since each makes the others change their leader
-LOG_BYTES = 2 * 64_000_000  # etcd reserves a log file and its successor
 FAILED_STARTS = 3  # in a row, after which the disk is taken to be damaged
 TRY_AGAIN_S = 10.0  # after etcd has exited, since a full disk or a port that is taken does that too, and may pass
 

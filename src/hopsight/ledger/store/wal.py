@@ -18,6 +18,7 @@ from hopsight.ledger.disk import sync
 
 LogEnd = tuple[int, int]  # (term, index) of the last entry: Raft's own order of which log is newer
 FOUNDING_TERM = 1  # its entries only list the members
+LOG_BYTES = 2 * 64_000_000  # etcd reserves a log file and its successor
 
 _METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 1, 2, 3, 4, 5  # types of record
 _FRAME, _PADDED, _SECTOR = struct.Struct("<Q"), 0x80, 512
