@@ -20,7 +20,7 @@ Choice = tuple[Sequence[Message], Sequence[Message]]  # conditions, and what to 
 MAX_TXN_OPS = 128  # etcd's default, which a cluster that someone else runs may well have
 GIVE_UP_S = 2.0
 # A write that reached a paused leader is never refused, only unanswered, so the first waits are short.
-# Later ones are longer, so that a store that is merely slow still gets to answer.
+# Later ones are longer, so that stores that are merely slow are not sent it too often.
 ATTEMPT_S = (0.2, 0.2, 0.2, 0.3, 0.3, 0.8)
 ELECTION_POLL_S = 0.025
 LEASE_S = 2  # as long as a call is tried. etcd looks for expired leases twice a second
@@ -72,6 +72,33 @@ def _reply_type(request: Message) -> Any:
     return getattr(rpc, type(request).__name__.replace("Request", "Response"))
 
 
+class _Try:
+    """One sending of a request."""
+
+    def __init__(self, index: int, outcomes: "queue.SimpleQueue[_Try]") -> None:
+        self.index, self._outcomes, self._began_at = index, outcomes, time.monotonic()
+        self.reply: Message = None
+        self.error: Exception | None = None
+        self.took_s = 0.0
+
+    def make(self, member: Member, method: str, request: Message, timeout_s: float) -> None:
+        try:
+            self.reply = member.call(method, request, timeout_s)
+        except Exception as error:  # for the caller's thread
+            self.error = error
+        self.took_s = time.monotonic() - self._began_at
+        self._outcomes.put(self)
+
+    def await_any(self, wait_s: float) -> "_Try | None":
+        """This try, or an earlier one that has been answered. None if `wait_s` after its start there is neither."""
+        with contextlib.suppress(queue.Empty):
+            while True:
+                ended = self._outcomes.get(timeout=max(0.0, self._began_at + wait_s - time.monotonic()))
+                if ended is self or not ended.error:
+                    return ended
+        return None
+
+
 class Etcd:
     """Thread-safe. A request may be sent more than once, and arrive late, so each must be harmless to repeat."""
 
@@ -79,24 +106,35 @@ class Etcd:
         self.members = [Member(address, tls) for address in addresses]
         self.seen: dict[bytes, int] = {}  # for each generation of the ledger, the last revision that an answer had
         self._preferred, self._seeing = 0, threading.Lock()
+        self._is_slow = False  # the last answer took longer than a first try waits
 
     def call(self, method: str, request: Message) -> Message:
+        """Once a try has gone unanswered, each runs in a thread and may still answer after the next has been sent."""
         give_up_at, index, timeouts, problem = time.monotonic() + GIVE_UP_S, self._preferred, 0, ""
+        outcomes = queue.SimpleQueue[_Try]()
         while (left_s := give_up_at - time.monotonic()) > 0:
-            timeout_s = min(left_s, ATTEMPT_S[min(timeouts, len(ATTEMPT_S) - 1)])
-            try:
-                reply = self.members[index].call(method, request, timeout_s)
-            except CallFailed as error:
-                if not (problem and timeout_s == left_s):  # a last try that is cut short would hide the true reason
-                    problem = str(error)
-                index = self._preferred = (index + 1) % len(self.members)
-                if isinstance(error, CallTimedOut):
-                    timeouts += 1
-                else:
-                    time.sleep(ELECTION_POLL_S)
+            wait_s, latest = min(left_s, ATTEMPT_S[min(timeouts, len(ATTEMPT_S) - 1)]), _Try(index, outcomes)
+            if timeouts or self._is_slow:
+                arguments = self.members[index], method, request, left_s
+                threading.Thread(target=latest.make, args=arguments, name="ledger-call", daemon=True).start()
             else:
-                self._preferred = index
-                return reply
+                latest.make(self.members[index], method, request, wait_s)
+            ended = latest.await_any(wait_s)
+            if ended and not ended.error:
+                self._preferred, self._is_slow = ended.index, ended.took_s > ATTEMPT_S[0]
+                return ended.reply
+            error = (
+                ended.error if ended else CallTimedOut(f"{self.members[index].address}: no answer in {wait_s:.2g} s")
+            )
+            if error and not isinstance(error, CallFailed):
+                raise error
+            if not (problem and wait_s == left_s):  # a last try that is cut short would hide the true reason
+                problem = str(error)
+            index = self._preferred = (index + 1) % len(self.members)
+            if isinstance(error, CallTimedOut):
+                timeouts += 1
+            else:
+                time.sleep(ELECTION_POLL_S)
         raise LedgerUnavailable(f"no quorum of the ledger answered in {GIVE_UP_S:g} s; last, {problem}")
 
     def deadline(self) -> Message:

@@ -1,0 +1,56 @@
+"""Stores that all answer, but late: their machines, the caller's or the way between are short of CPU."""
+
+import time
+
+import pytest
+
+from hopsight.ledger.etcd import ATTEMPT_S, Etcd, LedgerUnavailable, Member, rpc
+from hopsight.ledger.transport import CallFailed, CallTimedOut
+
+ADDRESSES = ["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"]
+
+
+def answering_after(monkeypatch, delay_s) -> list[str]:
+    """`delay_s` is of each try's number. Returns the list of the tries that were given up, which costs a connection."""
+    sent, given_up = [], []
+
+    def call(member: Member, method: str, request, timeout_s: float):
+        sent.append(member.address)
+        time.sleep(min(needed_s := delay_s(len(sent)), timeout_s))
+        if needed_s > timeout_s:
+            given_up.append(member.address)
+            raise CallTimedOut("no answer")
+        return member.address
+
+    monkeypatch.setattr(Member, "call", call)
+    return given_up
+
+
+def status(etcd: Etcd):
+    return etcd.call("Maintenance/Status", rpc.StatusRequest())
+
+
+def test_an_answer_is_taken_though_it_is_slower_than_any_one_try_waits(monkeypatch):
+    answering_after(monkeypatch, lambda _: max(ATTEMPT_S) + 0.05)
+    assert status(Etcd(ADDRESSES, None)) in ADDRESSES
+
+
+def test_slow_stores_keep_their_connections(monkeypatch):
+    given_up, etcd = answering_after(monkeypatch, lambda _: 0.35), Etcd(ADDRESSES, None)
+    assert all(status(etcd) for _ in range(3))
+    assert len(given_up) == 1, "only the first, before it knew"
+
+
+def test_a_request_that_is_never_answered_is_still_sent_again_to_every_store(monkeypatch):
+    """As are those that a follower passed to a leader which was then paused."""
+    answering_after(monkeypatch, lambda number: 60 if number <= len(ADDRESSES) else ATTEMPT_S[0] / 10)
+    assert status(Etcd(ADDRESSES, None)) in ADDRESSES
+
+
+def test_the_reason_for_a_refusal_is_passed_on(monkeypatch):
+    def refuse(*_):
+        raise CallFailed("no leader")
+
+    monkeypatch.setattr(Member, "call", refuse)
+    with pytest.raises(LedgerUnavailable, match="no leader"):
+        status(Etcd(ADDRESSES, None))
