@@ -39,6 +39,7 @@ A run that cannot fit at all is sent as shorter ones.
 
 When racks change hands, the old prober stops their follow-up at once, and the new one has a tenth of its room for 1.3 s.
 The two baselines overlap for about a second. The old one is at most half of the cap, and the new one a fifth meanwhile.
+The new one also tells the others, since the old one may not have seen any reason for a change: see [A7](bugs/A7.md).
 
 Hosts that police get the same spacing at their own limit. There the baseline falls from half of the limit to a fifth
 while orders want the rest, and runs are shortened to fit a burst of a fifth of a second: 24 fit from 200 a second up.
@@ -50,7 +51,6 @@ kills and restarts, with caps of 100 to 2,000. No second passes the cap. At 2,00
 
 - Two probers that cannot hear each other, but both reach the analyzers and the fabric, each take every rack. Only a lease
   on racks in the ledger would prevent that, and probing would then stop with the ledger's leader.
-- Two that disagree for a moment on whether a third is live can pass the cap by a few percent: see [A7](bugs/A7.md).
 - The census is never cut, so a cap under about 15 for each class may be passed.
 - `probe_budget` is an average. Follow-up is now charged to it as sent, not as wanted, and may save up one second.
 

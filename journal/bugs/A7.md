@@ -1,9 +1,8 @@
 # A7: `nic_cap` is passed after a prober's pause
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** other
-- **Test:** `tests/prober/test_whole_probers.py::test_nic_cap_holds_when_a_prober_catches_up_on_racks_that_another_has_taken_over`, and the tests beside it; what is left, `tests/prober/test_whole_probers.py::test_nic_cap_holds_when_probers_disagree_on_whether_a_third_is_live`
-- **Known issue:** When probers are paused at about the same time, a NIC that is being probed at `nic_cap` can get a few percent more for a second.
+- **Test:** `tests/prober/test_whole_probers.py::test_nic_cap_holds_when_a_prober_catches_up_on_racks_that_another_has_taken_over`, and the tests beside it; `::test_nic_cap_holds_when_probers_disagree_on_whether_a_third_is_live`
 
 **How it showed.** After one pause of about a second, a NIC got 20% more than its cap. The prober woke, took the others for dead and probed their racks.
 It now keeps its share until they can have answered, and leaves room on its own racks. Beside a prober that stutters, that last made a 0.1% fault take 5.4 s
@@ -17,8 +16,10 @@ and each may add some follow-up.
 
 **Cost.** At the defaults, racks of up to seven NICs get less headroom for those 1.3 s, and racks of up to three less than the promise's rate.
 
-**What is left.** One prober takes a third for dead while another does not, so their shares overlap, and the rack's owner goes on at the full cap without knowing.
-No rule of one prober's can prevent that. A lease on racks in the ledger would, but probing would then stop with the ledger's leader. So would keeping three tenths of
-each NIC's cap unused, which is over half of a small rack's follow-up. Neither was built.
+**What was left.** One prober takes a third for dead while another does not, so their shares overlap, and the rack's owner went on at the full cap without knowing: 663 for a cap of 600.
+Now a prober whose share has grown says so to all the others for those 1.3 s (`TakingOver`), also to those that it takes for dead. One that still has such a rack gives it as little follow-up as a new owner does.
+The test failed before. Telling only the live ones left one run of 120 at 632, which is now a test too.
+
+**Its cost.** A rack that two probers both took for theirs has a tenth of its follow-up until 1.3 s after the overlap. All probers must be upgraded together.
 
 **Attacked.** In 17 more runs one of four probers was paused one to three times, for 0.3 to 2.5 s. No NIC got more than 590 of its 600.

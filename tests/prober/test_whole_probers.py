@@ -145,6 +145,10 @@ def test_nic_cap_holds_when_probers_disagree_on_whether_a_third_is_live():
     assert most_through([(3, 4.97, 0.51), (0, 5.23, 0.87)], 4) <= 600
 
 
+def test_nic_cap_holds_when_a_prober_takes_the_racks_of_one_that_has_woken():
+    assert most_through([(2, 4.02, 0.49), (1, 4.47, 0.87), (3, 3.27, 0.77)], 4) <= 600
+
+
 def test_nic_cap_holds_when_one_prober_is_paused_just_as_another_wakes():
     assert most_through([(0, 3.98, 1.33), (3, 5.3, 0.59)], 6) <= 600
 
