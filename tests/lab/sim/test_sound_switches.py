@@ -99,3 +99,25 @@ def test_the_only_top_switch_is_not_named_for_the_only_probers_own_loss() -> Non
 
 def test_the_only_top_switch_is_named_for_what_it_eats_on_its_way_in() -> None:
     assert is_only_top_switch_named({"kind": "loss", "switch": "border-0", "eats_mirror": True})
+
+
+@pytest.mark.parametrize(
+    ("event", "switches", "is_named"),
+    [
+        ({"kind": "switch_off"}, ["tor-0-1", "tor-0-2"], False),
+        ({"kind": "switch_down"}, ["tor-0-1"], True),
+        ({"kind": "loss", "rate": 1, "direction": "down", "stage": "egress"}, ["border-0"], True),
+        ({"kind": "loss", "rate": 1, "direction": "down", "stage": "egress", "peer": "tor-0-1"}, ["border-0"], True),
+    ],
+    ids=["racks are off", "a ToR is dead", "a top switch drops all", "one of its ports does"],
+)
+def test_egress_copies_tell_racks_that_are_off_in_a_fabric_of_two_levels(event, switches, is_named, monkeypatch):
+    """The top switches drop the probes for a rack that is off, and send on those for one that is dead."""
+    monkeypatch.setattr(clos, "_mirror", lambda shape, tier: Mirror(erspan=shape.erspan, egress="all"))
+    found = alerts(5, *(event | {"at": 1, "switch": switch} for switch in switches), levels=2)
+    assert bool(found) == is_named
+    assert all(switches[0] in alert for alert in found)
+
+
+def test_a_rack_that_is_off_there_is_not_paged_without_them() -> None:
+    assert not alerts(4, {"at": 1, "kind": "switch_off", "switch": "tor-0-1"}, levels=2)

@@ -34,6 +34,7 @@ from hopsight.messages import (
     UNMARKED,
 )
 from hopsight.site import Site
+from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import LOWER, NONE, UPPER, ancestry, is_above, ports_of, side_of, width
 from hopsight.topology.multipath import Multipath
 
@@ -102,6 +103,7 @@ class Links:
         graph = self._site.graph
         _note_eaten(self.table, self._missing, rows)
         found = _note_deaths(graph, self.table, self._lost, self.ancestors, has_vanished, rows, sent_at, hits)
+        _note_routed(graph, self.table, self.ancestors, self._site.fabric.egress, self._missing, rows)
         is_looped = (rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED == 0)
         ports = rows["path"]["ports"][np.arange(len(rows)), rows["seen_at"], LEAVING]
         np.add.at(self._lost_by_port, ports, rows["loss"]["runs"] * (is_looped & (ports != NONE)))
@@ -377,7 +379,7 @@ def worst_link(links, row):
 
 
 @inner
-def _note_dying(graph, links, ancestors, row):
+def _note_dying(graph, links, ancestors, egress, missing, row):
     """A routed run counts in equal shares for each troubled link that it may have taken; for a shut one only if there
     is no other; and last of all for one on which loopbacks leave other copies than it did."""
     hop, tor = row["path"][row["seen_at"]], signed(row["path"][row["loss"]["outward_hops"]]["node"])
@@ -385,9 +387,11 @@ def _note_dying(graph, links, ancestors, row):
     if node == NONE:
         return
     # Where a rack has no way left, its probes are dropped at the first switch. If that is next to the ToR, a dead ToR
-    # looks just the same, and must not pass for one that is out of service.
-    if graph.level[node] == 0 and side == LOWER and row["loss"]["flags"] & SILENT_HOST and graph.level[tor] > 1:
-        return
+    # looks just the same but for the egress copies, and must not pass for one that is out of service.
+    if graph.level[node] == 0 and side == LOWER and row["loss"]["flags"] & SILENT_HOST:
+        has_stayed = not last and egress[node] == EGRESS_ALL and missing[node, 0, LONE_COPY] < 1 / FEW
+        if has_stayed or graph.level[tor] > 1:
+            return
     for turn in range(2):
         for port in range(graph.sides[2 * node + side], graph.sides[2 * node + side] + width(graph, node, side)):
             link = links[port]
@@ -450,7 +454,11 @@ def _note_deaths(graph, links, lost, ancestors, has_vanished, rows, sent_at, hit
             link["shown_at"] = row["sent_by"] if at == row["seen_at"] else link["shown_at"]
             link["lost"] += loss["runs"] * (at == row["seen_at"] and not loss["flags"] & UNMARKED)
             hits[found], found = port, found + 1
+    return found
+
+
+@hot
+def _note_routed(graph, links, ancestors, egress, missing, rows):
     for row in rows:
         if row["loss"]["nic"] >= 0 and not row["loss"]["flags"] & (UNMARKED | CORRUPTED):
-            _note_dying(graph, links, ancestors, row)
-    return found
+            _note_dying(graph, links, ancestors, egress, missing, row)
