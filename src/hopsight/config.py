@@ -331,15 +331,23 @@ def read_secret(path: Path, field: str) -> bytes:
     return secret
 
 
+def _current_folder(path: Path) -> Path:
+    """For files that are read again. It may be a link, which is switched to each new release of the configuration."""
+    path = path.absolute()
+    while path.is_symlink():
+        path = path.parent / path.readlink()
+    return path.parent
+
+
 def load_config(path: Path) -> Config:
     """Relative paths in the file count from its folder."""
     config, folder = read_model(path, Config), path.resolve().parent
     config.path = path.absolute()
-    config.topology = folder / config.topology
+    config.topology = _current_folder(path) / config.topology
     config.state_dir = folder / config.state_dir
     config.secret_file = folder / config.secret_file
     config.archive.path = folder / config.archive.path
-    config.security.anchor(folder)
+    config.security.anchor(_current_folder(path))
     config.notify.anchor(folder)
     config.lab = config.lab and folder / config.lab
     return config

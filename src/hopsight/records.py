@@ -122,6 +122,11 @@ class AlertEvent(BaseModel):
     by: str | None = None  # who acknowledged
     note: str | None = None
 
+    def names_link_of(self, other: "AlertEvent") -> bool:
+        """Whether this alert stands for the other, from the link's far end. One that does not page cannot."""
+        is_same = (self.switch, self.peer) == (other.peer, other.switch)
+        return is_same and self.state != "resolved" and self.severity in ("critical", other.severity)
+
 
 MAINTENANCE_S, LONGEST_MAINTENANCE_S = 4 * 3600, 7 * 86_400
 

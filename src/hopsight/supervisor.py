@@ -105,7 +105,7 @@ class Supervisor:
             "prober": config.probers,
         }
         self.roles = {name: role for role, names in nodes.items() for name in names}
-        self._config_path, self._log_dir, self._environment = config_path.resolve(), log_dir, environment
+        self._config_path, self._log_dir, self._environment = config_path.absolute(), log_dir, environment
         self._groups: dict[tuple[str, str], ProcessGroup] = {}  # by node and command
         self._cpu_of_dead_s: dict[tuple[str, str], float] = defaultdict(float)
         self._peak_rss_mb: dict[tuple[str, str], float] = defaultdict(float)

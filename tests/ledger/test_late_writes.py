@@ -127,3 +127,24 @@ def test_maintenance_expires(stores):
     time.sleep(0.5)
     assert stores.ledger.maintenance() == []
     assert stores.ledger.append_alert(stores.alert("tor", 1))
+
+
+def test_from_its_confirmation_maintenance_bars_a_page_for_its_link_and_a_rise(stores):
+    """The localizer reads the list only once a second."""
+    warning = stores.alert("tor", 1).model_copy(update={"severity": "warning"})
+    assert stores.ledger.append_alert(warning)
+    stores.ledger.start_maintenance(work())
+    link = stores.alert("leaf", 1).model_copy(update={"peer": "tor"})
+    rise = warning.model_copy(update={"seq": 2, "state": "updated", "severity": "critical"})
+    assert not stores.ledger.append_alert(link)
+    assert not stores.ledger.append_alert(rise, None, True)
+    stores.ledger.end_maintenance("tor")
+    assert stores.ledger.append_alert(link) and stores.ledger.append_alert(rise, None, True)
+
+
+def test_two_localizers_cannot_page_one_link_from_both_ends(stores):
+    one, other = (stores.alert(end, 1).model_copy(update={"peer": peer}) for end, peer in ("ab", "ba"))
+    assert stores.ledger.append_alert(one)
+    assert not stores.ledger.append_alert(other)
+    assert stores.ledger.append_alert(one.model_copy(update={"seq": 2, "state": "resolved"}))
+    assert stores.ledger.append_alert(other)

@@ -115,3 +115,10 @@ def test_a_link_that_was_hardly_tried_is_not_called_shut(bench) -> None:
         bench.send([route for route in bench.to_hosts("tor-1-*") if not {leaf, TOR} <= {*route}], 200, run=2)
         found |= noticed(bench)
     assert ("link_shut", leaf) not in found
+
+
+def test_blindness_is_not_put_on_the_mirrors_while_no_probe_is_sent(bench):
+    bench.missing["*"] = 1
+    for _ in bench.rounds(4):
+        bench.report_unmarked(bench.unmarked(0), np.zeros((16, 2, 2)))
+    assert "no prober is sending" in bench.watch.surveyor.blindness(bench.now)

@@ -39,7 +39,7 @@ class Desk:
             while self._calls:
                 method, args, then = self._calls.popleft()
                 if method == "append_alert":
-                    self.before_writing(*args)
+                    self.before_writing(args[0])
                 then(getattr(self.ledger, method)(*args))
             streams = bench.watch.dispatcher.orders([], bench.now).streams
             own = streams[(streams["kind"] == RACKS) & (streams["marked"] > 0)]

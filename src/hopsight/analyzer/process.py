@@ -1,13 +1,16 @@
 """An analyzer as a process."""
 
 import contextlib
+import math
 import socket
 import time
 
 from hopsight.analyzer.analyzer import Analyzer
 from hopsight.config import Config, split_address
 from hopsight.inputs import blaming
-from hopsight.messages import ANALYZER
+from hopsight.liveness import HEARTBEAT_S, LIVE_S
+from hopsight.mailbox import Mailbox
+from hopsight.messages import ANALYZER, PROBER
 from hopsight.runtime import Node
 from hopsight.wire.tap import ONLY_GRE, Tap
 from hopsight.wire.trains import TrainReceiver
@@ -39,6 +42,23 @@ def echo_health_checks(health: socket.socket) -> None:
             health.sendto(*check)
 
 
+class Solitude:
+    """An analyzer that reaches no other has nowhere to pass its copies, and no use for them without a prober and the
+    ledger. So it is when only its control network is cut, or its secret is wrong."""
+
+    def __init__(self, mailbox: Mailbox, analyzers: int) -> None:
+        self._mailbox, self._analyzers = mailbox, analyzers
+        self._alone_s, self._asked_at = 0.0, math.inf
+
+    def has_lasted(self, now: float) -> bool:
+        """Its own pauses do not count: after one, all the others seem dead for a moment."""
+        mailbox, ran_s, self._asked_at = self._mailbox, min(max(now - self._asked_at, 0), HEARTBEAT_S), now
+        is_alone = self._analyzers > 1 and len(mailbox.live(ANALYZER)) <= 1
+        is_alone &= not mailbox.live(PROBER) or mailbox.ledger.stranded(now)
+        self._alone_s = (self._alone_s + ran_s) * is_alone
+        return self._alone_s > LIVE_S
+
+
 def run(config: Config, name: str) -> None:
     own = config.analyzers[name]
     node, copies = Node(config, ANALYZER, name), open_capture(config, name)
@@ -47,14 +67,15 @@ def run(config: Config, name: str) -> None:
     with blaming(f"analyzers.{name}.health"):
         health.bind(split_address(str(own.health)))
     analyzer = Analyzer(node.site, copies.receive, node.mailbox, node.clerk(), copies.overflows)
-    echo_at = 0.0
+    echo_at, solitude = 0.0, Solitude(node.mailbox, len(config.analyzers))
 
     def tick(letters: list[tuple[str, tuple]]) -> float:
         nonlocal echo_at
         now = time.monotonic()
-        if now >= echo_at and not node.mailbox.is_astray:  # or it would be sent copies that it cannot use
+        if now >= echo_at:
             echo_at = now + ECHO_S
-            echo_health_checks(health)
+            if not (solitude.has_lasted(now) or node.mailbox.is_astray):  # or it would be sent copies, and waste them
+                echo_health_checks(health)
         return analyzer.tick(letters, now)
 
     node.serve(tick, analyzer.counters, analyzer.expecting, lambda: analyzer.has_finished(time.monotonic()))

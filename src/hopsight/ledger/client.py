@@ -141,32 +141,39 @@ class Ledger:
             if reply.succeeded or not still_open:
                 return reply.succeeded or any(stored.value == value for stored in sealed)
 
-    def append_alert(self, event: AlertEvent, generation: int | None = None) -> bool:
-        """False unless `event.seq` follows the switch's last, and for a new alert on a switch in maintenance.
+    def append_alert(self, event: AlertEvent, generation: int | None = None, is_rise: bool = False) -> bool:
+        """False unless `event.seq` follows the switch's last. False for a new alert, or one that `is_rise` to
+        critical, while its switch or its link's far end is in maintenance; or if that end is alerted for the link.
 
         Also false if the ledger is no longer in the `generation` in which the event before it was read.
         """
         fence = [] if generation is None else [in_generation(generation)]
         latest_key, value = keys.named(keys.LATEST_ALERT, event.switch), codec.encode_alert(event)
-        silenced = keys.named(keys.MAINTENANCE, event.switch) if event.state == "firing" else keys.NOTHING
-        counter_now, deadline, not_silenced = get(keys.ALERT_COUNTER), self.etcd.deadline(), written(silenced, 0)
+        ends = [event.switch, *filter(None, [event.peer])] if event.state == "firing" or is_rise else []
+        watched = [keys.named(keys.MAINTENANCE, end) for end in ends]
+        if event.state == "firing" and event.peer:  # two localizers may each take themselves to be in charge
+            watched.append(keys.named(keys.LATEST_ALERT, event.peer))
+        counter_now, deadline, as_read = get(keys.ALERT_COUNTER), self.etcd.deadline(), [written(k, 0) for k in watched]
 
         def following(last: int) -> Choice:
-            when = [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last), not_silenced, *fence]
+            when = [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last), *as_read, *fence]
             puts = [put(latest_key, value), put(keys.numbered(keys.ALERT, last + 1), value), put(keys.ALERT_COUNTER)]
             return when, [*puts, deadline, counter_now]
 
         while True:
             choices = [following(self._last_alert_position + missed) for missed in range(POSITIONS_TRIED)]
-            reply = self.etcd.first_of(choices, [get(latest_key), get(silenced), counter_now])
-            latest, maintenance, *_, counter = found(reply)
+            reply = self.etcd.first_of(choices, [get(latest_key), *map(get, watched), counter_now])
+            latest, *others, counter = found(reply)
             self._last_alert_position = times_written(counter)
             if reply.succeeded:
                 return True
             is_fenced = fence and self.rollbacks.check().current.id != generation
-            if is_fenced or times_written(latest) != event.seq - 1 or _in_force(maintenance):
+            theirs = [codec.decode_alert(stored.value) for each in others[len(ends) :] for stored in each]
+            is_barred = any(map(_in_force, others[: len(ends)])) or any(other.names_link_of(event) for other in theirs)
+            if is_fenced or times_written(latest) != event.seq - 1 or is_barred:
                 return any(stored.value == value for stored in latest)
-            not_silenced = unchanged_since(silenced, maintenance[0].mod_revision if maintenance else 0)
+            revisions = [each[0].mod_revision if each else 0 for each in others]
+            as_read = [unchanged_since(key, revision) for key, revision in zip(watched, revisions, strict=True)]
 
     def alerts_after(self, position: int, limit: int = ALERTS_PER_READ) -> list[AlertEvent]:
         """The events at the next positions, in the order of their commits. The first ever is at 1."""

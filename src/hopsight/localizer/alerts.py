@@ -59,7 +59,10 @@ class AlertWriter:
         last, self._now = self.latest.get(event.switch), now
         event = event.model_copy(update={"seq": last.seq + 1 if last else 1})
         self._writing.add(event.switch)
-        self._clerk.ask("append_alert", event, then=partial(self._written, event), by=now + SEND_WITHIN_S)
+        is_rise = bool(last and (last.severity, event.severity) == ("warning", "critical"))
+        self._clerk.ask(
+            "append_alert", event, None, is_rise, then=partial(self._written, event), by=now + SEND_WITHIN_S
+        )
         return True
 
     def _refusal(self, event: AlertEvent, now: float) -> str | None:

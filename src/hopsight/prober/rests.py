@@ -1,13 +1,13 @@
 """A prober that keeps being paused stands down, and the others probe its racks until it has run steadily again.
 
 Otherwise its racks would get few probes, or would change hands at each pause; and a rack that has just changed hands
-gets little follow-up.
+gets little follow-up. One that no reply reaches stands down too, as when its links to the fabric are cut.
 """
 
 import math
 
 from hopsight.messages import PROBER, Post, Resting
-from hopsight.prober.tuning import MOST_PAUSED_S, REST_S
+from hopsight.prober.tuning import DEAF_REST_S, DEAF_ROUNDS, MOST_PAUSED_S, REST_S
 
 TELL_S = 0.05  # well within a heartbeat, so that the others do not hear that it is back before they hear this
 
@@ -17,6 +17,7 @@ class Rests:
         self._post = post
         self._until: dict[str, float] = {}  # for each prober, by this one's clock
         self._paused_s, self._woke_at, self._told_at = 0.0, -math.inf, -math.inf
+        self._deaf_rounds = 0
 
     def note_pause(self, seconds: float, now: float) -> None:
         """Pauses add up until it has run for REST_S without one."""
@@ -24,6 +25,16 @@ class Rests:
         self._woke_at = now
         if self._paused_s > MOST_PAUSED_S:
             self._until[self._post.name] = now + REST_S
+
+    def note_round(self, is_deaf: bool, now: float) -> None:
+        """At the start of each round of the baseline."""
+        self._deaf_rounds = (self._deaf_rounds + 1) * is_deaf
+        if self.is_cut_off:
+            self._until[self._post.name] = max(self._until.get(self._post.name, now), now + DEAF_REST_S)
+
+    @property
+    def is_cut_off(self) -> bool:
+        return self._deaf_rounds >= DEAF_ROUNDS
 
     def hear(self, prober: str, resting: Resting, now: float) -> None:
         self._until[prober] = now + resting.seconds - resting.age_s

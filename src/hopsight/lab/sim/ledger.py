@@ -47,9 +47,14 @@ class MemoryLedger:
             self._sealed(self._agenda.now, seal)
         return first
 
-    def append_alert(self, event: AlertEvent) -> bool:
-        last = self._latest.get(event.switch)
-        if event.state == "firing" and event != last and any(work.switch == event.switch for work in self.works):
+    def append_alert(self, event: AlertEvent, generation: int | None = None, is_rise: bool = False) -> bool:
+        last, theirs, is_new = (
+            self._latest.get(event.switch),
+            self._latest.get(event.peer or ""),
+            event.state == "firing",
+        )
+        is_barred = (is_new or is_rise) and any(work.switch in (event.switch, event.peer) for work in self.works)
+        if event != last and (is_barred or (is_new and theirs and theirs.names_link_of(event))):
             return False
         if follows := event.seq == (last.seq if last else 0) + 1:
             self._latest[event.switch] = event

@@ -146,12 +146,15 @@ class Notices:
     def _of_probers(self, now: float) -> Found:
         """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers
         do, by way of several borders. A prober's trial has all of them bounce the same probes."""
-        has_peers = len(self._evidence.baselines.fresh(now)) == len(self._bounced) > 1
+        has_peers = len(baselines := self._evidence.baselines.fresh(now)) == len(self._bounced) > 1
         for node, lost in enumerate(self._bounced, len(self._site.fabric)):
             excess = np.sort(lost - (FEW - 1) * (self._bounced.sum(axis=0) - lost) / max(len(self._bounced) - 1, 1))
             if (trial := self._trials.get(node)) and self._is_alone_in_losing(trial, lost, now):
                 self._alone_at[node] = now
-            if trial and trial.fault is not None and trial.is_active(now):
+            own = baselines.get(self._site.name_of(node))
+            if own and own.deaf and not len(own.racks):
+                yield "prober_loss", node, "no reply reaches it, so the others probe its racks; check its links"
+            elif trial and trial.fault is not None and trial.is_active(now):
                 yield "prober_loss", node, f"its own NIC or machine loses about {trial.fault['rate']:.2%} of probes"
             elif has_peers and excess.sum() > 2 * FEW and excess[:-1].sum() > FEW / 2:
                 yield "prober_loss", node, "its own NIC or machine loses probes"

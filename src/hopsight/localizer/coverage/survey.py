@@ -25,6 +25,7 @@ LOSSY_SHARE = 0.6  # chosen: a mirror that loses more of its copies is not relie
 BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
 MOST_NOTICES = 1000
 BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
+STOPPED = "hopsight is blind: no prober is sending, and it can alert on nothing. `hopsight status` says why."
 DOUBTS = "last_hop_loss", "unobserved_loss", "ambiguous_loss"
 CURABLE = Reason.watched, Reason.too_few_probes, Reason.loss_not_located  # by more probes
 UNOBSERVED = np.array([reason.coverage == "unobserved" for reason in Reason])
@@ -77,9 +78,10 @@ class Surveyor:
     def blindness(self, now: float) -> str | None:
         baselines = self._evidence.baselines.fresh(now).values()
         if baselines and all(baseline.deaf for baseline in baselines):
-            return "no reply reaches any prober"
+            return BLIND.format("no reply reaches any prober")
         if baselines and now - max(self._started_at, self._evidence.mirrors.copied_at.max()) > SILENT_S:
-            return "no mirror copy reaches any analyzer"
+            is_sending = now - self._evidence.baselines.sent_at < SILENT_S / 2
+            return BLIND.format("no mirror copy reaches any analyzer") if is_sending else STOPPED
         return None
 
     def report(
@@ -89,7 +91,7 @@ class Surveyor:
         odds[0, self._with_chips_beside(avoided.spared)] = np.inf  # the baseline may not reach all of their chips
         reasons = self._reasons(odds, clean, alerted, maintenance, now)
         self._choose_watched(odds, clean, reasons, now)
-        found = [("blind", -1, BLIND.format(why))] if (why := self.blindness(now)) else self.notices.of(reasons, now)
+        found = [("blind", -1, why)] if (why := self.blindness(now)) else self.notices.of(reasons, now)
         found = [*dict.fromkeys([*found, *self._inherited * (now - self._started_at < WINDOW_S + SILENT_S)])]
         floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
         mirrors, mirrored = self._evidence.mirrors, self._evidence.would_show_death()[: len(site.fabric)]

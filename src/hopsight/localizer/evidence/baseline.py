@@ -30,6 +30,7 @@ class Baselines:
     def __init__(self, site: Site, now: float) -> None:
         self._site, self.multipath, self._reviewed_at = site, Multipath(site.fabric), now
         self._latest: dict[str, tuple[float, Baseline]] = {}
+        self.sent_at = now  # when a prober last told of having sent any probe
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
         self.hosts = np.zeros((len(site.fabric) - site.fabric.first_tor, 3))  # as in Baseline, fading
         # For each rack: of the probes that get to its ToR just now, the share whose loss would be told from a slow or
@@ -49,6 +50,9 @@ class Baselines:
     def hear(self, prober: str, baseline: Baseline, now: float) -> None:
         racks = slice(baseline.first_rack, baseline.first_rack + len(baseline.racks))
         if racks.stop <= len(self.hosts):
+            before = self._latest.get(prober, (now, None))[1]
+            if not before or before.counters.get("probes_sent") != baseline.counters.get("probes_sent"):
+                self.sent_at = now
             self._latest[prober] = now, baseline
             self.hosts[racks] += baseline.hosts * (not baseline.deaf)
             self.late_reply_at[self._tors][racks][baseline.hosts[:, ANSWERED_SLOWLY] > 0] = now
