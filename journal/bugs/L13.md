@@ -12,5 +12,7 @@ faults of 0.1% were all in time, the last at 8.5 s.
 **Cause.** Unmarked probes cannot tell 0.3% from 0.2% in 10 s, and there are too few marked ones to watch all of that prober's racks.
 Behind policed mirrors both switches became suspects, and then waited for `rival` to the end.
 
-**Not tried.** Such a prober could stand down, as one that stutters now does ([O5](O5.md)). The localizer would have to order it, and keep
-enough probes going to see the loss end.
+**Attempt that failed.** The localizer ordered such a prober to stand down, as one that stutters does ([O5](O5.md)), and to send only 4,000 loopbacks a
+second to the top switches. It did so within a second in the test, but the border was still late in all four seeds, since its own mirror is overrun.
+Three working days had no fewer misses, so it was not kept. Nor did it help to hold all trials within that border's limit, or to suppose its fault from
+only the losses that it did copy.

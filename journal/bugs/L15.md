@@ -12,4 +12,12 @@ on a leaf, where every mirror makes 10,000 copies a second. Two that leave their
 **Cause.** Not traced in these two. By reading, only loopbacks can show what a ToR eats on its way up, and such a policer lets through about
 ten lost ones in 10 s at best; and a copy that a policer took looks like one that a fault ate.
 
+**On working days** this is two thirds of all misses ([N5](N5.md)). A page for 0.1% takes about 12 losses, so 12,000 probes, and each is copied four to six times
+by its switch. At 10,000 copies a second that is 5 to 7 s with the mirror to itself, but a dozen suspects share their neighbours' mirrors, and each gets 500 to
+1,500 probes a second. The borders' mirrors are overrun all the while, so a lost probe may be anybody's, and now and then even total loss is not placed.
+
+**Attempts that failed.** Of 62 faults in eight first waves under policed mirrors, 25 had no alert. Holding every stream within every mirror's limit made that 30;
+within all but the borders', 23; and [N225](N225.md), which was kept, 21. Differences of three are chance. Keeping unhurried probes away from the suspects' mirrors
+made three working days no better.
+
 **Not tried.** Keeping learned limits over restarts, and for longer than 60 s, should spare a pod its false suspects.

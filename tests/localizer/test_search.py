@@ -4,7 +4,7 @@ import pytest
 
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import FULL_RATE
-from hopsight.messages import PINNED
+from hopsight.messages import LARGE, PINNED
 from hopsight.plan import RACKS
 from hopsight.topology.graph import BOUNCE, DOWN, UP
 
@@ -86,3 +86,18 @@ def test_probes_that_are_short_go_to_the_suspects_that_the_baseline_still_points
         given.append([ordered_for(bench, tor) for tor in (NEW, "tor-0-0")])
     own, other = map(sum, zip(*given[8:], strict=True))
     assert own > 2 * other
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_loss_that_goes_with_size_is_not_settled_as_a_warning_by_small_probes(new_bench, seed):
+    bench = new_bench(searching=True, seed=seed)
+    trial, routes = on_trial(bench, NEW, Stage.suspect, Aim(DOWN, 0)), bench.to_hosts(NEW)
+    bench.drop(NEW, 0.00015, behind="leaf-*")
+    bench.drop(NEW, 0.00085, behind="leaf-*", large_only=True)
+    for _ in bench.rounds(8):
+        trial = bench.watch.trials.get(trial.node, trial)
+        if trial.stage is Stage.followed:
+            break
+        bench.send(routes, 250, large=bool(trial.aim.cell & LARGE))
+        bench.send(routes, 30, large=not trial.aim.cell & LARGE)
+    assert trial.proof is not None and trial.proof.is_critical

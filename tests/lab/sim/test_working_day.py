@@ -14,13 +14,14 @@ QUIET = {"kind": "loss", "rate": 0.001}
 EATS = QUIET | {"eats_mirror": True}
 TO_HOSTS = EATS | {"switch": "tor-0-1", "direction": "down", "stage": "egress", "min_bytes": 1000}
 DECAP = {"at": 0, "kind": "decap_limit"}
+SPRAYED = [{"at": 0, "kind": "rebalance", "switch": tier} for tier in ("tor-0-*", "leaf-0-*")]
 CASES = {
     "a ToR of the pod ends no IP-in-IP": (
         [DECAP | {"switch": "tor-0-2", "per_second": 0}],
         EATS | {"at": 6, "switch": "leaf-0-1", "direction": "across"},
     ),
     "its pod sprays packets": (
-        [{"at": 0, "kind": "rebalance", "switch": tier} for tier in ("tor-0-*", "leaf-0-*")],
+        SPRAYED,
         TO_HOSTS | {"at": 2},
     ),
     "late copies put some of its outages on the way down": (
@@ -51,3 +52,23 @@ def test_the_fault_is_alerted_in_time(case: str) -> None:
 
 def test_what_a_policer_took_before_its_limit_was_known_hides_no_fault() -> None:
     assert_in_time(load_scenario(Path(__file__).parent / "scenarios" / "policer-first-met.yaml"))
+
+
+UP = QUIET | {"at": 2, "switch": "tor-0-1", "direction": "up"}
+HARDER = {
+    "a ToR drops all that leaves it, every other second": [
+        UP | {"direction": "any", "stage": "egress", "rate": 1, "every": 2, "active": 1}
+    ],
+    "a ToR without IP-in-IP loses sprayed replies": [
+        *SPRAYED,
+        DECAP | {"switch": "tor-0-1", "per_second": 0},
+        UP | {"stage": "egress"},
+    ],
+}
+
+
+@pytest.mark.parametrize("case", HARDER)
+def test_so_is_one_that_no_loopback_can_show(case: str) -> None:
+    fields = {"duration": 12.5, "fabric": FABRIC | {"erspan": 1}, "cluster": {"analyzers": 1}, "noise": NOISE}
+    for seed in range(1, 4):  # now and then it is found by luck
+        assert_in_time(Scenario.model_validate(fields | {"seed": seed, "events": HARDER[case]}))

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from dataclasses import replace
 
 import numpy as np
 import structlog
@@ -43,7 +44,7 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.messages import LARGE, PINNED
 from hopsight.plan import RUN
-from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of, side_of, width
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 
@@ -227,13 +228,29 @@ class Trials(dict[int, Trial]):
             trial.fault is None and trial.stage is not Stage.quiet
         )
         second = self._second_fault(trial, weighing.fault, rows, work)
+        is_by_size = self._may_be_worse_for_large(weighing)
         match check(evidence, weighing, now):
             case Wait() as wait:
                 trial.wait = wait
             case Proof() as proof:
-                self._accept(trial, proof, _aim_at(weighing), now, may_rest=not second)
+                self._accept(trial, proof, _aim_at(weighing), now, may_rest=not second and not is_by_size)
+        if is_by_size and trial.stage is Stage.proved:
+            trial.aim = replace(trial.aim, cell=trial.aim.cell | LARGE)
         if second and trial.fault is not None and is_narrow(trial.fault):
             self._pursue(trial, second, now)
+
+    def _may_be_worse_for_large(self, weighing: Weighing) -> bool:
+        """Bit errors take small probes too. Among many of those, a fault that is due a page reads as a warning's."""
+        fault, critical = np.array([weighing.fault])[0], self._site.alerting.critical
+        if fault["pattern"] != RANDOM or fault["rate"] > critical / 2 or fault["sort"] & LARGE:
+            return False
+        hops = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops]
+        if fault["node"] >= self._site.fabric.first_tor and (hops["way"] == UP).all():
+            return False  # a reply is always small
+        fault["sort"] |= LARGE
+        lost = weighing.rows["loss"]["probes"] @ (weighing.shares * (hops["cell"] & LARGE > 0))
+        spared = probed_by(self._evidence.places, fault) * (critical - fault["rate"])
+        return bool(lost * math.log(critical / fault["rate"]) - spared > -2 * CLEAR_ODDS)
 
     def _aim_afresh(self, trial: Trial, now: float) -> None:
         found, trial.promising_since = self._screen.tables.suspicions[trial.node, LOUDER], math.inf
