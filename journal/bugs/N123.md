@@ -1,18 +1,19 @@
 # N123: A quiet fault beside a faulty leaf is alerted late, or put on one link
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_hidden_faults.py::test_the_fault_is_found[two ToRs on the one sound leaf]`, `tests/lab/sim/test_claims.py::test_it_is_told_once_and_truly[and no wait for the other link, nor for what lost copies leave at the far end]`
-- **Known issue:** While a leaf is faulty, quiet loss on a ToR below it may be alerted late or never, or as loss on the ToR's other link only.
+- **Test:** `tests/lab/sim/test_hidden_faults.py::test_the_fault_is_found[two ToRs on the one sound leaf]`; what is left: `tests/lab/sim/test_claims.py::test_it_is_told_once_and_truly[and no wait for the other link, nor for what lost copies leave at the far end]`
+- **Known issue:** While a leaf loses a little, as little loss on a ToR below it may be alerted a few seconds late, or as loss on the ToR's other link only.
 
-**How it showed.** In the first test neither ToR is alerted. In the second the alert comes after 3.8 s, and names one link that does lose, so it says too little.
+**How it showed.** In both tests a ToR has two leaves, and one leaf's fault explains what is lost on that side. In the first, neither of two ToRs that drop replies was
+alerted. In the second a ToR eats 0.1% from both leaves: of six seeds, one is alerted after 3.8 s and one names only the link to the sound leaf.
 
-**Cause.** In both tests a ToR has two leaves, and one leaf's fault explains what is lost on that side.
+**Cause of the first.** The ToR's sure losses all lay on one link, and a whole switch is not named on those.
 
-- *Two ToRs on the one sound leaf.* Replies that are lost above a ToR name no leaf. The leaf that is known to lose 5% explains most of them, and
-  "the other leaf eats them" comes within odds of 4 of the truth.
-- *No wait for the other link.* The ToR's fault is put on one link. By reading, the leaf's fault explains the other, and the guard against
-  hidden links holds back only updates.
+**Fix.** Replies that are lost at random on one link count against the ToR if loopbacks go up that link and are spared (`controls.is_link_clear`). The first test failed without it.
 
-**Not tried.** Count only the runs whose other probes name the sound leaf, and send more of those; and wait until the hidden link shows twice
-the leaf's rate, which may take longer than the second test's 3 s.
+**Cause of the second.** The other link loses twice what its leaf does elsewhere. The weighing allows a known fault half as much again as its estimate, so it cannot tell.
+
+**Attempt that failed.** To prove the one link, and then widen it by the control of [N25](N25.md). That named the ToR within 3.4 s in ten seeds of ten. But it also paged a sound ToR,
+in one run of four, when the first link's fault was its leaf's: the other leaf lost only on the way down, and was compared by probes that crossed it. With like compared to like no
+alert of ten such runs was widened, but five of six faulty ToRs were still on one link when the test ends. It is kept only for far ends that send no copies.

@@ -1,11 +1,15 @@
 # N25: A switch's loss is put on one link if its other neighbour on that side has no mirror
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_simulation.py::test_no_alert_rests_on_old_clues_or_on_one_burst[fault-long-over]`
-- **Known issue:** Beside a switch that has no mirror, an alert may name one link though the other links on that side lose too.
 
-**How it showed.** A spine eats 5% of what comes from its two borders. The alert comes in time, and names the link to border-0.
+**How it showed.** A spine eats 5% of what comes from its two borders. The alert came in time, and named the link to border-0.
 
-**Cause.** It is not [M8](M8.md), as had been supposed. border-1 has no mirror, so what is lost by way of it was last copied by nobody and may
-not count against the spine. The named link does lose; the alert says too little. No fix was tried.
+**Cause.** border-1 has no mirror, so what is lost by way of it was last copied by nobody and may not count against the spine.
+
+**Fix.** When a link is proved and all the others on its side lead to switches that send no copies, loopbacks are sent over those, and over their far ends' other links.
+If each loses about as much as the proved link, and more than its far end does elsewhere, the alert names the switch (`neighbours.odds_of_hidden_links`). The proof and the
+probes listed are still the mirrored link's. The test failed without the fix.
+
+**Cost.** Half as many marked probes again for such a trial, and its alert waits up to half a second for them.

@@ -21,4 +21,11 @@ which port is the worst.
 of the probes cross the chip and still count as clean, so 0.1% reads as 0.05% or less, and is dropped before it is proved. Those probes
 would have to be taken out of the count too. `test_a_chips_alert_does_not_hide_quiet_loss_on_the_whole_switch` shows it.
 
+**A second attempt.** Each loss off the chip was made to stand for its share of the probes that crossed the chip; the chip's losses were left out before the sample was drawn; and the count
+was kept going for up to 5 s while a second fault seemed likely. In the test's first seed the rate then read right, and in one variant the second fault was proved once, but no
+variant widened the alert. The analyzers keep only four losses of a switch's hop from each look, and each stands for the rest, so the chip's crowd out most of the others before a localizer hears of them.
+They would have to keep losses by port or chip, which is more work for every report at full size.
+
+**Seen once on real processes, not traced.** A ToR lost 0.5% on one link and 0.2% on its way up. Its alert named only the link for 31 s.
+
 **Attacked.** A port's alert did not widen for stalled hosts behind a lossy mirror, for congestion, or for a lossy leaf. When the fault moved to another host's port, at 0.5%, the alert took 36 s to follow it.

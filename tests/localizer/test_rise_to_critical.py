@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, deque
+from dataclasses import replace
 
 from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.ledger import MemoryLedger
@@ -10,9 +11,10 @@ from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.events import Events
 from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.localizer.tuning import ACTIVE_S, PRECISE_ODDS
 from hopsight.plan import RACKS, RUN
 from hopsight.records import AlertEvent, Loss
-from hopsight.topology.graph import DOWN
+from hopsight.topology.graph import DOWN, LOWER, ports_of
 
 TOR = "tor-3-3"
 
@@ -90,3 +92,35 @@ def test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_
     bench.probe(bench.loopbacks("leaf-*-0"), seconds=10, rate=48_000)
     rows, node = bench.rows_near("leaf-0-0"), bench.number["leaf-0-0"]
     assert best_weighing(bench.evidence.known, node, rows).fault["rate"] > 0.0007
+
+
+def test_an_alert_that_is_taken_over_lists_no_probe_of_the_switchs_last(new_bench, monkeypatch):
+    desk = Desk(new_bench(searching=True), most=24_000)
+    bench, node = desk.bench, desk.bench.number[TOR]
+    bench.watch.trials.count_afresh(Trial(node, Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
+    desk.run(2)
+    first = desk.ledger.latest_alerts()[TOR]
+    bench.drops.clear()
+    desk.ledger.append_alert(first.model_copy(update={"state": "resolved", "seq": first.seq + 1}))
+    desk.run(2 * ACTIVE_S + 2)
+    assert node not in bench.watch.trials
+    desk.ledger.append_alert(first.model_copy(update={"seq": first.seq + 2, "evidence": []}))  # another localizer's
+    monkeypatch.setattr(Events, "kind", lambda *_: "blackhole")
+    desk.run(2)
+    assert not desk.ledger.latest_alerts()[TOR].evidence
+
+
+def test_a_chip_is_not_taken_back_by_proofs_that_only_lean_towards_it(new_bench):
+    desk, spine = Desk(new_bench(), most=0), "spine-0-0"
+    bench, node = desk.bench, desk.bench.number[spine]
+    bench.drops.clear()
+    graph = bench.site.graph
+    for port in ports_of(graph, node, LOWER):
+        bench.drop(spine, 0.01 * (graph.chip[port] == 1), behind=bench.site.name_of(graph.peer[port]))
+    bench.probe(bench.loopbacks("spine-0-*"))
+    proof = bench.verdict(spine)
+    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    for odds in (3 * PRECISE_ODDS, *[1.5 * PRECISE_ODDS] * 3):
+        proof.fault["precise"], trial.proof, trial.lost_at = odds, replace(proof, at=bench.now), bench.now
+        desk.run(0.25)
+    assert [event.chip for _, event in desk.ledger.alerts] == [1]

@@ -4,6 +4,7 @@ import pytest
 
 from hopsight.localizer.alerting import DOWN_S
 from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.places import BY_PORT, LEAVING
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.extent import extent_of
@@ -171,3 +172,52 @@ def test_loopbacks_that_go_down_a_link_and_back_up_it_show_no_direction(bench, i
         ways = bench.loopbacks("tor-1-1")
         bench.probe([[*down[:4], *up[4:]] for down in ways for up in ways], 1, 8000)
         assert said_of(bench, "leaf-1-0").direction == "up"
+
+
+def test_nor_do_those_that_the_lower_switch_eats_as_they_leave_it(bench) -> None:
+    """It takes the copy of their way in too, so they are last seen on their way down."""
+    bench.drop("tor-1-1", 0.01, ahead="leaf-1-0", eats_copy=True)
+    bench.probe(bench.loopbacks("tor-1-*"))
+    event = said_of(bench, "leaf-1-0")
+    assert (event.peer, event.direction) == ("tor-1-1", "any")
+
+
+def test_a_loud_black_hole_is_one_though_most_of_the_repeats_are_of_other_losses(bench, monkeypatch) -> None:
+    """It takes routed runs whole and loopbacks one by one, as no outage does."""
+    routes, trace = bench.to_hosts("tor-1-1"), bench._trace
+    for _ in bench.rounds(1):
+        bench.drops.clear()
+        bench.drop("tor-1-1", 0.06, behind="leaf-*")
+        bench.send(bench.loopbacks("tor-1-*"), 100)
+        bench.drops = [bench.drops[0]._replace(shape="whole")]
+        bench.send(routes, 100)
+    bench.drops = [bench.drops[0]._replace(rate=0.5)]
+    monkeypatch.setattr(bench, "_trace", lambda *route_and_more: trace(*route_and_more[:-1], True))
+    bench.lose_unmarked(routes, 200)
+    assert said_of(bench, "tor-1-1").kind == "blackhole"
+    bench.drops.clear()
+    for _ in bench.rounds(0.25):
+        bench.lose_unmarked(routes, 500)
+    assert said_of(bench, "tor-1-1").kind == "blackhole"
+
+
+def test_a_drop_inside_a_switch_is_proved_for_its_link_while_the_far_end_has_no_other_probes(bench) -> None:
+    """Its egress copies are missing, so the far end cannot have lost them. A few others lie between the two."""
+    ways = bench.loopbacks("spine-0-0")
+    bench.drop("spine-0-0", 0.004, ahead="leaf-1-0")
+    bench.probe(ways, 1)
+    bench.drops = [bench.drops[0]._replace(switch="leaf-1-0", behind="spine-0-0", ahead="*", eats_copy=True)]
+    bench.probe(ways, 0.125)
+    proof = bench.verdict("spine-0-0")
+    assert isinstance(proof, Proof) and proof.fault["port"] != NONE
+
+
+def test_the_rate_leaves_out_the_losses_that_are_as_likely_the_hosts(bench) -> None:
+    """Two in three of the weighing's losses are made such, as when hosts drop probes under a mirror with gaps."""
+    bench.drop("tor-1-1", 0.004, behind="leaf-*", eats_copy=True)
+    bench.probe(bench.to_hosts("tor-1-*"), 4)
+    weighing = best_weighing(bench.evidence.known, bench.number["tor-1-1"], bench.rows_near("tor-1-1"))
+    for number in range(len(weighing.rows)):
+        if number % 3:
+            weighing.rows["path"]["weights"][number, weighing.hops[number], HOST], weighing.shares[number] = 1, 0.5
+    assert extent_of(bench.evidence, weighing).worst["rate"] == pytest.approx(weighing.fault["rate"] / 2, rel=0.2)

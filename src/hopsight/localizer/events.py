@@ -21,7 +21,7 @@ from hopsight.localizer.evidence.places import (
     WAY,
 )
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S, SILENT_S
@@ -41,8 +41,7 @@ class Events:
 
     def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:
         site, graph, fault, node = self._site, self._site.graph, proof.fault, int(proof.fault["node"])
-        worst, hop = proof.extent.worst, proof.rows[-1]["path"][proof.hops[-1]]
-        worst, listed, hops = self._by_routed_probes(proof, now) or (worst, *self._listed(proof, now))
+        worst, listed, hops = self._by_routed_probes(proof, now) or (proof.extent.worst, *self._listed(proof, now))
         interval = Loss.measured(worst["events"], worst["events"] / worst["rate"])
         event = AlertEvent(
             switch=site.name_of(node),
@@ -63,8 +62,7 @@ class Events:
             signature=[*(int(fault[name]) for name in SIGNED), aim.way, aim.cell, aim.port, site.fabric.fingerprint],
         )
         event.direction = self._direction(proof)  # type: ignore[assignment]
-        if BY_CHIP <= fault["slot"] < BY_PORT and fault["precise"] > 2 * PRECISE_ODDS:
-            event.chip = int(graph.chip[hop["ports"][fault["slot"] & 1]])
+        event.chip = self.chip_of(proof) if fault["precise"] > 2 * PRECISE_ODDS else None
         if (port := int(fault["port"])) != NONE:
             peer = int(graph.peer[port])
             event.peer, event.servers_affected = (
@@ -110,6 +108,11 @@ class Events:
             ports = [at for at in ports_of(site.graph, node, side) if site.graph.chip[at] == event.chip]
         place = int(places.of_port[ports[0], (kind == BY_CHIP) + 2 * (kind == BY_WHOLE_CHIP)]) if ports else NONE
         return (NONE, NONE) if place == NONE else (place + stage, ports[0])
+
+    def chip_of(self, proof: Proof) -> int | None:
+        """The line chip that fits best, if one does; however narrowly."""
+        slot, hop = proof.fault["slot"], proof.rows[-1]["path"][proof.hops[-1]]
+        return int(self._site.graph.chip[hop["ports"][slot & 1]]) if BY_CHIP <= slot < BY_PORT else None
 
     def of_whole_switch(self, event: AlertEvent, node: int) -> AlertEvent:
         """A switch has one alert. With two faults in it, that may leave out neither."""
@@ -226,7 +229,7 @@ class Events:
         arrived = proof.rows["loss"]["arrived"]
         is_telling = np.where(is_pinned, (arrived >= FEW) | (fault["pattern"] == OUTAGE), arrived > 1)
         is_unlike = np.count_nonzero(flags & np.where(is_pinned, WHOLE_RUN, SCATTERED) * is_telling) > 1
-        is_black_hole = evidence.flows.is_black_hole(fault, fault["pattern"] != RANDOM, now)
+        is_black_hole = evidence.flows.is_black_hole(fault, fault["pattern"] != RANDOM, now, fault["pattern"] == FLOWS)
         return "blackhole" if is_black_hole and (fault["rate"] > 0.5 or not is_unlike) else "loss"
 
     def _lost_probe(self, row: np.void, at: int) -> LostProbe:

@@ -52,3 +52,11 @@ def test_it_is_told_once_and_truly(events: list[dict], duration: float, seeds: i
         assert not [str(timing) for timing in findings.timings if not timing.names_part]
         kinds = {"loss", "blackhole"} if events[0]["rate"] >= NEARLY_ALL else {"loss"}
         assert {alert.kind for alert in record.claims} <= kinds
+
+
+def test_a_tor_is_not_named_for_one_leafs_link_to_it_and_the_whole_of_its_other_leaf() -> None:
+    link = TOR | {"at": 0.5, "switch": "leaf-1-0", "peer": "tor-1-1", "rate": 0.001}
+    leaf = TOR | {"at": 0.6, "switch": "leaf-1-1", "rate": 0.001, "direction": "down"}
+    fields = {"duration": 8, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "events": [link, leaf]}
+    for seed in range(4300003, 4300015):  # it happens in one run of five or ten
+        assert not findings_of(Simulation(Scenario.model_validate(fields | {"seed": seed})).run()).false_alerts, seed

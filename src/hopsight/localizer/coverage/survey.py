@@ -40,6 +40,7 @@ class Surveyor:
         self._inherited: list[tuple[str, int, str]] = []
         self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
+        self.far_ends: list[int] = []  # of lossy links that no alert names
         self.notices = Notices(evidence, trials)
         self.is_leaving = False  # for another topology
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
@@ -163,7 +164,7 @@ class Surveyor:
             ),
             (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
             (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
-            (Reason.loss_not_located, beside),
+            (Reason.loss_not_located, beside + self.far_ends),
             (Reason.masked, self._with_chips_beside(loud)),
             (Reason.congested, [node for node, fault in proved.items() if fault["pattern"] == QUEUE]),
             (Reason.last_hop_loss, np.flatnonzero(unbounded & self.notices.has_last_hop_loss(now))),

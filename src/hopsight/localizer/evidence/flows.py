@@ -49,8 +49,9 @@ class Flows:
         tally = self._tallies.get(node)
         return tally is not None and now < tally.asks_until and len(tally.moments) < 2 * FEW
 
-    def is_black_hole(self, fault: np.void, by_runs: bool, now: float) -> bool:
-        """Unless the fault takes whole runs, flows that all die on one link may be dying at its far end."""
+    def is_black_hole(self, fault: np.void, by_runs: bool, now: float, by_flows: bool = False) -> bool:
+        """Unless the fault takes whole runs, flows that all die on one link may be dying at its far end. It goes
+        `by_flows` if it takes routed runs whole and loopbacks one by one, as no outage does."""
         rows, rate = self._log.since(0), float(fault["rate"])
         tally = self._tallies.setdefault(int(fault["node"]), _Tally(now - SILENT_S))
         fault = np.array([fault])[0]
@@ -66,11 +67,11 @@ class Flows:
         tally.links.update(links.tolist())
         tally.moments.update((times // MOMENT_S).astype(int).tolist())
         is_located = len(tally.links) > 1 or by_runs or fault["port"] != NONE
-        tally.is_black_hole = bool(is_located and _kills_flows(tally, rate, by_runs))
+        tally.is_black_hole = bool(is_located and _kills_flows(tally, rate, by_runs, by_flows))
         return tally.is_black_hole
 
 
-def _kills_flows(tally: _Tally, rate: float, by_runs: bool) -> bool:
+def _kills_flows(tally: _Tally, rate: float, by_runs: bool, by_flows: bool) -> bool:
     if tally.died < FEW**2 * tally.halved:
         return False
     # A quiet fault kills flows one at a time, so all that die in one moment count as one.
@@ -79,11 +80,11 @@ def _kills_flows(tally: _Tally, rate: float, by_runs: bool) -> bool:
         return False
     # The flows that survive may all be another fault's, which is not yet known. But chance alone kills hardly any.
     # Once that many have died no more are sought, so the survivors that follow take nothing back.
-    if rate < LOUD and died >= 2 * FEW + FEW * tally.loudest * tally.passed * (not tally.is_black_hole):
+    if (rate < LOUD or by_flows) and died >= 2 * FEW + FEW * tally.loudest * tally.passed * (not tally.is_black_hole):
         return True
     # A count that began before a loud fault understates it; but then few of the repeats are of others' losses.
     slack = 1 / FEW**2 / (1 + tally.is_black_hole)  # or one that is at the bar would go to and fro
-    share = max(slack + 2 * tally.loudest, (1 - 1 / FEW) * (by_runs and rate > LOUD))
+    share = max(slack + 2 * tally.loudest, (1 - 1 / FEW) * (by_runs and not by_flows and rate > LOUD))
     return died > 1 + min(share, NEARLY_ALL) * (died + tally.survived)
 
 

@@ -10,11 +10,11 @@ from hopsight.localizer.evidence.known import acts_at, is_hit, known_rate
 from hopsight.localizer.evidence.links import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, place_of, total_at
+from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES, place_of, total_at
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
 from hopsight.localizer.tuning import DEEPEST_DROP, FEW, LOUD, RECENT_S, RIVAL_ODDS, STRAY_SHAPE
 from hopsight.messages import LARGE, PINNED, SCATTERED, SORTS, TAIL
-from hopsight.topology.graph import NONE, port_towards, side_of, width
+from hopsight.topology.graph import NONE, UPPER, port_towards, side_of, width
 
 
 @inner
@@ -81,6 +81,31 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
         and events > FEW * echoes
         and fault["rate"] > FEW * by_known
     )
+
+
+@kernel
+def is_link_clear(known, shares, fault, hop, events, logged, since):
+    """For `events` replies that were lost at random as they left a ToR, all by that hop's one link. They are the ToR's
+    own if loopbacks go up the same link and are spared, and they are more than missing copies would make of the losses
+    that happen further on."""
+    places, port, cell, lost, echoes = known.places, signed(hop["ports"][LEAVING]), hop["cell"] | PINNED, 0.0, 0.0
+    peer, place = signed(places.graph.peer[port]), places.of_port[port, 0] + LEAVING
+    looped = total_at(places, place, cell | LARGE, PROBES) + total_at(places, place, cell & ~LARGE, PROBES)
+    by_known = known.faults[peer]["rate"] + known.beside[peer, UPPER] * shares[peer, 0, ANY_COPY]
+    for row in logged:
+        if row["at"] < since - RECENT_S:
+            continue
+        last, odds = row["path"][row["seen_at"]], 1.0
+        if row["loss"]["nic"] < 0:
+            is_there = last["ports"][LEAVING] == port or last["ports"][LEAVING] == places.graph.far_port[port]
+            lost += row["loss"]["events"] * (is_there and last["cell"] // SORTS == cell // SORTS)
+            continue
+        for at in range(row["seen_at"], max(row["seen_at"] - FEW, 0), -1):
+            missing = shares[row["path"][at]["node"], row["path"][at]["cell"] & LARGE, ANY_COPY]
+            odds *= missing / (1.01 - missing) if row["path"][at]["node"] != NONE else 1.0
+            echoes += row["loss"]["events"] * odds * (row["path"][at - 1]["ports"][LEAVING] == port)
+    is_spared = looped * fault["rate"] > 2 * FEW + FEW * lost and lost < events / FEW + 1
+    return is_spared and events > FEW * echoes and fault["rate"] > FEW * by_known
 
 
 @kernel

@@ -24,7 +24,7 @@ class Extent(NamedTuple):
     traffic: int  # the one class that it hits, or ANY
     spares_small: bool
     is_across: bool  # it spares what goes down through it, and what goes up
-    is_one_way: bool  # not so for a link whose lost probes had all crossed it, and were just about to cross it back
+    is_one_way: bool  # not so for a link whose lost probes were all to cross it both ways, one after the other
     worst: np.void  # the fault; but fitted to the large probes alone, if it loses far more of those
 
 
@@ -60,15 +60,16 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
         is_spared(_odds_of_sparing(seen[..., LARGE], seen[..., 0]), "sort", fault["sort"] & ~LARGE),
         all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
         bool(fault["port"] == NONE or rows["loss"]["events"] @ (is_sure & ~_turned_back(rows)) >= FEW / 2),
-        _at_its_worst(places, weighing, hops["cell"] & LARGE != 0),
+        _less_hosts(_at_its_worst(places, weighing, hops["cell"] & LARGE != 0), weighing, hops),
     )
 
 
 def _turned_back(rows: np.ndarray) -> np.ndarray:
-    """Which were last seen at a switch that they were to leave by the port that they came by. It may have dropped them
-    as they came in, or they were lost on the way out. The copies are the same."""
-    ports = rows["path"]["ports"][np.arange(len(rows)), rows["seen_at"]]
-    return np.asarray((ports[:, ENTERING] == ports[:, LEAVING]) & (ports[:, LEAVING] != NONE))
+    """Which were to leave, by the port that they came by, the switch that last copied them or the next. They may have
+    been lost on the way in or on the way out, and the copies are the same."""
+    hops = np.minimum(rows["seen_at"][:, None] + np.arange(2), rows["hops"][:, None] - 2)
+    ports = rows["path"]["ports"][np.arange(len(rows))[:, None], hops]
+    return np.asarray(((ports[..., ENTERING] == ports[..., LEAVING]) & (ports[..., LEAVING] != NONE)).any(axis=1))
 
 
 def _odds_of_sparing(hit: np.ndarray, others: np.ndarray) -> np.ndarray:
@@ -109,3 +110,13 @@ def _at_its_worst(places: Places, weighing: Weighing, is_large: np.ndarray) -> n
     large["rate"] = min(fault["rate"] * times_mean, 1)
     is_worse = times_mean > 1 and large["events"] * (np.log(times_mean) - 1 + 1 / times_mean) > RIVAL_ODDS
     return large if is_worse and fault["pattern"] == RANDOM else fault
+
+
+def _less_hosts(fault: np.void, weighing: Weighing, hops: np.ndarray) -> np.void:
+    """While a ToR's mirror misses copies, what its hosts drop is shared out between them and the fault, and may be many
+    times its own loss. That is left out; but not beyond half, since it may be the fault's after all."""
+    fault, lost = np.array([fault])[0], weighing.rows["loss"]["probes"] * weighing.shares
+    may_be_hosts = (hops["weights"][:, HOST] > 0.5) & (weighing.shares <= SURE)
+    own = max(1 - lost[may_be_hosts].sum() / lost.sum(), 0.5)
+    fault["rate"], fault["events"] = own * fault["rate"], own * fault["events"]
+    return fault

@@ -11,14 +11,24 @@ import numpy as np
 
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import acts_at, known_rate
+from hopsight.localizer.evidence.known import acts_at, is_hit, known_rate
 from hopsight.localizer.evidence.links import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, NEAR_HOPS, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
-from hopsight.localizer.evidence.places import BY_ALL, BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, PROBES, note_recent
+from hopsight.localizer.evidence.places import (
+    BY_ALL,
+    BY_PORT,
+    BY_SIDE,
+    BY_WAY,
+    ENTERING,
+    LEAVING,
+    PROBES,
+    note_recent,
+)
+from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import FEW, LOUD, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, RECENT_S, SILENT_S
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS, TAIL
-from hopsight.topology.graph import NONE, WAYS
+from hopsight.topology.graph import NONE, WAYS, ports_of, side_of
 
 LOST_PROBES, LOST_EVENTS = range(2)
 
@@ -33,6 +43,64 @@ def is_apart(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray, now: f
     is_theirs = FEW * rates > own[:, None]
     events = np.bincount(nodes.ravel() + 1, (is_theirs * (rows["loss"]["events"] * is_sure)[:, None]).ravel())
     return ~(is_theirs & (nodes == events.argmax() - 1)).any(axis=1)
+
+
+def odds_of_hidden_links(evidence: Evidence, weighing: Weighing, now: float) -> float:
+    """For a fault on one link, where each other link of that side leads to a switch that sends no copies. What those
+    links lose cannot count against this switch. These are the odds that each loses more than its far end's other links
+    do, by about as much as the one link: 0 while that is not known, and less if it is not so."""
+    graph, places, fault, links = evidence.site.graph, evidence.places, weighing.fault, evidence.links.table
+    if not (others := hidden_links(evidence, fault, now)):
+        return -math.inf
+    logged, odds = evidence.log.since(0), math.inf
+    logged = logged[np.searchsorted(logged["at"], now - 2 * ACTIVE_S) :]
+    is_like = [cell & PINNED != 0 and is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])]
+    for port in others:
+        here, expected, there, lately = beside_far_end(graph, links, fault, port, logged, now)
+        far_end = places.of_port[[graph.far_port[port]], 0] + (LEAVING if fault["mode"] == EATEN else ENTERING)
+        times = lately / max(RECENT_S * places.rates(far_end, now)[0, is_like, PROBES].sum(), 1) / fault["rate"]
+        if here < FEW or not 1 / FEW < times < 2 * FEW:
+            return -math.inf
+        share, seen = here / (here + expected + 1e-6), here / (here + there + 1e-9)
+        ratio = here * math.log(seen / share) + there * math.log((1 - seen) / (1 - share))
+        odds = min(odds, ratio if 1 / FEW < times * (1 - there / (expected + 1e-6)) < FEW else 0.0)
+    return odds
+
+
+def hidden_links(evidence: Evidence, fault: np.void, now: float) -> list[int]:
+    """The other ports of its side, if all are such."""
+    graph, own = evidence.site.graph, int(fault["port"])
+    if not is_on_link.py_func(graph, fault):
+        return []
+    ports = [port for port in ports_of(graph, graph.owner[own], side_of(graph, own)) if port != own]
+    peers = graph.peer[ports]
+    if (peers >= len(evidence.site.fabric)).any() or (evidence.links.table["state"][ports] >= State.blocked).any():
+        return []
+    return ports if (now - evidence.mirrors.copied_at[peers] >= SILENT_S).all() else []
+
+
+@kernel
+def beside_far_end(graph, links, fault, port, logged, now):
+    """Of loopbacks that the fault would hit: the losses on the link at that port; the fewest that as bad a far end
+    would have had on its other links; those that it had; and the link's lost probes, fading. A fault may be of one
+    way through the far end, so the first three are of that way alone by which the link loses most."""
+    far_port, lately, (here, expected, there) = graph.far_port[port], 0.0, np.zeros((3, WAYS))
+    stage, mode = (LEAVING, SHOWN) if fault["mode"] == EATEN else (ENTERING, EATEN)
+    for row in logged:
+        for at in near_hops(row) if row["loss"]["nic"] < 0 and not worst_link(links, row) else range(0):
+            hop, events = row["path"][at], row["loss"]["events"]
+            if hop["node"] != graph.owner[far_port] or hop["weights"][mode] < 0.5 or not is_hit(fault, hop["cell"]):
+                continue
+            counts, way = row["probed"][at - row["seen_at"], :, 1, PROBES], hop["way"]
+            own = max(counts[BY_PORT + stage], 1.0)
+            if hop["ports"][stage] == far_port:
+                here[way] += events
+                expected[way] += events * max(counts[BY_WAY] - own, 0.0) / own
+                lately += row["loss"]["probes"] * math.exp((row["at"] - now) / RECENT_S)
+            else:
+                there[way] += events
+    worst = here.argmax()
+    return here[worst], expected[worst], there[worst], lately
 
 
 @kernel

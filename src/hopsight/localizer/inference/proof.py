@@ -23,13 +23,14 @@ from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, LEAVING, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.controls import (
     is_far_end_clear,
+    is_link_clear,
     is_side_clear,
     lost_at_hosts,
     outage_odds,
     routed_lost_at,
 )
 from hopsight.localizer.inference.extent import Extent, extent_of
-from hopsight.localizer.inference.neighbours import is_apart, policed_apart
+from hopsight.localizer.inference.neighbours import is_apart, odds_of_hidden_links, policed_apart
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
@@ -55,7 +56,7 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.messages import CORRUPTED, PINNED, SCATTERED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.topology.fabric import EGRESS_NONE
-from hopsight.topology.graph import DOWN, NONE, UPPER, ports_of, side_of
+from hopsight.topology.graph import DOWN, NONE, UP, UPPER, ports_of, side_of
 
 
 class Wait(Enum):
@@ -154,7 +155,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     critical_odds = -math.inf if is_congestion else _critical_odds(site.alerting.critical, rate, events)
     is_covered = _is_covered(evidence, int(fault["node"]), now)
     return Proof(
-        _widened(evidence, weighing),
+        _widened(evidence, weighing, now),
         take(rows, best),
         weighing.hops[best],
         critical_odds,
@@ -224,6 +225,8 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
         )
     if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
+        if events @ ~is_shared > FEW * (events @ is_shared):  # most were dropped inside it, before its egress copy
+            return is_located & ~is_shared
         return is_located & is_far_end_clear(known, fault, rows, weighing.hops, events * is_shared, logged, is_tor)
     by_neighbour = np.sort(
         np.bincount(
@@ -233,7 +236,8 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     is_spread = by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW)
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
-    is_located &= ~is_shared | unnamed | (fault["port"] != NONE or is_spread)
+    on_one = is_shared & ~unnamed & (fault["port"] == NONE and not is_spread)
+    is_located &= ~on_one | _are_replies_alone(evidence, weighing, own, events * on_one)
     # Some of a prober's own losses lack their last copy by chance, and then seem to be the top switch's alone.
     at_prober, by_chance = beside["node"] >= len(evidence.site.fabric), beside["weights"][:, :HOST].max(axis=1)
     if not is_spread and (alone := at_prober & ~is_shared & (events > 0)).any():
@@ -250,6 +254,20 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     at_prober, own_events = beside["node"] >= len(evidence.site.fabric), rows["loss"]["events"] * weighing.shares
     is_probers = not is_spread and own_events[at_prober & is_shared].sum() > own_events[at_prober & ~is_shared].sum()
     return is_located & ~(at_prober & is_probers)
+
+
+def _are_replies_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, events: np.ndarray) -> np.ndarray:
+    """Which of those losses, on one link, are a ToR's replies that it dropped before they got to that link. Where its
+    other links lead to a loud fault, nothing else can show that."""
+    fault, rows, ports = weighing.fault, weighing.rows, own["ports"][:, LEAVING]
+    are_so = (events > 0) & (rows["loss"]["nic"] >= 0) & (own["way"] == UP) & (ports != NONE)
+    is_like = fault["node"] >= evidence.site.fabric.first_tor and (fault["mode"], fault["pattern"]) == (SHOWN, RANDOM)
+    if not is_like or events[are_so].sum() < FEW:
+        return np.zeros(len(rows), bool)
+    are_so &= ports == np.bincount(ports[are_so]).argmax()
+    hop, since, logged = own[are_so][-1], rows["at"][are_so][0], evidence.log.since(0)
+    shares = evidence.mirrors.shares
+    return are_so & is_link_clear(evidence.known, shares, fault, hop, events[are_so].sum(), logged, since)
 
 
 def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, step: int) -> bool:
@@ -409,8 +427,9 @@ def _is_on_dead_links(evidence: Evidence, weighing: Weighing) -> bool:
     return bool(is_most and _dead_ports(evidence, int(weighing.fault["node"])))
 
 
-def _widened(evidence: Evidence, weighing: Weighing) -> np.void:
-    """Several dead links, to switches that have no other, are one fault of this switch or of one of its chips."""
+def _widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
+    """Several dead links, to switches that have no other, are one fault of this switch or of one of its chips. So
+    is one lossy link, if the links that are hidden beside it lose too."""
     graph, places, fault = evidence.site.graph, evidence.places, np.array([weighing.fault])[0]
     ports = [port for port in _dead_ports(evidence, fault["node"]) if len(_dead_ports(evidence, graph.peer[port])) == 1]
     if len(ports) > 1 and fault["port"] in ports:
@@ -419,6 +438,12 @@ def _widened(evidence: Evidence, weighing: Weighing) -> np.void:
         whole_side = places.first[fault["node"]] + SIDE + 2 * stage + side_of(graph, port)
         fault["place"] = places.of_port[port, 1] + stage if is_chip else whole_side
         fault["slot"], fault["port"], fault["precise"] = (BY_CHIP if is_chip else BY_SIDE) + stage, NONE, np.inf
+    elif (odds := odds_of_hidden_links(evidence, weighing, now)) > RIVAL_ODDS:
+        stage, side = fault["slot"] & 1, side_of(graph, fault["port"])
+        fault["place"] = places.first[fault["node"]] + SIDE + 2 * stage + side
+        fault["slot"], fault["port"], fault["precise"] = BY_SIDE + stage, NONE, np.inf
+    elif odds >= 0:
+        fault["precise"] = 0
     return fault
 
 

@@ -10,6 +10,7 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Aim, Stage, Trial
@@ -75,9 +76,23 @@ class Streams:
             streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)
         if trial.is_promising and not self._is_everyday(trial) and (trial.fault is None or trial.wait is Wait.rival):
             streams += self._controls(trial, rate / 2, run)
+        if trial.is_promising and lead is not None:
+            streams += self._for_hidden_links(lead, aim, rate / 2, run, now)
         if trial.fault is not None and not trial.is_active(now):  # a new suspicion must not keep an old alert open
             streams.append(self._following(trial, now))
         return streams + self._for_repeats(trial, now)
+
+    def _for_hidden_links(self, lead: np.void, aim: Aim, rate: float, run: int, now: float) -> list[Stream]:
+        """Over one of those, and over another link of its far end: see `neighbours.odds_of_hidden_links`."""
+        if not (ports := hidden_links(self._evidence, lead, now)):
+            return []
+        graph, port = self._site.graph, self._random.choice(ports)
+        far_port = int(graph.far_port[port])
+        others = [each for each in ports_of(graph, graph.peer[port], side_of(graph, far_port)) if each != far_port]
+        links = [port, self._random.choice(others)] if others else []
+        lower_ends = [each if side_of(graph, each) == UPPER else int(graph.far_port[each]) for each in links]
+        aims = [(int(graph.owner[end]), Aim(BOUNCE, aim.cell | PINNED, end)) for end in lower_ends]
+        return [self._aimed(node, each, rate / 2, run) for node, each in aims]
 
     def _is_everyday(self, trial: Trial) -> bool:
         """A large fleet always has full queues, which need only enough probes to show a fault beside them."""
