@@ -44,7 +44,7 @@ audit: runtime
 
 # Four runs of about six minutes each. It needs Alertmanager, and SeaweedFS from `make setup`.
 promises: setup
-	@$(BIN)/python -m audit singles stutters together restores $(if $(SEED),--seed $(SEED))
+	@$(BIN)/python -m audit singles stutters together restores rollbacks changes $(if $(SEED),--seed $(SEED))
 
 linux-lab: runtime
 	@sh scripts/linux-lab-packages.sh

@@ -4,7 +4,7 @@ import json
 import shutil
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 from itertools import count
 from random import Random
@@ -12,11 +12,12 @@ from random import Random
 import httpx
 import pyarrow as pa
 
-from audit.api import Api
+from audit.api import Api, Stopped
 from audit.site import Site
 
 SAMPLE = 211
 PATIENCE_S, HELD_S = 1.0, 30.0  # until a request is also sent to the other node; until it is given up
+HEDGE_S = 0.4  # the patience of a client that leaves time for two changes in a cut of a second
 
 
 def maintain(site: Site, api: Api, chore: dict) -> dict:
@@ -56,6 +57,50 @@ def toggle_maintenance(site: Site, api: Api, chore: dict) -> dict:
                 readings.append({"note": found, "wanted": note, "seen_at": time.time()})
                 time.sleep(0.2)
     return {"changes": changes, "readings": readings}
+
+
+def hedge_maintenance(site: Site, api: Api, chore: dict) -> dict:
+    """Plain requests, straight to a node. If one waits there, it is confirmed and then undone at the other node.
+
+    That state is held until the request has ended, so that no later change can hide a late one.
+    """
+    path, until = f"/maintenance/{chore['switch']}", time.time() + chore["for"]
+    requests, readings, waiting, changes, node = list[dict](), list[dict](), set[Future](), 0, 0
+
+    def send(url: str, note: str | None) -> bool:
+        requests.append(row := {"url": url, "note": note, "sent_at": time.time(), "code": None})
+        with suppress(httpx.TransportError):
+            answer = http.put(url + path, json={"by": "audit", "note": note}) if note else http.delete(url + path)
+            row |= {"code": answer.status_code, "seen_at": time.time()}
+        return row["code"] in ((200,) if note else (204, 404))
+
+    def change() -> str | None:
+        nonlocal changes, node
+        note = None if changes % 2 else f"turn {changes}"
+        while not api.stop.is_set():
+            sent = pool.submit(send, site.direct_urls[node], note)
+            if wait([sent], HEDGE_S).not_done:
+                waiting.add(sent)
+            elif sent.result():
+                changes += 1
+                return note
+            node = 1 - node
+            time.sleep(0.05)
+        raise Stopped
+
+    with site.http(site.token, HELD_S) as http, ThreadPoolExecutor(256) as pool:
+        while time.time() < until:
+            note = change()
+            if waiting:
+                note = change()
+                wait(waiting)
+                waiting.clear()
+            rows = api.insist("GET", "/maintenance").raise_for_status().json()
+            found = next((row["note"] for row in rows if row["switch"] == chore["switch"]), None)
+            readings.append({"note": found, "wanted": note, "seen_at": time.time()})
+            node = len(readings) // 3 % 2
+            time.sleep(0.1)
+    return {"changes": changes, "readings": readings, "requests": requests}
 
 
 def crowd_readers(site: Site, api: Api, chore: dict) -> dict:

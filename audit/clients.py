@@ -95,6 +95,12 @@ class Clients:
                     self._acknowledging.add(alert)
                     for url in self._urls:
                         self.spawn(self._acknowledge, [url], *alert)
+                        self.spawn(self._look_up_evidence, [url], event)
+
+    def _look_up_evidence(self, api: Api, event: dict) -> None:
+        for item in event["evidence"][:2]:
+            answer = api.insist("GET", f"/probes/{item['probe_id']}")
+            self.note("evidence", switch=event["switch"], item=item, code=answer.status_code, body=answer.json())
 
     def _went_back(self, answer: httpx.Response, reader: str) -> dict | None:
         if went_back := answer.status_code == 410 and answer.json().get("went_back"):
@@ -136,6 +142,15 @@ class Clients:
                     break
                 body = answer.raise_for_status().text if path == "metrics" else answer.raise_for_status().json()
                 self.note(path, node=node, asked_at=asked_at, body=body)
+                if path == "coverage" and answer.json()["blind"]:
+                    other = 1 - self._urls.index(api.urls[0])
+                    self.spawn(self._ask_whether_it_sees, [self._urls[other]], f"api-{other}")
+
+    def _ask_whether_it_sees(self, api: Api, node: str) -> None:
+        """Its own watcher may not ask for another second."""
+        asked_at = time.time()
+        if (answer := api.attempt("GET", "/coverage")) is not None:
+            self.note("coverage", node=node, asked_at=asked_at, body=answer.raise_for_status().json())
 
     def _list_switches(self, api: Api) -> None:
         while not self._stop.wait(3):

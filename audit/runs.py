@@ -90,7 +90,8 @@ def _maintenance(draft: Draft, at: float, as_of: bool) -> list[dict]:
     """A cut delivers a request late, as a proxy may. A client then has to pass `as_of`."""
     draft.add(at + 6, 35, "loss", switch="tor-11-0", rate=0.005, direction="down", expect="either")
     toggling = _chore(2, "toggle_maintenance", DURATION_S - 8, switch="tor-11-1", as_of=as_of)
-    return [_chore(at, "maintain", 24, switch="tor-11-0"), toggling]
+    plain = _chore(2, "hedge_maintenance", DURATION_S - 8, switch="tor-11-7")
+    return [_chore(at, "maintain", 24, switch="tor-11-0"), toggling, plain]
 
 
 def singles(seed: int) -> Run:
@@ -221,8 +222,53 @@ def restores(seed: int) -> Run:
     return Run(draft.finish("restores") | small | {"settings": settings}, chores)
 
 
+def rollbacks(seed: int) -> Run:
+    """The two losses of `restores`, with no cap on probes and faults of only the promised loss."""
+    capped = restores(seed)
+    events = [event | {"rate": 0.001} if event["kind"] == "loss" else event for event in capped.scenario["events"]]
+    fabric = capped.scenario["fabric"] | {"hosts_per_tor": 20}
+    chores = [chore for chore in capped.chores if chore["do"] in ("hold_cursors", "back_up", "restore", "query")]
+    return Run(Draft(seed).finish("rollbacks") | {"fabric": fabric, "events": events}, chores)
+
+
+def changes(seed: int) -> Run:
+    """Cuts of one network, and an operator's changes. Nothing is lost, so every check applies."""
+    draft = Draft(seed)
+    # An api node loses the ledger for a moment, and its clients still reach it.
+    for turn in range(12):
+        draft.fail(4 + 3 * turn, 1.4, "cut", f"api-{turn % 2}")
+    # A prober loses its links to the fabric, and still reaches the other nodes.
+    draft.add(44, 20, "prober_loss", prober="prober-0", rate=1)
+    for pod in range(4):
+        draft.add(44, FAULT_S, "loss", switch=f"tor-{pod}-0", rate=0.001, direction="down", stage="egress")
+    # Three bad parts are alerted and drained, and a switch dies in maintenance. Then the topology changes.
+    bad = {"rate": 0.05, "direction": "down", "stage": "egress"}
+    for switch, peer in (("leaf-1-0", "tor-1-2"), ("spine-1-0", "leaf-3-1"), ("tor-0-1", "host-0-1-3")):
+        draft.add(74, 194, "loss", switch=switch, peer=peer, **bad)
+    draft.add(88, 182, "link_down", switch="leaf-1-0", peer="tor-1-2")
+    draft.add(88, 182, "switch_off", switch="leaf-3-1")
+    draft.add(88, 182, "host_off", host="host-0-1-3")
+    draft.add(92, 70, "switch_down", switch="tor-2-1", expect="either")
+    # The alerts stay open through a damaged disk and a full ledger, too.
+    draft.fail(166, 5, "kill", *STORES)
+    draft.fail(188, 12, "kill", "store-1")
+    draft.add(188, FAULT_S, "loss", switch="tor-2-2", rate=0.001, direction="up")
+    chores = [
+        _chore(2, "hedge_maintenance", 40, switch="tor-0-3"),
+        _chore(88, "maintain", 56, switch="tor-2-1"),
+        _chore(98, "change_topology", 4, switch="tor-2-3"),
+        _chore(168, "damage_disk", 12, store="store-0"),
+        _chore(208, "unmount_archive", 24),
+    ]
+    fabric = {"pods": 8, "tors_per_pod": 6, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2}
+    settings = {"archive": {"file_seconds": 3, "backlog_seals": 100}}
+    return Run(draft.finish("changes") | {"fabric": fabric | {"hosts_per_tor": 20}, "settings": settings}, chores)
+
+
 def crowded(seed: int) -> Run:
     return Run(scenario.draw(seed), scenario.CHORES)
 
 
-RUNS: dict[str, Callable[[int], Run]] = {run.__name__: run for run in (crowded, singles, stutters, together, restores)}
+RUNS: dict[str, Callable[[int], Run]] = {
+    run.__name__: run for run in (crowded, singles, stutters, together, restores, rollbacks, changes)
+}

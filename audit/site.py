@@ -24,6 +24,9 @@ class Site:
             self.token = self.grant("audit", "--operator")
         scheme = "https" if self.authority else "http"
         self.urls = [f"{scheme}://127.0.0.1:{port}" for port in self.ports("apis", "http")]
+        own = (node["http"] for node in self.config["apis"].values())
+        # These reach a node even while it is cut off from all the others.
+        self.direct_urls = [f"{scheme}://127.0.0.1:{p['listen'] if isinstance(p, dict) else p}" for p in own]
 
     def ports(self, section: str, *services: str) -> list[int]:
         """Those that others call, so that a cut holds for the audit too."""

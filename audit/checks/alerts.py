@@ -1,6 +1,7 @@
 """Promises 2 to 4: an alert for every fault, in time and with true evidence, and none for anything else."""
 
 from fnmatch import fnmatch
+from math import comb
 
 import numpy as np
 
@@ -9,7 +10,7 @@ from audit.record import AFTERMATH_S, LIMIT_S, PROMISED_LOSS, QUIET_LOSS, Record
 
 RESOLVE_S, RATE_FACTOR = 60, 4
 OUTSIDE = 0.2  # of some 37 true 95% intervals, more would miss in about 1 run of 2,000
-FEWEST_INTERVALS = 25
+FEWEST_INTERVALS, SELDOM = 25, 1 / 2000  # of fewer, a fifth may well miss by chance
 
 
 def no_alert_is_false(record: Record) -> Findings:
@@ -63,7 +64,7 @@ def evidence_is_true(record: Record) -> Findings:
             and culprit in (item["last_seen"], item["next"])
         }
         listed, true = listed + len(evidence), true + len(borne_out)
-        if len(borne_out) < max(2, len(evidence) / 2):
+        if len(borne_out) < max(2, len(evidence)):
             yield f"{culprit} harmed only {len(borne_out)} of its {len(evidence)} probes where the alert says"
         if unmarked := np.sum(found & ~wire["marked"][rows]):
             yield f"{culprit}'s alert lists {unmarked} unmarked probes"
@@ -101,9 +102,9 @@ def the_interval_holds_the_true_loss(record: Record) -> Findings:
     for when, told in (("on firing", first), ("once settled", _settled(record))):
         inside = [a["loss"]["low"] <= fault["rate"] <= a["loss"]["high"] for fault, a in told if _is_steady(fault)]
         figures.append(f"{sum(inside)} of {len(inside)} intervals {when}")
-        if len(inside) < FEWEST_INTERVALS:
-            return None
-        if np.mean(inside) < 1 - OUTSIDE:
+        total, missed = len(inside), len(inside) - sum(inside)
+        chance = sum(comb(total, n) * 0.05**n * 0.95 ** (total - n) for n in range(missed, total + 1))
+        if missed > OUTSIDE * total and (total >= FEWEST_INTERVALS or chance < SELDOM):
             yield f"only {figures[-1]}"
     return ", ".join(figures)
 

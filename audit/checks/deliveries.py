@@ -1,5 +1,7 @@
 """What the webhooks, Alertmanager and its pager were told."""
 
+from itertools import groupby
+
 from audit.checks import Findings
 from audit.receivers import is_rejected
 from audit.record import AFTERMATH_S, LIMIT_S, Record, key_of
@@ -43,6 +45,22 @@ def alertmanager_holds_each_open_alert_and_no_other(record: Record) -> Findings:
     return f"{len(record.answers['alertmanager'])} readings, beside a peer that never answers"
 
 
+def alertmanager_gets_an_alert_at_once_and_keeps_it(record: Record) -> Findings:
+    for alert in record.firings:
+        switch, due_at = alert["switch"], record.clock_starts(alert["seen_at"] - 0.001, PROMPT_S)
+        due_at += PROMPT_S if due_at < alert["seen_at"] else LIMIT_S  # the ledger first has to answer again
+        ends = (e["at"] for e in record.history[switch] if e["seq"] > alert["seq"] and e["state"] == "resolved")
+        until, had_it = min(ends, default=record.run["ended_at"]), False
+        for row in record.answers["alertmanager"]:
+            if alert["at"] < row["asked_at"] and row["seen_at"] < until:
+                has_it = any(held.get("switch") == switch for held in row["alerts"])
+                if not has_it and (had_it or row["asked_at"] > due_at):
+                    yield f"it {'no longer' if had_it else 'not yet'} had {switch} at {record.when(row['seen_at'])}"
+                    break
+                had_it = has_it
+    return f"{len(record.firings)} alerts"
+
+
 def a_critical_alert_reaches_the_pager(record: Record) -> Findings:
     waits_s = []
     for alert in record.firings:
@@ -74,6 +92,23 @@ def blindness_and_lost_writes_page_and_nothing_else_does(record: Record) -> Find
     return f"{len(long)} long outages and {len(unmeant)} losses; {len(blind) + len(lost)} pages"
 
 
+def blindness_pages_once_no_node_has_seen_for_12_s(record: Record) -> Findings:
+    """By the nodes' own answers. A second is allowed for the page to arrive."""
+    pages, readings = _pages(record, "HopsightBlind"), record.answers["coverage"]
+    seeing = [row for row in readings if not row["body"]["blind"]]
+    for at in pages:
+        if saw := [row["asked_at"] for row in seeing if at - BLIND_PAGE_S < row["asked_at"] < row["seen_at"] < at - 1]:
+            yield f"a page came {at - max(saw):.1f} s after a node last saw, at {record.when(at)}"
+    spells = [[row["seen_at"] for row in rows] for blind, rows in groupby(readings, _is_blind) if blind]
+    long = [spell for spell in spells if spell[-1] - spell[0] > BLIND_PAGE_S + 1]
+    for start, *_ in long:
+        due_at = start + BLIND_PAGE_S + 1
+        restarted = record.outage["started_at"] < due_at and start < record.outage["ended_at"]  # so nobody could page
+        if not restarted and not any(start < at < due_at for at in pages):
+            yield f"no page within {BLIND_PAGE_S + 1} s of {record.when(start)}, when every node was blind"
+    return f"{len(pages)} pages; {len(spells)} blind spells, {len(long)} of them long"
+
+
 def a_crowd_of_readers_delays_no_alert(record: Record) -> Findings:
     waits_s = []
     for crowd in record.chores("crowd_readers"):
@@ -83,6 +118,10 @@ def a_crowd_of_readers_delays_no_alert(record: Record) -> Findings:
                 if waits_s[-1] > PROMPT_S:
                     yield f"an event took {waits_s[-1]:.1f} s to a reader, at {record.when(event['at'])}"
     return f"{len(waits_s)} events reached a reader within {max(waits_s):.2f} s" if waits_s else None
+
+
+def _is_blind(reading: dict) -> bool:
+    return reading["body"]["blind"]
 
 
 def _open_alerts(record: Record, at: float, only: str = "") -> set[tuple[str, str]]:

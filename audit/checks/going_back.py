@@ -15,7 +15,8 @@ def only_what_no_disk_kept_is_lost(record: Record) -> Findings:
             yield f"{chore['do']} exited {chore['code']}: {chore['err']}"
     kept = {key_of(event) for event in record.alerts("again")}
     for event in record.log:
-        if key_of(event) not in kept and not _may_be_lost(record, event["seen_at"]):
+        made, read = event["at"], event["seen_at"]
+        if key_of(event) not in kept and not any(a < read < b + LIMIT_S and made < b for a, b in record.losses):
             yield f"event {event['seq']} of {event['switch']}, read at {record.when(event['seen_at'])}, is gone"
     live, again = record.outcomes(PINNED[0]), record.outcomes("again")
     rows, found = find(again["probe_id"], live["probe_id"])
@@ -30,7 +31,7 @@ def no_probe_id_is_used_twice_and_every_other_probe_has_one_outcome(record: Reco
     for what, column in (("on the wire", ids), ("in the feed", again)):
         if repeats := np.sum(column[1:] == column[:-1]):
             yield f"{repeats} IDs are {what} twice"
-    due = (ids % record.sample == 0) & ~_may_be_lost(record, record.wire["sent_at"], margin_s=0)
+    due = (ids % record.sample == 0) & ~_may_be_lost(record, record.wire["sent_at"])
     if len(missing := record.wire["sent_at"][due & ~find(again, ids)[1]]):
         yield f"{len(missing)} probes have no outcome, the first sent at {record.when(missing.min())}"
     return f"{len(ids):,} probes"
@@ -92,6 +93,5 @@ def a_lasting_fault_is_alerted_again(record: Record) -> Findings:
     return f"{len(waits_s)} faults, within {max(waits_s, default=0):.1f} s"
 
 
-def _may_be_lost(record: Record, at, margin_s: float = LIMIT_S):
-    """With a margin for a client that is told of a write just after the ledger has gone back."""
-    return np.any([(start < at) & (at < end + margin_s) for start, end in record.losses], axis=0)
+def _may_be_lost(record: Record, at):
+    return np.any([(start < at) & (at < end) for start, end in record.losses], axis=0)

@@ -17,7 +17,7 @@ def the_unwatched_is_never_healthy(record: Record) -> Findings:
     maintained = {work["switch"]: work for work in record.chores("maintain")}
     spans = [(switch, "has no mirror", 0, np.inf) for switch in record.unmirrored]
     for switch, work in maintained.items():
-        spans.append((switch, "is in maintenance", work["confirmed_at"] + FRESH_S, work["ending_at"]))
+        spans.append((switch, "is in maintenance", work["confirmed_at"], work["ending_at"]))
     racks_off = [event for event in record.events_of("host_off") if "share" not in event]
     faults = [fault for fault in record.faults if fault.get("rate", 1) >= PROMISED_LOSS]
     for event in record.events_of("mirror_off", "switch_off", "maintenance") + racks_off + faults:
@@ -70,12 +70,16 @@ def most_switches_read_healthy(record: Record) -> Findings:
 
 
 def an_open_alert_shows_as_faulty(record: Record) -> Findings:
+    """From when any reader had it, at every node that does not say that it has lost the ledger."""
     alerted = {alert["switch"] for alert in record.firings}
+    ends = [event for event in record.log if event["state"] == "resolved"]
     for row in record.answers["coverage"]:
-        moments = row["asked_at"] - FRESH_S, row["seen_at"], row["seen_at"] + FRESH_S
-        still_open = {switch for switch in alerted if all(record.open_alert(switch, at) for at in moments)}
+        ending = {
+            event["switch"] for event in ends if event["at"] < row["seen_at"] and row["asked_at"] < event["seen_at"]
+        }
+        still_open = {switch for switch in alerted - ending if record.open_alert(switch, row["asked_at"])}
         missing = still_open - set(row["body"]["faulty"])
-        if missing and not row["body"]["blind"] and row["seen_at"] < record.run["ended_at"]:
+        if missing and not (row["body"]["blind"] and row["body"]["stale"]) and row["seen_at"] < record.run["ended_at"]:
             yield f"{row['node']} leaves out {sorted(missing)} at {record.when(row['seen_at'])}"
     return f"{len(record.answers['coverage'])} readings"
 
@@ -92,6 +96,16 @@ def status_shows_a_failed_node(record: Record) -> Findings:
         if json.loads(row["out"])["ready"] != (row["code"] == 0):
             yield f"`hopsight status` exits {row['code']} against its own words at {record.when(row['seen_at'])}"
     return f"{len(failures)} failures of probers and analyzers; {len(runs)} runs of `hopsight status`"
+
+
+def status_shows_a_prober_that_has_lost_the_fabric(record: Record) -> Findings:
+    cuts = [event for event in record.events_of("prober_loss") if event["rate"] == 1]
+    for cut in cuts:
+        for row in record.answers["status"]:
+            overdue = cut["started_at"] + LIMIT_S < row["asked_at"] and row["seen_at"] < cut["ended_at"]
+            if overdue and cut["prober"] not in str([row["body"]["waiting_for"], row["body"]["troubles"]]):
+                yield f"{row['node']} does not name {cut['prober']} at {record.when(row['seen_at'])}"
+    return f"{len(cuts)} such cuts" if cuts else None
 
 
 def counters_fall_only_at_a_restart(record: Record) -> Findings:

@@ -12,6 +12,7 @@ from audit.record import LIMIT_S, Record, find
 
 RECOVERY_S = 15  # no document says how soon
 RELOAD_S = 30  # nor this: "a few seconds more than a start"
+FEW_S = 5
 ARCHIVED_S = 60
 PLANNED_GAPS = ("restore", "change_topology", "unmount_archive")
 
@@ -39,10 +40,16 @@ def the_cluster_is_ready_again_by_itself(record: Record) -> Findings:
 
 def one_failed_node_blinds_nothing(record: Record) -> Findings:
     """Blind at one api node is no blindness while the other sees."""
-    gaps = [(o.start, o.end) for o in record.outages]
-    gaps += [(chore["started_at"], chore["ended_at"] + RELOAD_S) for chore in record.chores(*PLANNED_GAPS)]
+    gaps = [(o.start, o.end + RECOVERY_S) for o in record.outages]
+    for chore in record.chores(*PLANNED_GAPS):
+        start, end = chore["started_at"], chore["ended_at"] + RELOAD_S + RECOVERY_S
+        if chore["do"] == "change_topology":  # one gap, "a few seconds more than a start", and none for a broken file
+            blind = (row["seen_at"] for row in record.answers["coverage"] if row["body"]["blind"])
+            start = min((at - 0.001 for at in blind if at > chore["ended_at"]), default=end)
+            end = min(end, start + record.run["ready_after_s"] + FEW_S)
+        gaps.append((start, end))
     readings = [row for row in record.answers["coverage"] if row["seen_at"] < record.run["ended_at"]]
-    readings = [row for row in readings if not any(a < row["seen_at"] < b + RECOVERY_S for a, b in gaps)]
+    readings = [row for row in readings if not any(a < row["seen_at"] < b for a, b in gaps)]
     seeing = np.array([row["seen_at"] for row in readings if not row["body"]["blind"]])
     for row in readings:
         if row["body"]["blind"] and np.abs(seeing - row["seen_at"]).min() > 0.6:
@@ -62,12 +69,14 @@ def nothing_is_healthy_in_an_outage(record: Record) -> Findings:
 
 
 def a_confirmed_change_of_maintenance_stands(record: Record) -> Findings:
-    for chore in record.chores("toggle_maintenance"):
+    chores = record.chores("toggle_maintenance", "hedge_maintenance")
+    for chore in chores:
         for row in chore["readings"]:
             if row["note"] != row["wanted"]:
                 yield f"it reads {row['note']} after {row['wanted']} was confirmed, at {record.when(row['seen_at'])}"
-        return f"{chore['changes']} changes, {len(chore['readings'])} readings"
-    return None
+    refused = sum(row["code"] == 409 for chore in chores for row in chore.get("requests", []))
+    changes, readings = sum(chore["changes"] for chore in chores), sum(len(chore["readings"]) for chore in chores)
+    return f"{changes} changes, {readings} readings; {refused} plain requests refused as late" if chores else None
 
 
 def a_damaged_disk_needs_nobody_and_empty_stores_wait(record: Record) -> Findings:
@@ -87,7 +96,8 @@ def a_damaged_disk_needs_nobody_and_empty_stores_wait(record: Record) -> Finding
             start + 1 < row["asked_at"] < row["seen_at"] < restore["started_at"] for row in record.answers["listings"]
         ):
             yield f"empty stores served a ledger before {record.when(restore['started_at'])}"
-    return "1 damaged disk, and 3 empty ones" if record.chores("damage_disk") else None
+    damaged, empty = len(record.chores("damage_disk")), 3 * len(record.chores("restore"))
+    return f"{damaged} damaged disk, and {empty} empty ones" if damaged or empty else None
 
 
 def a_spoilt_file_is_a_hole_that_is_told(record: Record) -> Findings:
@@ -166,9 +176,10 @@ def the_caps_on_probes_hold(record: Record) -> Findings:
         most = max(most, counts.max())
         if counts.max() > cap:
             yield f"NIC {nic} got {counts.max()} probes in the second from {record.when(times[counts.argmax()])}"
-    seconds = (wire["sent_at"] - record.run["started_at"]).astype(int) // LIMIT_S
-    if (average := np.bincount(seconds).max() / LIMIT_S / record.run["nics"]) > budget:
-        yield f"the fleet got {average:.0f} probes a second for each NIC, for {LIMIT_S} s"
+    times = np.sort(wire["sent_at"])
+    counts = np.searchsorted(times, times + 1) - np.arange(len(times))
+    if (average := counts.max() / record.run["nics"]) > budget:
+        yield f"the fleet got {average:.1f} probes a NIC in the second from {record.when(times[counts.argmax()])}"
     return f"at most {most} of {cap} for a NIC, and {average:.0f} of {budget} for the fleet"
 
 

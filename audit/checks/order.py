@@ -51,6 +51,20 @@ def an_acknowledgement_is_made_once_and_kept(record: Record) -> Findings:
             yield f"{row['switch']}: {row['code']} at {record.when(row['seen_at'])}"
         elif kept.get((row["switch"], row["event"]["seq"])) != row["event"]:
             yield f"{row['switch']}: the event confirmed at {record.when(row['seen_at'])} is lost or changed"
+    for (switch, seq), events in answers.items():
+        if len({event["seq"] for event in events if event.get("state") == "acknowledged"}) > 1:
+            yield f"{switch}: the requests for event {seq} got different acknowledgements"
+    taken, severity = set[str](), dict[str, str]()
+    for event in record.log:
+        switch = event["switch"]
+        if event["state"] == "acknowledged":
+            if switch in taken:
+                yield f"{switch} was acknowledged again at {record.when(event['seen_at'])}"
+            taken.add(switch)
+        else:
+            if event["state"] != "updated" or (severity[switch], event["severity"]) == ("warning", "critical"):
+                taken.discard(switch)
+            severity[switch] = event["severity"]
     won = sum(events[0].get("by", "").startswith("audit") for events in answers.values())
     return f"{len(record.answers['acks'])} racing requests for {len(answers)} alerts; the audit's came first in {won}"
 

@@ -118,6 +118,22 @@ def lookups_agree_with_the_feed(record: Record) -> Findings:
     return f"{len(reports)} lookups, {len(traces)} of them by `hopsight trace`"
 
 
+def an_alerts_probes_are_shown_and_trace_answers(record: Record) -> Findings:
+    """`trace` may fail only if the stores have just had no quorum, or the archive is away."""
+    for row in record.answers["evidence"]:
+        if row["code"] != 200 or not row["body"]["hops"]:
+            yield f"{row['code']} and no hops for a probe of {row['switch']}'s alert, at {record.when(row['seen_at'])}"
+    traces = [row for row in record.answers["commands"] if row["words"][0] == "trace"]
+    gaps = [(start, end + LIMIT_S) for start, end, role in record.outages if role == "store"]
+    gaps += [(chore["started_at"], chore["ended_at"]) for chore in record.chores("unmount_archive")]
+    for row in traces:
+        excused = any(start < row["seen_at"] and row["asked_at"] < end for start, end in gaps)
+        if row["code"] and not excused and row["seen_at"] < record.run["ended_at"]:
+            yield f"`hopsight trace` exited {row['code']} at {record.when(row['seen_at'])}: {row['err']!r}"
+    early = sum(row["body"].get("outcome", "") is None for row in record.answers["evidence"])
+    return f"{len(record.answers['evidence'])} of alerts' probes, {early} before their outcome; {len(traces)} traces"
+
+
 def _either_could_be_true(record: Record) -> np.ndarray:
     """The host was off, a ToR ate the reply with its copy, or a switch dropped one that was already late."""
     wire = record.wire

@@ -4,7 +4,7 @@ from fnmatch import fnmatch
 from math import inf
 
 from audit.checks import Findings
-from audit.record import LIMIT_S, PROMISED_LOSS, Record, not_healthy
+from audit.record import AFTERMATH_S, LIMIT_S, PROMISED_LOSS, Record, not_healthy
 
 EARNED_S = 3, 9  # "partial for 3 to 9 s after a start or a gap"
 REASONS = {
@@ -81,6 +81,28 @@ def only_a_rack_in_trouble_is_called_silent(record: Record) -> Findings:
         if not record.disturbed(rack, troubles):
             yield f"{rack} got that notice, with its ToR up and nothing done to its hosts"
     return f"{len(silent)} racks got that notice"
+
+
+def a_notice_of_loss_or_silence_has_a_recent_cause(record: Record) -> Findings:
+    """At that very switch, but for `ambiguous_loss`, which a neighbour's fault may earn."""
+    hosts = record.events_of("host_stall", "host_down")
+    causes = {
+        "hosts_silent": hosts + record.events_of("host_off", "host_policer", "switch_down"),
+        "last_hop_loss": hosts + record.faults + record.events_of("host_policer", "congestion"),
+        "unobserved_loss": record.faults,
+        "ambiguous_loss": record.faults,
+    }
+    seen, first_false = set(), dict[tuple[str, str], float]()
+    for row in record.answers["coverage"]:
+        for kind, switch in ((n["kind"], n["switch"]) for n in row["body"]["notices"] if n["kind"] in causes):
+            seen.add((kind, switch))
+            begun = (event for event in causes[kind] if event["started_at"] < row["seen_at"])
+            recent = [e for e in begun if row["asked_at"] < record.clock_starts(e["ended_at"]) + AFTERMATH_S]
+            if not (recent if kind == "ambiguous_loss" else record.disturbed(switch, recent)):
+                first_false.setdefault((kind, switch), row["seen_at"])
+    for (kind, switch), at in first_false.items():
+        yield f"{kind} for {switch} has had no cause for {AFTERMATH_S} s at {record.when(at)}"
+    return f"{len(seen)} such notices"
 
 
 def a_rack_in_trouble_gets_a_notice_and_is_not_healthy(record: Record) -> Findings:
