@@ -11,3 +11,4 @@
 
 **Fix.** After three rounds with no reply it stands down, as one that keeps being paused does, and gets a `prober_loss` notice. It goes on sending
 loopbacks, and takes its racks back when one returns. If no prober gets replies, none stands down. The test fails without the fix.
+`status` names it too.

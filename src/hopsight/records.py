@@ -204,6 +204,9 @@ _REASONS = {
 }
 
 
+CUT_OFF = "no reply reaches it, so the others probe its racks; check its links"  # of a `prober_loss` notice
+
+
 class Notice(BaseModel):
     """Trouble that is not a switch alert."""
 

@@ -1,11 +1,13 @@
 """When a reading of the ledger may be believed, as timelines."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from hopsight.console.coverage import Picture, Reading
 from hopsight.lab.network.clos import topology_of
 from hopsight.lab.scenario import Scenario, Shape
-from hopsight.records import Coverage, Publication
+from hopsight.records import CUT_OFF, Coverage, Notice, Publication
 from hopsight.topology.load import build_fabric
 
 SHAPE = Shape(pods=1, tors_per_pod=2, leaves_per_pod=1, spines_per_plane=1, borders=1, hosts_per_tor=1)
@@ -52,3 +54,9 @@ def test_a_view_that_a_cut_held_up_is_not_taken_for_a_new_one():
     reads = {0: (7, None)} | {second: (7 + second, view(7)) for second in range(1, 6)}
     assert healthy_at(5.6, reads | {5.5: (13, view(8, after_s=0.5))}) == 0
     assert healthy_at(5.6, reads | {5.5: (14, view(13))}) == 5
+
+
+def test_status_names_a_prober_that_has_lost_its_links():
+    notice = Notice(kind="prober_loss", switch="prober-0", text=CUT_OFF)
+    status = Picture(FABRIC, Reading(replace(view(0), notices=[notice]), 0), [], 0).status("api-0", [], [])
+    assert not status.ready and "prober-0" in status.waiting_for[0]

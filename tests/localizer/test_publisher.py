@@ -1,5 +1,6 @@
 """Localizers taking turns on one ledger, in virtual time."""
 
+from dataclasses import replace
 from random import Random
 
 import numpy as np
@@ -79,3 +80,17 @@ def test_an_alerts_clean_spell_outlives_a_restart_and_a_pause_but_does_not_grow_
     for now in (105, 130):
         agenda.run_until(now)
         assert ledger.read_coverage()[0].view.clean_s["tor-0-1"] == 20
+
+
+def test_one_that_reaches_no_prober_does_not_soon_replace_a_view_that_has_one():
+    """As with a wrong secret, while the localizer in charge is held up for two seconds."""
+    agenda = Agenda(100)
+    ledger, node = MemoryLedger(agenda, lambda at, seal: None), SimulatedNode(agenda, {}, LOCALIZER, "a")
+    clerk = SimulatedClerk(agenda, ledger, node, Random(0))
+    localizer = Localizer(Site.of(FABRIC, Promise(), Probing(), b"secret"), node, clerk, clerk)
+    node.serve(lambda letters: localizer.tick(letters, agenda.now))
+    seeing = Coverage(*np.zeros((2, len(FABRIC))), topology=FABRIC.fingerprint, nodes={"prober-0": {}})
+    for second in range(100, 120, 2):
+        assert ledger.publish_coverage(replace(seeing, after_revision=ledger.read_coverage()[0].revision)).view is None
+        agenda.run_until(second + 2)
+        assert second == 100 or "prober-0" in ledger.read_coverage()[0].view.nodes

@@ -8,7 +8,7 @@ from typing import cast, get_args
 import numpy as np
 
 from hopsight.console.schema import CoverageReport, State, Status, SwitchCoverage
-from hopsight.records import Coverage, Notice, Publication, Reason, Suspect
+from hopsight.records import CUT_OFF, Coverage, Notice, Publication, Reason, Suspect
 from hopsight.topology.fabric import Fabric
 
 STALE_AFTER_S = 3.0
@@ -131,6 +131,7 @@ class Picture:
 
     def status(self, api: str, expected_nodes: Iterable[str], troubles: list[str]) -> Status:
         waiting_for = [f"{node} is not reporting" for node in expected_nodes if node not in self._view.nodes]
+        waiting_for += [f"{notice.switch}: {CUT_OFF}" for notice in self.notices if notice.text == CUT_OFF]
         if unprobed := np.count_nonzero(self._view.reasons == Reason.not_probed):
             waiting_for.append(f"{unprobed} switches are not being probed")
         return Status(

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import structlog
 
 from hopsight.config import Config
-from hopsight.console.coverage import Picture, Reading
+from hopsight.console.coverage import STALE_AFTER_S, Picture, Reading
 from hopsight.console.curves import Curves
 from hopsight.ledger.alert_state import Alert, AlertState
 from hopsight.ledger.client import Ledger, LedgerUnavailable
@@ -56,7 +56,7 @@ class Tracker:
         self._lost: dict[str, LostAlert] = {}
         self._advice: str | None = None  # what a person should do about the stores
         self._reading = Reading()
-        self._read_at = self._room_checked_at = -math.inf
+        self._read_at = self._room_checked_at = self._sees_until = -math.inf
         self._stopped = threading.Event()
 
     def start(self) -> None:
@@ -70,6 +70,11 @@ class Tracker:
         return Picture(
             self._fabric, self._reading, self.alerts.open, time.monotonic(), self._config.probers, self._advice
         )
+
+    @property
+    def saw_at(self) -> float:
+        """When this node was last not blind."""
+        return min(self._sees_until, time.monotonic())
 
     @property
     def loss(self) -> LostWrites | None:
@@ -99,7 +104,7 @@ class Tracker:
             except Exception as error:  # whatever it was, the safe answer is to be blind and to try again
                 if not isinstance(error, LedgerUnavailable):
                     log.exception("cannot read the ledger")
-                self._reading = replace(self._reading, coverage=None)
+                self._reading, self._sees_until = replace(self._reading, coverage=None), self.saw_at
                 self.trouble, self._room_checked_at, self._has_quorum = str(error), -math.inf, False
                 self._stopped.wait(COVERAGE_POLL_S)
 
@@ -123,6 +128,8 @@ class Tracker:
             elif last_alert > self.alerts.cursor:
                 self._catch_up()
             self._reading, self._read_at = self._reading.followed_by(found, now), now
+            is_blind = self.picture().blind
+            self._sees_until = min(self._sees_until, now) if is_blind else self._reading.made_after + STALE_AFTER_S
             if view := self._reading.coverage:
                 fired = {switch: self.alerts.last[switch].fired.seq for switch in self.alerts.open}
                 self.curves.add(view, fired, time.time())

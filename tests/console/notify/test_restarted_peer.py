@@ -14,7 +14,7 @@ def pages(monkeypatch):
     """Whether the blind node pages at that second, if the peer holds a heartbeat of that age."""
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(alertmanager, "time", clock)
-    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"]))
+    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"]), saw_at=0)
     courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
 
     def at(second: float, beat_age_s: float | None) -> bool:
@@ -22,6 +22,7 @@ def pages(monkeypatch):
         held = [courier._health_alert(HEARTBEAT, "none", "", second - age, HEARTBEAT_LIFE_S) for age in ages]
         return bool(courier._own_health(held, second))
 
+    at.tracker = tracker
     return at
 
 
@@ -32,3 +33,8 @@ def test_a_peer_that_has_forgotten_the_heartbeat_is_given_time_to_hear_it_again(
 
 def test_blindness_that_has_paged_pages_again_at_once_at_a_restarted_peer(pages):
     assert [pages(100, BLIND_FOR_S + 1), pages(101, None)] == [True, True]
+
+
+def test_the_wait_counts_from_when_the_node_last_saw_and_not_from_its_last_heartbeat(pages):
+    pages.tracker.saw_at = 104
+    assert [pages(101 + BLIND_FOR_S, BLIND_FOR_S + 1), pages(105 + BLIND_FOR_S, BLIND_FOR_S + 5)] == [False, True]

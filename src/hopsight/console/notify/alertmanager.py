@@ -107,7 +107,8 @@ class AlertmanagerCourier(Courier):
         if self._expects_beat and not beats:  # the peer has restarted, and a node that sees needs time to tell it
             self._saw_at = time.monotonic()
         self._expects_beat = any(peer_now - beat < BLIND_FOR_S for beat in beats)
-        if min([time.monotonic() - self._saw_at, *(peer_now - beat for beat in beats)]) < BLIND_FOR_S:
+        blind_s = time.monotonic() - max(self._saw_at, self._tracker.saw_at)
+        if min([blind_s, *(peer_now - beat for beat in beats)]) < BLIND_FOR_S:
             return []
         summary = f"hopsight is blind, so no switch is watched: {'; '.join(blindness)}"
         return [self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S)]

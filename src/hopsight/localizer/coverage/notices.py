@@ -21,7 +21,7 @@ from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, KNOWN_MARGIN, QUIET_SHARE, SHUT_S, SILENT_S
 from hopsight.messages import DELIVERED, SCATTERED, SLOW_HOST, UNDELIVERED, UNMARKED, WHOLE_RUN
-from hopsight.records import Reason
+from hopsight.records import CUT_OFF, Reason
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, NONE, ports_of
 
@@ -153,7 +153,7 @@ class Notices:
                 self._alone_at[node] = now
             own = baselines.get(self._site.name_of(node))
             if own and own.deaf and not len(own.racks):
-                yield "prober_loss", node, "no reply reaches it, so the others probe its racks; check its links"
+                yield "prober_loss", node, CUT_OFF
             elif trial and trial.fault is not None and trial.is_active(now):
                 yield "prober_loss", node, f"its own NIC or machine loses about {trial.fault['rate']:.2%} of probes"
             elif has_peers and excess.sum() > 2 * FEW and excess[:-1].sum() > FEW / 2:
