@@ -122,3 +122,16 @@ def test_blindness_is_not_put_on_the_mirrors_while_no_probe_is_sent(bench):
     for _ in bench.rounds(4):
         bench.report_unmarked(bench.unmarked(0), np.zeros((16, 2, 2)))
     assert "no prober is sending" in bench.watch.surveyor.blindness(bench.now)
+
+
+def test_nor_is_the_last_link_to_be_tried_of_a_switch_that_nothing_could_reach(bench) -> None:
+    leaf, found = "leaf-1-1", set()
+    bench.drop("leaf-1-*", 1, ahead=TOR)
+    for number, _ in enumerate(bench.rounds(7)):
+        if number == 48:
+            bench.drops = [bench.drops[0]._replace(switch=leaf)]
+        bench.send(bench.loopbacks("tor-1-*"), 200, run=2)
+        bench.send(bench.to_hosts("tor-1-[023]"), 200, run=2)
+        bench.evidence.mirrors.tallies[bench.number[TOR], messages.ROUTED] += 50  # and none dies on its links
+        found |= noticed(bench)
+    assert ("link_shut", leaf) not in found

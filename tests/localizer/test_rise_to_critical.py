@@ -124,3 +124,18 @@ def test_a_chip_is_not_taken_back_by_proofs_that_only_lean_towards_it(new_bench)
         proof.fault["precise"], trial.proof, trial.lost_at = odds, replace(proof, at=bench.now), bench.now
         desk.run(0.25)
     assert [event.chip for _, event in desk.ledger.alerts] == [1]
+
+
+def test_total_loss_does_not_go_to_and_fro_between_two_true_kinds(new_bench, monkeypatch):
+    desk = Desk(new_bench(), most=0)
+    bench, node = desk.bench, desk.bench.number[TOR]
+    bench.drop(TOR, 0.01, behind="leaf-*")
+    bench.probe(bench.to_hosts(TOR), 1)
+    proof = bench.verdict(TOR)
+    proof.fault["rate"] = 1
+    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    for kind in ("blackhole", "loss", "loss", "blackhole", "loss", "loss"):
+        monkeypatch.setattr(Events, "kind", lambda *_, kind=kind: kind)
+        trial.proof, trial.lost_at = replace(proof, at=bench.now), bench.now
+        desk.run(0.25)
+    assert [event.kind for _, event in desk.ledger.alerts] == ["blackhole"]

@@ -221,3 +221,12 @@ def test_the_rate_leaves_out_the_losses_that_are_as_likely_the_hosts(bench) -> N
         if number % 3:
             weighing.rows["path"]["weights"][number, weighing.hops[number], HOST], weighing.shares[number] = 1, 0.5
     assert extent_of(bench.evidence, weighing).worst["rate"] == pytest.approx(weighing.fault["rate"] / 2, rel=0.2)
+
+
+def test_late_news_of_old_probes_does_not_make_a_switch_seem_silent(bench) -> None:
+    """A round is looked at again when its slow hosts answer, seconds after later rounds were told of."""
+    bench.probe(bench.to_hosts("tor-1-1"), 0.25)
+    passed_at, bench.waits_s = bench.evidence.mirrors.passed_at[bench.number["tor-1-1"]], 4.0
+    bench.send(bench.to_hosts("tor-1-1"), 10)
+    bench.watch.read("analyzer-0", bench._waiting.pop()[1], bench.now)
+    assert bench.evidence.mirrors.passed_at[bench.number["tor-1-1"]] == passed_at

@@ -39,6 +39,7 @@ class Notices:
         self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
         self._lossy_at = np.full(self._site.nodes, -np.inf)  # when its mirror last lost most of its copies
         self._loud_at = self._lossy_at.copy()  # when it was last known to lose most of its probes
+        self._unreached_at = self._lossy_at.copy()  # when no loopback could get to it
         self._cut_at = self._lossy_at.copy()  # when it was last that, or unheard
         self._alone_at = self._lossy_at.copy()  # when it last lost probes as the only prober
         self._off_at = np.full(len(self._site.graph.nic_port), -np.inf)  # when each NIC was last called off
@@ -98,6 +99,7 @@ class Notices:
     def _of_shut_links(self, now: float) -> Found:
         """A policer at either end would also stop loopbacks on the switch's other links."""
         evidence, graph, table, found = self._evidence, self._site.graph, self._evidence.links.table, set()
+        self._unreached_at[evidence.unreachable] = now
         is_policed = now - evidence.policers.policed_at[LOOPBACKS] < 2 * ACTIVE_S
         for port in evidence.links.having(State.shut).tolist():
             node, peer, link, back = (
@@ -110,6 +112,7 @@ class Notices:
                 continue
             # The links of a switch that was dead are not all tried again in the moment of its return.
             since = max(link["died_at"], back["passed_at"], self._refused_at[node], *self._loud_at[[node, peer]])
+            since = max(since, self._unreached_at[peer])
             is_lasting = link["shown_at"] > max(since + SILENT_S * (1 + is_policed[node]), now - ACTIVE_S)
             # A prober that is short of CPU sheds the tests of a link. That none has passed then shows nothing.
             is_lasting &= evidence.links.tries[port] >= 2 * FEW

@@ -89,7 +89,7 @@ def _note_passed(tallies, passed_at, sent_at, totals, sums, shares):
     for tally in tallies:
         node, what = divmod(signed(tally["key"]), TALLIES)
         if 0 <= node < len(passed_at) and what < DELIVERED:
-            passed_at[node] = sent_at
+            passed_at[node] = max(passed_at[node], sent_at)
         expect(totals, signed(tally["key"]))
         expect(sums, (2 * node + (what >= FOR_LARGE)) * 2 * len(RATIOS))
         expect(shares, (2 * node + (what >= FOR_LARGE)) * len(RATIOS))
