@@ -51,8 +51,8 @@ class State(IntEnum):
 # routed runs that are `dying`. `lost` is of loopbacks, in runs, fading. A death counts for each link that missing
 # copies leave possible; `shown_at` is the latest whose last copy was from this link's own switch. `eaten` are the odds
 # that the runs bound for it vanish in that switch, copy and all; once that is sure, it `is_eaten` until one passes.
-# Of the deaths that its switch has `shown`, some had `left` it, by their egress copies. Where none had, the routed runs
-# that had are `beyond` this link, and died on another.
+# Of the last few deaths that its switch has `shown`, some had `left` it, by their egress copies. Where none had, the
+# routed runs that had are `beyond` this link, and died on another.
 LINK = np.dtype(
     [("state", "i8")]
     + [
@@ -448,8 +448,9 @@ def _note_deaths(graph, links, lost, ancestors, has_vanished, rows, sent_at, hit
                 continue  # it would have died there, and only a copy is missing
             if not link["deaths"]:
                 link["died_at"], link["shown"], link["left"] = row["sent_by"], 0, 0
-            link["shown"] += at == row["seen_at"]
-            link["left"] += at == row["seen_at"] and loss["last"] & 1 == 1
+            if at == row["seen_at"]:  # a port that was down may come up, and lead to a dead switch
+                kept = 1 - 1 / link["shown"] if link["shown"] >= 2 * FEW else 1.0
+                link["shown"], link["left"] = kept * link["shown"] + 1, kept * link["left"] + (loss["last"] & 1)
             link["deaths"] += max(loss["runs"], 1)
             link["shown_at"] = row["sent_by"] if at == row["seen_at"] else link["shown_at"]
             link["lost"] += loss["runs"] * (at == row["seen_at"] and not loss["flags"] & UNMARKED)

@@ -12,18 +12,20 @@ from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES, place_of, total_at
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
-from hopsight.localizer.tuning import DEEPEST_DROP, FEW, LOUD, RECENT_S, RIVAL_ODDS, STRAY_SHAPE
+from hopsight.localizer.tuning import DEAD_ODDS, DEEPEST_DROP, FEW, LOUD, RECENT_S, RIVAL_ODDS, STRAY_SHAPE
 from hopsight.messages import LARGE, PINNED, SCATTERED, SORTS, TAIL
 from hopsight.topology.graph import NONE, UPPER, port_towards, side_of, width
 
 
 @inner
 def _may_be_dead(known, port):
-    """Loopbacks die on the link, and so do routed probes: there, or on another link to the same switch."""
-    graph, is_dead = known.places.graph, False
+    """Loopbacks die on the link, and so do routed probes: there, or on another link to the same switch. A link that
+    was shut and has come up dead takes a second to read so, and meanwhile its odds rise."""
+    graph, link = known.places.graph, known.links[port]
+    is_dead = link["state"] == State.shut and link["odds"] > 1 - DEAD_ODDS
     for far_port in range(graph.sides[2 * graph.peer[port]], graph.sides[2 * graph.peer[port] + 2]):
         is_dead |= graph.far_port[far_port] != NONE and known.links[graph.far_port[far_port]]["state"] == State.dead
-    return is_dead and known.links[port]["state"] >= State.blocked
+    return is_dead and link["state"] >= State.blocked
 
 
 @kernel
