@@ -121,3 +121,8 @@ def test_egress_copies_tell_racks_that_are_off_in_a_fabric_of_two_levels(event, 
 
 def test_a_rack_that_is_off_there_is_not_paged_without_them() -> None:
     assert not alerts(4, {"at": 1, "kind": "switch_off", "switch": "tor-0-1"}, levels=2)
+
+
+def test_a_chip_that_drops_all_between_two_pods_is_not_taken_for_a_link_that_flaps() -> None:
+    loss = {"kind": "loss", "switch": "spine-0-0", "rate": 1, "direction": "across", "stage": "egress", "chip": 1}
+    assert alerts(11, loss | {"at": 1}, pods=2, spines_per_plane=2, spine_chips=2)

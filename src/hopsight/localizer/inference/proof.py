@@ -56,7 +56,7 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.messages import CORRUPTED, PINNED, SCATTERED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.topology.fabric import EGRESS_NONE
-from hopsight.topology.graph import DOWN, NONE, UP, UPPER, ports_of, side_of
+from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, UPPER, ports_of, side_of
 
 
 class Wait(Enum):
@@ -330,6 +330,12 @@ def _may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
     is_whole, left_by = losses["together"] == losses["arrived"], last["ports"][:, LEAVING]
     at_tor = is_whole & (losses["nic"] >= 0) & (last["node"] >= evidence.site.fabric.first_tor)
     at_tor &= np.isin(last["node"], graph.peer[ports])
+    is_across = rows["path"]["way"][np.arange(len(rows)), weighing.hops] == ACROSS
+    if is_on_one and fault["events"] > ENOUGH and is_across[weighing.shares > SURE].all():
+        # No routed probe turns there. But a link that flaps would also take the loopbacks that come down to it.
+        is_down = is_whole & (losses["nic"] < 0) & (last["way"] == DOWN) & np.isin(left_by, ports)
+        if fault["mode"] == SHOWN and np.count_nonzero(is_down) < FEW:
+            return False
     if not is_on_one:
         # Several links may flap, and then loopbacks die on their way down too. No routed probe need show a fault
         # across a switch, and those whose replies a ToR eats seem lost by its hosts.
