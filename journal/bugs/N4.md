@@ -1,13 +1,26 @@
 # N4: A fault is given too mild an alert, or reads healthy, on new seeds
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** none yet; `hopsight sweep replay` of the seeds below shows it
-- **Known issue:** On about one simulated working day in five an alert has a false detail, a notice is false, a fault that is due a page is called a `warning`, or a faulty switch reads healthy.
+- **Test:** those of the bugs below. What is left has none: no seed shows it on the present code
+- **Known issue:** On new simulated working days an alert still has a false detail now and then, or a notice is false for a moment.
 
-**How it showed.** On ee956b2, in 56 new seeds. In `production:3700011` a black hole's alert is updated as a `warning` at 0.068% while it lasts.
-In `production:3700016` a ToR that loses 1.8% of packets from 128 bytes up reads healthy, as it does with c65da00's localizer. Other checks that
-failed: `alert_details_true` in two `production` runs; `every_alert_precise`, `alerts_precise` and `notices_true` in one each; `alert_kinds_true` in
-one of `loud`; and `notices_true` in one of `beside-loud`.
+**How it showed.** On ee956b2, in 56 new seeds from 3700000. It is now one bug for each cause:
 
-**Cause.** Not traced, and no fix was tried.
+| seed | what was wrong | bug |
+| --- | --- | --- |
+| `production:3700016` | a lossy ToR read healthy | [N240](N240.md) |
+| `production:3700011` | a warning was said again when a page was due | [N241](N241.md) |
+| `production:3700003`, `3700006` | a link's direction | [N242](N242.md) |
+| `production:3700021` | a link was not named | [N243](N243.md) |
+| `production:3700022` | a rate | [N244](N244.md) |
+| `loud:3700000` | a kind | [N245](N245.md) |
+| `production:3700000` | a false `out_of_service` | not traced |
+| `beside-loud:3700010` | a false `ambiguous_loss`, in one reading | not traced |
+
+Each was run again on later code, up to the moment in question, and no longer has the wrong answer. In 3700003 and 3700006 that shows nothing: their faults, which
+had been alerted after 11.8 and 8.3 s, then had no alert by their end ([N5](N5.md)). Nor does it for the two that were not traced, since any change alters a run.
+In 3700011 the page still comes after 10.5 s.
+
+**What is left.** Every set of new seeds has shown new causes. Six more, from 4300000, gave [N250](N250.md) to [N252](N252.md). They also had a `warning` at a quarter of its fault's rate
+(4300002) and a page at five times (4300005), and an alert that stayed open for over 60 s (4300004). Those three were not traced, and do not recur on later code.
