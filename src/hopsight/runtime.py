@@ -22,6 +22,7 @@ from hopsight.liveness import LedgerContact
 from hopsight.mailbox import Mailbox
 from hopsight.messages import PROBER
 from hopsight.site import Site
+from hopsight.split import Split
 from hopsight.topology.reload import TopologyWatch, start_over
 
 log = structlog.get_logger()
@@ -91,12 +92,16 @@ class Node:
         self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
         self._clerks: list[ThreadClerk] = []
         self._registrar, self._members_at = self.clerk(), 0.0
-        self._served = False
+        self._served, self._split = False, Split(config, self.mailbox, self._registrar)
         self._poller = zmq.Poller()
         self._poller.register(self.mailbox.inbox, zmq.POLLIN)
         self._poller.register(self._wake, zmq.POLLIN)
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "running", False))
         keep_freed_memory()
+
+    def stands_aside(self) -> bool:
+        """Whether the cluster is at work without this node, which would only do it harm."""
+        return self.mailbox.is_astray or self._split.is_outnumbered(time.monotonic())
 
     def clerk(self) -> ThreadClerk:
         self._clerks.append(ThreadClerk(self._ledger, self._wake, self.mailbox.ledger))

@@ -74,7 +74,7 @@ def run(config: Config, name: str) -> None:
         now = time.monotonic()
         if now >= echo_at:
             echo_at = now + ECHO_S
-            if not (solitude.has_lasted(now) or node.mailbox.is_astray):  # or it would be sent copies, and waste them
+            if not (solitude.has_lasted(now) or node.stands_aside()):  # or it would be sent copies, and waste them
                 echo_health_checks(health)
         return analyzer.tick(letters, now)
 
