@@ -9,5 +9,4 @@
 
 **Cause.** The ledger barred only a new alert for the switch itself. The rest went by the localizer's list, which is read once a second.
 
-**Fix.** The ledger's transaction also looks at the link's far end, and also bars a rise to critical. The test fails without the fix. Coverage still
-shows maintenance up to about 1.6 s later, as it does any change: it is a view of up to 3 s ago, when the switch was being watched.
+**Fix.** The ledger's transaction also looks at the link's far end, and also bars a rise to critical. The test fails without the fix. [N330](N330.md) has what coverage said meanwhile.

@@ -20,13 +20,13 @@ from starlette.types import ASGIApp
 
 from hopsight.config import Config
 from hopsight.console import arrow, metrics
-from hopsight.console.coverage import WHY_LEFT_OUT
+from hopsight.console.coverage import WHY_LEFT_OUT, Picture
 from hopsight.console.gate import DOCUMENTED, Caller, Gate, LocalGate
 from hopsight.console.late_requests import LateRequests
 from hopsight.console.notify.courier import Courier
 from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.console.readers.followers import MAX_WAIT_S, MOST_EVENTS, Followers
-from hopsight.console.readers.turns import FROM_LEDGER, FROM_MEMORY, LISTS, LOOKUPS, NEWEST_PAGES, PAGES
+from hopsight.console.readers.turns import FROM_LEDGER, FROM_MEMORY, LISTS, LOOKUPS, NEWEST_PAGES, PAGES, PICTURES
 from hopsight.console.readers.unsent import UnsentLimit
 from hopsight.console.schema import (
     AS_OF_HEADER,
@@ -44,6 +44,7 @@ from hopsight.console.schema import (
 )
 from hopsight.console.trace import trace
 from hopsight.console.tracker import Tracker
+from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.archive import Hole
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import Ledger, LedgerUnavailable, Overtaken
@@ -182,22 +183,33 @@ def prometheus_metrics(node: Node) -> Response:
     return Response(scrape.render(), media_type=metrics.MEDIA_TYPE)
 
 
-@router.get("/coverage", dependencies=FROM_MEMORY.for_route)
-async def coverage(node: Node) -> CoverageReport:
+async def _confirmed_picture(node: ApiNode, request: Request) -> tuple[Picture, AlertState]:
+    """It may wait out an election. A node that is stale already answers at once."""
+    async with FROM_MEMORY.turn(request):
+        if (picture := node.tracker.picture()).stale:
+            return picture, node.tracker.alerts
+    async with PICTURES.turn(request):
+        return await run_sync(node.tracker.confirmed_picture)
+
+
+@router.get("/coverage")
+async def coverage(node: Node, request: Request) -> CoverageReport:
     """The switches that are not healthy. Nothing is healthy on an analysis more than 3 s old."""
-    return node.tracker.picture().report()
+    picture, _ = await _confirmed_picture(node, request)
+    return picture.report()
 
 
 @router.get("/switches", dependencies=PAGES.for_route)
 def switches(node: Node) -> list[SwitchCoverage]:
     """Each switch's coverage, with its reason and floor."""
-    return node.tracker.picture().switches()
+    return node.tracker.confirmed_picture()[0].switches()
 
 
-@router.get("/switches/{switch:path}", responses=problems(404), dependencies=FROM_MEMORY.for_route)
-async def one_switch(node: Node, switch: str) -> SwitchReport:
+@router.get("/switches/{switch:path}", responses=problems(404))
+async def one_switch(node: Node, request: Request, switch: str) -> SwitchReport:
     """One switch's coverage, notices and last alert; or if probes are being lost near it, why it has none yet."""
-    picture, alert = node.tracker.picture(), node.tracker.alerts.last.get(switch)
+    picture, alerts = await _confirmed_picture(node, request)
+    alert = alerts.last.get(switch)
     is_left_out = switch in node.fabric.left_out
     return SwitchReport(
         **(picture.left_out(switch) if is_left_out else picture.switch(number_of(switch, node.fabric))).model_dump(),

@@ -69,6 +69,7 @@ class Picture:
         now: float,
         probers: Collection[str] = (),
         advice: str | None = None,
+        maintenance: Iterable[str] = (),
     ) -> None:
         """`advice` is what a person should do if there is no fresh view."""
         view = reading.coverage
@@ -86,6 +87,8 @@ class Picture:
                 self.reasons[number] = Reason.hosts_not_probed
         if self.blind:
             self.reasons[self.reasons == Reason.watched] = Reason.blind
+        if not self.stale:
+            self.reasons[[fabric.number[name] for name in maintenance if name in fabric.number]] = Reason.maintenance
         self.reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
         self._states = _STATE_OF_REASON[self.reasons]
 

@@ -71,6 +71,18 @@ class Tracker:
             self._fabric, self._reading, self.alerts.open, time.monotonic(), self._config.probers, self._advice
         )
 
+    def confirmed_picture(self) -> tuple[Picture, AlertState]:
+        """With every alert and maintenance that was confirmed before the call, or else stale."""
+        if (picture := self.picture()).stale:
+            return picture, self.alerts
+        try:
+            works, alerts = self._ledger.maintenance(), self.confirmed_alerts()
+            reading = self._reading
+        except LedgerUnavailable:
+            works, alerts, reading = [], self.alerts, Reading()
+        worked_on, probers = [work.switch for work in works], self._config.probers
+        return Picture(self._fabric, reading, alerts.open, time.monotonic(), probers, self._advice, worked_on), alerts
+
     @property
     def saw_at(self) -> float:
         """When this node was last not blind."""
