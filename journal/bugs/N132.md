@@ -17,3 +17,5 @@ This could happen to any suspect beside many other causes.
 above 8 came in 14 of 200 before, and 37 of 200 with a large fleet's shorter search; now in none. That is the test, and it failed without the fix.
 
 **Cost.** One more step of the search, only for a suspect that is winning. The step may find yet more for the rivals' side, and then the proof waits for the next weighing.
+On the same new seeds, with this fix and those for N82, N131, N134 and O3, faults in time went from 60 to 57 of 66 in five `production` runs and from 33 to 32 of 34 in five `loud` ones,
+and stayed the same in `links` and `beside-loud`. Whether that is chance, or which fix costs it, was not found.
