@@ -169,8 +169,8 @@ def test_two_stopped_stores_that_differ_need_no_person_though_the_third_is_far_b
     assert all(stores.eventually(stores.connect(name).members) == {"node": "10.0.0.1:7"} for name in stores.names)
 
 
-@pytest.mark.parametrize("has_checksum", [True, False])
-def test_a_damaged_leader_and_the_store_that_took_its_snapshot_do_not_outvote_the_sound_one(stores, has_checksum):
+def let_a_damaged_leader_send_a_snapshot(stores, has_checksum: bool):
+    """To a store that was paused, and whose guard still is. Returns an alert, and the store that is still sound."""
     stores.ledger.register("node", "10.0.0.1:7")
     stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
     damaged = stores.leader()
@@ -188,11 +188,29 @@ def test_a_damaged_leader_and_the_store_that_took_its_snapshot_do_not_outvote_th
         move = rpc.MoveLeaderRequest(targetID=stores.status(damaged).header.member_id)
         stores.connect(leader).etcd.call("Maintenance/MoveLeader", move)
     before = database_of(stores, paused).stat().st_ino
-    stores.supervisor.resume(paused)
+    stores.guard_process(paused).children()[0].resume()
     stores.eventually(lambda: database_of(stores, paused).stat().st_ino != before and stores.status(paused))
+    return alert, sound
+
+
+@pytest.mark.parametrize("has_checksum", [True, False])
+def test_a_damaged_leader_and_the_store_that_took_its_snapshot_do_not_outvote_the_sound_one(stores, has_checksum):
+    alert, _ = let_a_damaged_leader_send_a_snapshot(stores, has_checksum)
+    stores.supervisor.resume()
     call_comparison(stores)
     for client in map(stores.connect, stores.names):
         stores.eventually(lambda c=client: (c.alerts_after(0), c.members()) == ([alert], {"node": "10.0.0.1:7"}))
+
+
+def test_if_the_sound_one_restarts_before_they_are_compared_it_keeps_its_copy(stores):
+    alert, sound = let_a_damaged_leader_send_a_snapshot(stores, has_checksum=True)
+    stores.supervisor.kill(sound)
+    stores.supervisor.resume()
+    log = stores.config_file.parent / f"logs/{sound}.log"
+    logged = len(log.read_text())
+    stores.supervisor.start(sound)
+    stores.eventually(lambda: re.search("serving|the same damage", log.read_text()[logged:]))
+    assert codec.encode_alert(alert) in [entry.value for entry in database.entries(database_of(stores, sound))]
 
 
 def test_a_large_ledger_is_compared_too(stores):

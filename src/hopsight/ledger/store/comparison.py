@@ -29,7 +29,7 @@ Answer = TypeVar("Answer")
 
 
 class StoresDiffer(CallFailed):
-    """And nothing shows which is sound."""
+    """And none of them is known to be sound."""
 
 
 class Verdict(NamedTuple):
@@ -41,6 +41,7 @@ def sound_stores(
     members: Mapping[str, Member],
     checksums_of: ChecksumsOf = lambda _: Checksums(),
     old_database: Callable[[], Path | None] = lambda: None,
+    doubts_agreement: bool = False,
 ) -> set[str]:
     """At a new comparison. If a guard does not answer, its checksums show nothing."""
 
@@ -49,7 +50,7 @@ def sound_stores(
             return checksums_of(name)
         return Checksums()
 
-    return judge(members, compare(members, call=True), if_any, old_database).sound
+    return judge(members, compare(members, call=True), if_any, old_database, doubts_agreement).sound
 
 
 def judge(
@@ -57,10 +58,12 @@ def judge(
     sums: Sums,
     checksums_of: ChecksumsOf,
     old_database: Callable[[], Path | None] = lambda: None,
+    doubts_agreement: bool = False,
 ) -> Verdict:
     """Sound are those that most agree with, unless a checksum shows otherwise: one may be a copy of another.
 
-    Failing that, those that neither a checksum nor an old copy shows to be damaged.
+    Failing that, those that neither a checksum nor an old copy shows to be damaged. If all agree, the checksums are
+    looked at only for one who `doubts_agreement`.
     """
     most, seen = agreeing(sums), set[str]()
     is_unlike_old = _unlike(None if most else old_database())
@@ -73,6 +76,8 @@ def judge(
                 seen.add(name)
         return bool(seen & group)
 
+    if doubts_agreement and most == set(sums) and is_damaged(most):
+        raise StoresDiffer(f"{' and '.join(sums)} have the same damage, and our own copy may be the only sound one")
     sound = most
     if most != set(sums) and (not most or is_damaged(most)):
         groups = [{name for name in sums if sums[name] == each} for each in set(sums.values())]

@@ -89,7 +89,10 @@ class Copy:
     @property
     def database_id(self) -> int:
         """Changes when a leader's snapshot takes the place of the database."""
-        return self.database.stat().st_ino if self.database.exists() else 0
+        try:
+            return self.database.stat().st_ino
+        except FileNotFoundError:
+            return 0
 
     def mark_generation(self, generation: int) -> None:
         _mark(self.path, f"{_GENERATION}{generation}")

@@ -94,6 +94,8 @@ class Guard:
         found = [name for name, at in marks.items() if at == self._found_gone.get(name)]
         now = {"gone": list(marks), "found_gone": found, "free_mb": shutil.disk_usage(folder).free >> 20}
         now |= {"first_start": self._disks.first_start, "committed": self._committed}
+        if self._report.state == "serving":
+            now["is_uncompared"] = self._in_use.database_id != self._comparisons.trusted_database
         return self._report.model_copy(update=now)
 
     def _update_report(self, **fields: object) -> None:
@@ -195,23 +197,25 @@ class Guard:
         # Said first: a round that took us for stopped would not be a bare majority once we had started.
         before, self._report = self._report, Report(state="starting", generation=report.generation)
         try:
-            self._sound_term = self._others.begin_new_term(other, self._sound_others())
+            self._sound_term = self._others.begin_new_term(other, self._sound_others(reports))
         except CallFailed as error:
             log.info("could not join yet", reason=str(error))
             self._report = before
             return False
         return True
 
-    def _sound_others(self) -> set[str]:
+    def _sound_others(self, reports: Reports) -> set[str]:
         """Raises CallFailed. If the others differ, our own copy may show which of them has changed."""
 
         def old_database() -> Path | None:
             copy = self._disks.newest()
             return copy.database if copy.generation == self._report.generation and not self._differs_from else None
 
+        is_uncompared = any(report.is_uncompared for report in rules.heard(reports).values())
+        doubts = is_uncompared and bool(old_database()) and not checksums.is_damaged(self._disks.newest())
         began_at = time.monotonic()
         try:
-            return comparison.sound_stores(self._others.members, self._checksums_of, old_database)
+            return comparison.sound_stores(self._others.members, self._checksums_of, old_database, doubts)
         except comparison.StoresDiffer as error:
             self._join_at = time.monotonic() + LONGEST_REST_S
             raise CallFailed(f"{error}; restart neither before reading docs/stores.md") from error

@@ -50,6 +50,7 @@ class Report(BaseModel):
     round: Round | None = None  # on which it started
     digest: str | None = None  # of its contents in that round
     differs_from: list[str] = []  # stores whose contents were not the same as its own
+    is_uncompared: bool = False  # it serves a leader's snapshot, so that it agrees with the leader shows nothing
     has_bad_record: bool = False  # one fails its checksum, which is looked for once it has differed
     gone: list[str] = []  # stores whose disks an operator has given up
     found_gone: list[str] = []  # those of them that it has only its disk's word for, which may be an old one

@@ -23,14 +23,18 @@ class Comparisons:
     def __init__(self, name: str, others: Mapping[str, Member], checksums_of: comparison.ChecksumsOf) -> None:
         self._name, self._others, self._checksums_of = name, others, checksums_of
         self._seen, self._call_at = "", time.monotonic() + COMPARE_S
-        self.trusted_database = 0  # the ID of one that was compared, or copied while no store differed
+        self.trusted_database = 0  # the ID of one that was compared with all, or copied while no store differed
+        self._called_for = 0
 
     def must_be_replaced(self, member: Member, status: Message, database: int) -> bool:
         """Raises CallFailed, and then looks again the next time."""
         is_due = status.leader == status.header.member_id and time.monotonic() > self._call_at
-        if is_due or database != self.trusted_database:  # a leader's snapshot has the leader's damage
+        if is_due or database not in (
+            self.trusted_database,
+            self._called_for,
+        ):  # a leader's snapshot has the leader's damage
             contents.call_comparison(member, keys.COMPARED, secrets.token_hex(8))
-            self._call_at, self.trusted_database = time.monotonic() + COMPARE_S, database
+            self._call_at, self._called_for = time.monotonic() + COMPARE_S, database
         occasion, _ = contents.last_comparison(member, keys.COMPARED)
         if occasion == self._seen or not self._others:
             return False
@@ -43,6 +47,8 @@ class Comparisons:
             with contextlib.suppress(comparison.StoresDiffer):
                 sound, damaged = comparison.judge(members, sums, self._checksums_of)
                 replaced = damaged if len(sound) >= quorum else damaged[:1]
+                if len(sums) == len(members) and self._name in sound:
+                    self.trusted_database = database
         self._seen = occasion
         return self._name in replaced
 
