@@ -12,7 +12,8 @@ import yaml
 from hopsight.config import load_config
 from hopsight.inputs import BadInput
 from hopsight.lab.ports import Ports
-from hopsight.ledger.store import backup
+from hopsight.ledger import keys
+from hopsight.ledger.store import backup, database
 from hopsight.ledger.store.advice import ask_for_advice
 from hopsight.ledger.store.gone import give_up
 from hopsight.ledger.store.guard import CALM_POLL_S
@@ -184,3 +185,19 @@ def test_a_restore_that_fails_says_why_and_leaves_nothing_behind(start_stores, t
     with pytest.raises(BadInput, match=trouble):
         backup.restore(stores.config, "store-0", file)
     assert [path.name for path in (stores.config.state_dir / "store-0").iterdir()] == ["etcd"]
+
+
+def test_two_backups_to_one_name_do_not_spoil_each_other(start_stores, tmp_path, monkeypatch):
+    """As when a timer fires before its last run has ended."""
+    stores, file, download = start_stores(how_many=1), tmp_path / "backup", backup._download
+    assert stores.ledger.append_alert(stores.alert("tor", 1))
+
+    def download_while_another_is_made(*arguments) -> None:
+        download(*arguments)
+        monkeypatch.undo()
+        backup.back_up(stores.config, file)
+
+    monkeypatch.setattr(backup, "_download", download_while_another_is_made)
+    backup.back_up(stores.config, file)
+    assert any(entry.key.startswith(keys.ALERT) for entry in database.entries(file))
+    assert not list(tmp_path.glob("*.part"))

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import os
+import secrets
 import shutil
 import subprocess
 import time
@@ -36,7 +37,7 @@ RESTORES_FILE = "hopsight-restores"  # beside the backups: the last epoch that e
 
 def back_up(config: Config, file: Path) -> None:
     """It holds every write that was confirmed before the call. An older file of that name is replaced whole."""
-    problems, unfinished = list[str](), file.with_name(f"{file.name}.part")
+    problems, unfinished = list[str](), file.with_name(f"{file.name}.{secrets.token_hex(4)}.part")
     with contextlib.ExitStack() as stack:
         stack.callback(unfinished.unlink, missing_ok=True)
         context = credentials(config.security.tls)
