@@ -19,6 +19,7 @@ and each may add some follow-up.
 **What was left.** One prober takes a third for dead while another does not, so their shares overlap, and the rack's owner went on at the full cap without knowing: 663 for a cap of 600.
 Now a prober whose share has grown says so to all the others for those 1.3 s (`TakingOver`), also to those that it takes for dead. One that still has such a rack gives it as little follow-up as a new owner does.
 The test failed before. Telling only the live ones left one run of 120 at 632, which is now a test too.
+Over 150 other random runs none passed the cap, before or after, so such a case is rare.
 
 **Its cost.** A rack that two probers both took for theirs has a tenth of its follow-up until 1.3 s after the overlap. All probers must be upgraded together.
 

@@ -23,7 +23,7 @@ The three cases were seen to fail without it.
 **A test was changed.** `test_a_store_that_returns_keeps_its_disk_if_nothing_shows_which_of_the_others_is_sound` had the very case that now has an answer. It pauses the damaged store's guard as well,
 so that still nothing shows it, and requires the same as before.
 
-**Cost.** COST
+**Cost.** At 100 writes a second, of 2 KB each, a guard takes 4.5% of a core, where it took 0.8%. It reads its store once after each start, and keeps a checksum in memory for each entry.
 
 **Where nothing can show it.** A checksum must be older than the damage. There is none in a store's first second of service, for the last entries before a loss of power, or for the key of a seal from before its store's last start.
 If just such a bit flips, and the third store has no copy of it either, two copies differ and nothing tells them apart. The stores then keep both, and wait.

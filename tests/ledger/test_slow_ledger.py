@@ -1,6 +1,8 @@
 """Stores that all answer, but late: their machines, the caller's or the way between are short of CPU."""
 
+import socket
 import time
+from contextlib import ExitStack, closing
 
 import pytest
 
@@ -54,3 +56,16 @@ def test_the_reason_for_a_refusal_is_passed_on(monkeypatch):
     monkeypatch.setattr(Member, "call", refuse)
     with pytest.raises(LedgerUnavailable, match="no leader"):
         status(Etcd(ADDRESSES, None))
+
+
+def test_calls_that_go_unanswered_open_no_more_connections_than_there_are_stores():
+    """A proxy that is behind falls further behind with each that it must accept."""
+    with socket.create_server(("127.0.0.1", 0), backlog=100) as proxy, ExitStack() as stack:
+        etcd = stack.enter_context(closing(Etcd([f"127.0.0.1:{proxy.getsockname()[1]}"] * len(ADDRESSES), None)))
+        for _ in range(2):
+            with pytest.raises(LedgerUnavailable):
+                status(etcd)
+        proxy.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            for _ in range(len(ADDRESSES) + 1):
+                proxy.accept()[0].close()
