@@ -9,11 +9,12 @@ from hopsight.localizer.evidence.known import ANY, FAULT, acts_at, is_hit
 from hopsight.localizer.evidence.losses import EATEN, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
 from hopsight.localizer.evidence.places import BY_CHIP, BY_LAYER, BY_PORT, BY_SIDE, LEAVING, PROBES, total_at
 from hopsight.localizer.inference.patterns import QUEUE, RANDOM, unit_of
-from hopsight.localizer.tuning import ENOUGH, NARROW_COST
+from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, NARROW_COST
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SORTS
 from hopsight.topology.graph import NONE
 
 WIDE, CHIP, LINK = range(3)
+NEAR_BACKGROUND = 15 * BACKGROUND  # derived: above it, four steps bring the odds of a few losses within 0.01
 
 
 @inner
@@ -60,6 +61,24 @@ def narrowness(fault):
     return NARROW_COST * (choices + (fault["slot"] >= BY_CHIP) + (fault["slot"] >= BY_PORT))
 
 
+@inner
+def _settle(fault, rows, others, scale, weights):
+    """Near background four steps stop short. A loss that other causes explain in full never settles, and is left so.
+    So is `events`, which errs upwards and only clears a suspect later."""
+    rate, probed = fault["rate"], max(fault["probed"], 1.0)
+    for _ in range(ENOUGH):
+        before, lost, gain = rate, 0.0, 0.0
+        for number in range(len(rows)):
+            if weights[number]:
+                ratio = rate * weights[number] / others[number]
+                lost += rows[number]["loss"]["probes"] * ratio / (1 + ratio)
+                gain += rows[number]["loss"]["probes"] * math.log1p(ratio)
+        rate = lost / probed
+        if before - rate < rate / 1000:
+            fault["rate"], fault["odds"] = rate, scale * (gain - before * probed) - narrowness(fault)
+            return
+
+
 @kernel
 def _fit(places, fault, rows, others, scale, weights):
     """Fills in its rate, events and odds. `others` is each row's rate by other causes."""
@@ -77,6 +96,8 @@ def _fit(places, fault, rows, others, scale, weights):
                 gain += row["loss"]["probes"] * math.log1p(ratio)
         rate = min(lost / max(fault["probed"], 1.0), 1.0)
     fault["rate"], fault["events"], fault["odds"] = rate, events, scale * (gain - lost) - narrowness(fault)
+    if 0 < rate < NEAR_BACKGROUND and np.count_nonzero(weights) <= 2 * FEW and len(rows) <= ENOUGH:
+        _settle(fault, rows, others, scale, weights)
 
 
 @kernel
