@@ -17,7 +17,7 @@ class Rests:
         self._post = post
         self._until: dict[str, float] = {}  # for each prober, by this one's clock
         self._paused_s, self._woke_at, self._told_at = 0.0, -math.inf, -math.inf
-        self._deaf_rounds = 0
+        self._deaf_rounds, self._heard_at = 0, -math.inf
 
     def note_pause(self, seconds: float, now: float) -> None:
         """Pauses add up until it has run for REST_S without one."""
@@ -26,9 +26,10 @@ class Rests:
         if self._paused_s > MOST_PAUSED_S:
             self._until[self._post.name] = now + REST_S
 
-    def note_round(self, is_deaf: bool, now: float) -> None:
+    def note_round(self, is_deaf: bool, heard_at: float, now: float) -> None:
         """At the start of each round of the baseline."""
-        self._deaf_rounds = (self._deaf_rounds + 1) * is_deaf
+        self._deaf_rounds = (self._deaf_rounds * (heard_at == self._heard_at) + 1) * is_deaf
+        self._heard_at = heard_at
         if self.is_cut_off:
             self._until[self._post.name] = max(self._until.get(self._post.name, now), now + DEAF_REST_S)
 

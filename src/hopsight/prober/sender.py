@@ -60,6 +60,10 @@ class Sender:
     def _sent_at(self, number: int) -> float:
         return self._flights.sent_at.item(number % SLICES_KEPT)
 
+    @property
+    def heard_at(self) -> float:
+        return self._moved_at
+
     def is_deaf(self) -> bool:
         return self._deaf_at > self._moved_at
 

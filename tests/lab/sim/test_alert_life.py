@@ -100,3 +100,22 @@ def test_a_link_that_one_end_is_alerted_for_does_not_page_again_from_the_other()
     dead = {"switch": "tor-0-1", "peer": "leaf-0-0", "direction": "up", "stage": "egress", "rate": 1}
     alerts = told(48, LOSS | dead, {"at": 4, "kind": "host_down", "rack": "tor-0-1"})
     assert [event.state for at, event in alerts if at < 48 and event.state != "updated"] == ["firing"]
+
+
+def test_a_mended_links_alert_ends_though_its_far_end_has_no_mirror_and_ends_no_ip_in_ip() -> None:
+    alerts = told(
+        55,
+        {"at": 0, "kind": "decap_limit", "switch": "leaf-1-0", "per_second": 0},
+        LOSS
+        | {
+            "at": 5,
+            "for": 4,
+            "switch": "spine-0-0",
+            "peer": "leaf-1-0",
+            "rate": 0.05,
+            "direction": "down",
+            "stage": "egress",
+        },
+        {"at": 9, "kind": "mirror_off", "switch": "leaf-1-0"},
+    )
+    assert [event.state for at, event in alerts if at < 55 and event.state != "updated"] == ["firing", "resolved"]

@@ -24,3 +24,13 @@ def paged_after_s(cut: dict, faults_at: float) -> dict[str, float]:
 def test_the_racks_of_a_prober_that_is_cut_off_in_part_are_alerted_in_time(peers: str) -> None:
     paged = paged_after_s({"at": 1, "peers": peers}, faults_at=1)
     assert sorted(paged) == sorted(TORS) and max(paged.values()) < 10
+
+
+def test_a_prober_whose_racks_are_off_is_not_taken_for_cut_off_where_no_loopback_returns() -> None:
+    events = [
+        {"at": 0, "kind": "decap_limit", "switch": "border-*", "per_second": 0},
+        {"at": 5, "kind": "host_down", "rack": "tor-0-*"},
+    ]
+    fields = {"seed": 1, "duration": 13, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    record = Simulation(Scenario.model_validate(fields | {"events": events})).run()
+    assert not [notice for reading in record.coverage for notice in reading.notices if "prober_loss" in notice]
