@@ -93,3 +93,21 @@ a verdict, fell in the minute in which the virtual machine was being snapshotted
 every step was slow, as on a starved machine. Neither cause is proven.
 
 `benchmarks/store_damage.py`, 100 flipped bits: the 76 in one store left everything intact. Of the 24 in all three, 8 did, and in 16 the stores refused to serve.
+
+## Again, on the guard that keeps checksums
+
+The guard has since come to write to a log in one case ([N93](bugs/N93.md)), and to keep checksums ([R2](bugs/R2.md)). `make store-search` was run before and after those changes, with the same result:
+nothing in 238,377, 943,571 and 841,845 states, and each of the four bugs that were put back was found. The model has no damaged disks, so it says nothing of the changes themselves.
+
+**Only 398 of the 1,689 plans of `make store-failures` were run; 1,291 were not.** It had three cores, which other work also used, for about half an hour. The seed was the default.
+
+| | before the last fix of [N280](bugs/N280.md) | after it |
+| --- | --- | --- |
+| parts | 1/16, 2/16 | 3/32, 4/32, 19/32, 7/64 |
+| plans | 212 | 186 |
+| of those, recovered before the moment of their last failure | 29 | 29 |
+| confirmed writes | 44,554 | 37,581 |
+| lost though a copy survived; stale reads; standstills; no verdict | 0; 0; 0; 0 | 0; 0; 0; 0 |
+| writes resumed in over 10 s | 0; at worst 8.8 s | 0; at worst 5.8 s |
+| destroyed every copy of some writes | 4, and all said so | 1, and it said so |
+| emptied two disks, and needed the commands which the guards named | 1 | 3 |
