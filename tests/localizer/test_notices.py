@@ -5,6 +5,7 @@ import pytest
 
 from hopsight import messages
 from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.plan import Avoided
 from hopsight.topology.graph import DOWN
@@ -135,3 +136,21 @@ def test_nor_is_the_last_link_to_be_tried_of_a_switch_that_nothing_could_reach(b
         bench.evidence.mirrors.tallies[bench.number[TOR], messages.ROUTED] += 50  # and none dies on its links
         found |= noticed(bench)
     assert ("link_shut", leaf) not in found
+
+
+@pytest.mark.parametrize(("pause_s", "is_noticed"), [(1.5, True), (4, False)])
+def test_loss_at_a_tor_with_no_mirror_is_noticed_though_its_trial_begins_again(
+    bench, pause_s: float, is_noticed: bool
+) -> None:
+    """Two spells far apart are two bursts."""
+    bench.missing[TOR], node, lead, found = 1, bench.number[TOR], np.zeros(1, FAULT)[0], set()
+    lead["rate"], lead["events"] = 0.01, 50
+    for seconds, is_losing in ((1, False), (2, True), (pause_s, False), (2, True)):
+        trial = Trial(node, Stage.suspect, Aim(DOWN, 0), bench.now, lead=lead, promising_since=bench.now)
+        trial.wait, trial.rival = Wait.rival, node
+        for _ in bench.rounds(seconds):
+            report(bench)
+            bench.watch.trials.update({node: trial} if is_losing else {})
+            found |= noticed(bench)
+            bench.watch.trials.clear()
+    assert (("unobserved_loss", TOR) in found) == is_noticed

@@ -4,6 +4,8 @@ import math
 from collections import Counter, deque
 from dataclasses import replace
 
+import pytest
+
 from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.localizer.alerting import Alerting
@@ -139,3 +141,19 @@ def test_total_loss_does_not_go_to_and_fro_between_two_true_kinds(new_bench, mon
         trial.proof, trial.lost_at = replace(proof, at=bench.now), bench.now
         desk.run(0.25)
     assert [event.kind for _, event in desk.ledger.alerts] == ["blackhole"]
+
+
+@pytest.mark.parametrize(("lasts_s", "states"), [(0.5, ["firing"]), (2, ["firing", "updated"])])
+def test_the_last_losses_of_a_fault_that_has_ended_are_not_told_as_a_fall(new_bench, lasts_s: float, states) -> None:
+    """News of them comes late, so they are in the next count too."""
+    desk = Desk(new_bench(), most=0)
+    bench, node = desk.bench, desk.bench.number[TOR]
+    bench.drop(TOR, 0.05, behind="leaf-*")
+    bench.probe(bench.to_hosts(TOR), 1)
+    proof = bench.verdict(TOR)
+    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    for rate in (0.05, *[0.005] * round(4 * lasts_s)):
+        proof.extent.worst["rate"], trial.lost_at = rate, bench.now
+        trial.proof = replace(proof, at=bench.now, lost_at=bench.now)
+        desk.run(0.25)
+    assert [state for state, _ in desk.written()] == states

@@ -42,6 +42,7 @@ class Notices:
         self._unreached_at = self._lossy_at.copy()  # when no loopback could get to it
         self._cut_at = self._lossy_at.copy()  # when it was last that, or unheard
         self._alone_at = self._lossy_at.copy()  # when it last lost probes as the only prober
+        self._unseen: dict[int, tuple[float, float]] = {}  # since when one with no mirror has lost probes, and until
         self._off_at = np.full(len(self._site.graph.nic_port), -np.inf)  # when each NIC was last called off
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
 
@@ -134,8 +135,9 @@ class Notices:
                 continue
             if not is_heard[node] and reasons[node] != Reason.alert_open:
                 by_hosts = is_slow[node] or np.isfinite(evidence.policers.limits[REPLIES, node])
+                is_lasting = not by_hosts and self._keeps_losing_unseen(trial, now)
                 # One that was only read from the ledger, as after a long pause, may have ended long ago.
-                if (trial.is_active(now) and trial.was_seen) or (is_stuck and trial.rival == node and not by_hosts):
+                if (trial.is_active(now) and trial.was_seen) or is_lasting:
                     yield "unobserved_loss", node, "probes are being lost here, but no mirror shows by which switch"
             elif is_stuck and trial.rival == NONE and trial.aim.side != NONE and trial.lead is not None:
                 is_random = trial.lead["pattern"] == RANDOM
@@ -145,6 +147,16 @@ class Notices:
                         node,
                         "probes are lost on its links, and its neighbours could all be the cause",
                     )
+
+    def _keeps_losing_unseen(self, trial: Trial, now: float) -> bool:
+        """With no copies, a ToR's losses fit its hosts about as well. A weighing that gives them to those clears the
+        ToR, and its trial begins again. The loss has gone on all the while."""
+        if not (trial.wait is Wait.rival and trial.is_doubted and trial.rival == trial.node):
+            return False
+        since, until = self._unseen.get(trial.node, (now, now))
+        since = min(since if now - until < SILENT_S else now, trial.promising_since)
+        self._unseen[trial.node] = since, now
+        return now - since > SILENT_S
 
     def _of_probers(self, now: float) -> Found:
         """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers
