@@ -12,6 +12,10 @@ alerted. In the second a ToR eats 0.1% from both leaves: of six seeds, one is al
 
 **Fix.** Replies that are lost at random on one link count against the ToR if loopbacks go up that link and are spared (`controls.is_link_clear`). The first test failed without it.
 
+That left it to chance: four seeds of six passed. The analyzers keep four rows of a look for each place, and the ToR's few losses shared theirs with the many replies that the leaf ate. Now those
+on their way to a leaf that has an eighth of them or less keep rows of their own (`analyzer/evidence.py`). It costs a few more rows from such a ToR. The first test failed without this too, and
+`tests/analyzer/test_evidence.py::test_the_few_replies_lost_on_the_way_to_another_leaf_keep_their_rows_beside_one_that_eats_many` shows the cause.
+
 **Cause of the second.** The other link loses twice what its leaf does elsewhere. The weighing allows a known fault half as much again as its estimate, so it cannot tell.
 
 **Attempt that failed.** To prove the one link, and then widen it by the control of [N25](N25.md). That named the ToR within 3.4 s in ten seeds of ten. But it also paged a sound ToR,

@@ -212,6 +212,17 @@ def test_many_losses_at_one_place_take_few_rows_but_all_count(site):
     assert len(traced.look()) == MOST_LOSSES and traced.evidence.losses["probes"].sum() == pytest.approx(100)
 
 
+def test_the_few_replies_lost_on_the_way_to_another_leaf_keep_their_rows_beside_one_that_eats_many(site):
+    traced, back_in_tor = Traced(site, runs=100, steps=2000), OUT_OF_TOR + 1
+    traced.traces["path"][:8, 5] = LEAF + 1
+    for index in range(0, 400, 4):
+        traced.lose(index, back_in_tor)
+    traced.look()
+    losses = traced.evidence.losses
+    assert losses["probes"][losses["path"][:, 5] == LEAF + 1].tolist() == [1, 1]
+    assert losses["probes"].sum() == pytest.approx(100)
+
+
 # Its last point, the look from which the prober knows its fate, and that fate.
 FATES = st.one_of(
     st.tuples(st.just(HOME), st.integers(0, 2), st.just(PROMPT)),

@@ -174,6 +174,13 @@ def test_a_second_bad_link_of_a_switch_is_alerted_while_the_first_is_open() -> N
     assert not simulate(scenario_of(*events, duration=14, leaves_per_pod=3)).problems
 
 
+def test_so_it_is_where_the_first_was_named_from_their_common_end() -> None:
+    link = {"kind": "loss", "peer": "leaf-1-0", "rate": 0.05, "eats_mirror": True}
+    events = link | {"at": 0, "switch": "tor-1-0"}, link | {"at": 4, "switch": "tor-1-2"}
+    record = Simulation(scenario_of(*events, duration=14, leaves_per_pod=3).model_copy(update={"seed": 2})).run()
+    assert not findings_of(record).problems
+
+
 def test_a_bad_link_is_alerted_while_its_other_end_has_an_alert_open() -> None:
     ended = {"at": 0, "for": 3, "kind": "loss", "switch": "spine-0-0", "rate": 0.02, "direction": "up"}
     link = {"at": 4, "kind": "loss", "switch": "leaf-1-0", "peer": "spine-0-0", "stage": "egress", "rate": 0.03}

@@ -15,11 +15,11 @@ from enum import Enum
 import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY
+from hopsight.localizer.evidence.known import ANY, is_hit
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
-from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, LEAVING, SIDE
+from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING, PROBES, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.controls import (
     is_far_end_clear,
@@ -29,6 +29,7 @@ from hopsight.localizer.inference.controls import (
     outage_odds,
     routed_lost_at,
 )
+from hopsight.localizer.inference.elsewhere import rows_elsewhere
 from hopsight.localizer.inference.extent import Extent, extent_of
 from hopsight.localizer.inference.neighbours import is_apart, odds_of_hidden_links, policed_apart
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
@@ -127,7 +128,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.rival
     if _is_like_a_deep_queue(evidence, weighing, now) or _may_still_forward(evidence, int(fault["node"]), now):
         return Wait.rival
-    is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing)  # the rest may be errors in others' rates
+    is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing, now)  # the rest may be errors in others' rates
     is_sure &= is_apart(evidence, weighing, is_sure, now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
@@ -202,7 +203,7 @@ def _may_be_hosts(weighing: Weighing) -> np.ndarray:
     return weighing.rows["path"]["weights"][np.arange(len(weighing.rows)), weighing.hops, HOST] > 0.5
 
 
-def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
     """Which losses neither a host nor one neighbour could have had instead. Those that lie between two switches count
     against a whole switch only if they lie on several of its links, or if `controls` clears those links."""
     fault, rows, every = weighing.fault, weighing.rows, np.arange(len(weighing.rows))
@@ -227,7 +228,10 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
         if events @ ~is_shared > FEW * (events @ is_shared):  # most were dropped inside it, before its egress copy
             return is_located & ~is_shared
-        return is_located & is_far_end_clear(known, fault, rows, weighing.hops, events * is_shared, logged, is_tor)
+        share, logged = _beside_known_link(evidence, fault, rows["at"][0], now)
+        return is_located & is_far_end_clear(
+            known, fault, rows, weighing.hops, share * events * is_shared, logged, is_tor
+        )
     by_neighbour = np.sort(
         np.bincount(
             beside["node"] + 1, rows["loss"]["events"] * weighing.shares * (weighing.shares > 1 / FEW) * is_shared, 3
@@ -254,6 +258,21 @@ def _is_located(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     at_prober, own_events = beside["node"] >= len(evidence.site.fabric), rows["loss"]["events"] * weighing.shares
     is_probers = not is_spread and own_events[at_prober & is_shared].sum() > own_events[at_prober & ~is_shared].sum()
     return is_located & ~(at_prober & is_probers)
+
+
+def _beside_known_link(evidence: Evidence, fault: np.void, since: float, now: float) -> tuple[float, np.ndarray]:
+    """Where the far end has a proved fault on another link, only its remaining links can clear it. This is their share
+    of the probes on its other links, and the losses apart from that link's."""
+    graph, places, logged = evidence.site.graph, evidence.places, evidence.log.since(0)
+    far_port, theirs = int(graph.far_port[fault["port"]]), evidence.known.faults[graph.peer[fault["port"]]]
+    others = [port for port in ports_of(graph, graph.owner[far_port], side_of(graph, far_port)) if port != far_port]
+    if not theirs["rate"] or theirs["port"] not in others or len(others) < 2:
+        return 1.0, logged
+    stage = LEAVING if fault["mode"] == EATEN else ENTERING
+    is_like = [is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])]
+    probed = places.rates(places.of_port[others, 0] + stage, now)[:, is_like, PROBES].sum(axis=1)
+    share = probed[np.array(others) != theirs["port"]].sum() / (probed.sum() + 1)
+    return float(share), rows_elsewhere(places, theirs, logged[np.searchsorted(logged["at"], since - RECENT_S) :])
 
 
 def _are_replies_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, events: np.ndarray) -> np.ndarray:

@@ -16,8 +16,10 @@ from hopsight.localizer.inference.controls import lost_at_hosts
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, rows_elsewhere, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import samples_near
+from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, Wait, check, odds_against
+from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing, best_weighing
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.search.doubt import is_explained
@@ -232,12 +234,31 @@ class Trials(dict[int, Trial]):
         match check(evidence, weighing, now):
             case Wait() as wait:
                 trial.wait = wait
+            case Proof() as proof if self._is_left_to_far_end(trial, proof.fault, now):
+                trial.wait = Wait.far_end
             case Proof() as proof:
                 self._accept(trial, proof, _aim_at(weighing), now, may_rest=not second and not is_by_size)
         if is_by_size and trial.stage is Stage.proved:
             trial.aim = replace(trial.aim, cell=trial.aim.cell | LARGE)
         if second and trial.fault is not None and is_narrow(trial.fault):
             self._pursue(trial, second, now)
+
+    def _is_left_to_far_end(self, trial: Trial, second: np.void, now: float) -> bool:
+        """A switch has one alert. To move it from a link that still loses to another would clear the first. So the
+        second's far end has a while to name that one."""
+        evidence, graph, first = self._evidence, self._site.graph, trial.fault
+        if first is None or first["port"] == second["port"]:
+            return False
+        if not (is_on_link.py_func(graph, first) and is_on_link.py_func(graph, second)):
+            return False
+        peer, logged = int(graph.peer[second["port"]]), evidence.log.since(0)
+        if peer >= len(self._site.fabric) or graph.chip[ports_of(graph, trial.node)].any():
+            return False  # a prober has no alert, and a link of a line chip is named from this end
+        lately = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
+        if not evidence.mirrors.is_heard(now)[peer] or could_lose(evidence.places, first, lately).sum() < FEW:
+            return False
+        trial.left_at = trial.left_at if now - trial.left_at < QUIET_S else now
+        return now - trial.left_at < ACTIVE_S
 
     def _may_be_worse_for_large(self, weighing: Weighing) -> bool:
         """Bit errors take small probes too. Among many of those, a fault that is due a page reads as a warning's."""
