@@ -337,11 +337,13 @@ def _may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
     """A link that is shut for moments kills the loopbacks that are pinned to it, of every class and size, and nothing
     else: routing goes round it."""
     graph, rows, fault = evidence.site.graph, weighing.rows, weighing.fault
+    if fault["pattern"] != OUTAGE:
+        return False
     ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops - (fault["mode"] == EATEN), LEAVING]
     by_port = np.bincount(ports + 1, rows["loss"]["events"] * weighing.shares)
     is_on_one = by_port.max() > (1 - 1 / FEW) * by_port.sum()
     ports = np.flatnonzero(by_port > by_port.max() / (2 if is_on_one else FEW**2)) - 1
-    if fault["pattern"] != OUTAGE or NONE in ports or NONE in graph.far_port[ports]:
+    if NONE in ports or NONE in graph.far_port[ports]:
         return False
     logged = evidence.log.since(0)
     logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]

@@ -145,7 +145,8 @@ def _worst_link(known: Known, weighing: Weighing) -> list[np.void]:
     fault, graph, rows = np.array([weighing.fault])[0], known.places.graph, weighing.rows
     stage, theirs = LEAVING if fault["mode"] == SHOWN else ENTERING, rows["loss"]["events"] * (1 - weighing.shares)
     ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops, stage]
-    port = np.bincount(ports + 1, theirs).argmax() - 1
+    each, which = np.unique(ports, return_inverse=True)
+    port = each[np.bincount(which, theirs).argmax()]
     is_most = theirs[ports == port].sum() > max(rows["loss"]["events"].sum() / 2, ENOUGH / 2)
     if fault["slot"] >= BY_CHIP or port == NONE or not is_most or graph.far_port[port] == NONE:
         return []

@@ -49,6 +49,7 @@ from hopsight.plan import RUN
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
+BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, even as a standby
 
 log = structlog.get_logger()
 
@@ -67,11 +68,13 @@ class Trials(dict[int, Trial]):
         self._blocked = 0  # links
         self._was_late = self._is_short = False  # of work: in this pass so far, and in the one before
         self._work_left, self._passed_at = PASS_WORK, -math.inf
+        self._behind_at = -math.inf
         self.area_of, self.is_crowded = _areas(evidence), len(self._site.fabric) > LARGE_FLEET
         self.changes = 0  # of what is known
 
     def advance(self, now: float, is_review: bool) -> None:
         """Once a pass has run out of work, the next begins with those that have the best claim."""
+        self._behind_at = now if BEHIND_S < now - self._passed_at < math.inf else self._behind_at
         self._work_left, self._passed_at = min(self._work_left + WORK_SHARE * (now - self._passed_at), PASS_WORK), now
         is_crowded, by_news = self.is_crowded, self._evidence.news
         order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
@@ -87,6 +90,8 @@ class Trials(dict[int, Trial]):
             is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_congested)
             is_bystander = trial.weighed > FEW and not trial.is_promising  # its losses were all given to others
             rest_s = RECENT_S * is_bystander if is_urgent else 1 + trial.is_congested / 2
+            if now - self._behind_at < ACTIVE_S and news < ENOUGH and _has_paged(trial):
+                rest_s = ACTIVE_S / 2
             if is_crowded and news > trial.weighed and now - trial.weighed_at < rest_s:
                 continue  # nor is it cleared, by probes whose losses have not been weighed
             again_s = 1 if is_crowded and not trial.is_promising else RECENT_S / 2
@@ -479,6 +484,11 @@ class Trials(dict[int, Trial]):
         )
         if trial.odds < -CLEAR_ODDS or is_old or self._has_enough(trial, now):
             self.count_afresh(trial, now)
+
+
+def _has_paged(trial: Trial) -> bool:
+    """Its fault is only followed, and is loud enough that more weighing could not raise its alert's severity."""
+    return trial.stage is Stage.followed and trial.fault is not None and trial.fault["rate"] > SOUGHT[LOUDER]
 
 
 def _claim(trial: Trial, news: float, now: float) -> float:
