@@ -114,3 +114,12 @@ def test_a_prober_that_takes_over_racks_keeps_its_rate_at_first():
     paces_under(pacer, [0] * 6)
     pacer.share_out(probers=2)
     assert pacer.pace == 0.5 and paces_under(pacer, [0] * 6)[-1] == 1.0
+
+
+def test_a_prober_that_cannot_keep_switches_healthy_leaves_the_machine_room_for_alerts():
+    pacer = Pacer(lean_pace=0.65, sparing_pace=0.26)
+    assert [pacer.review(0.0, load=1.3) or pacer.pace for _ in range(20)][-1] == 0.65
+    assert 0.26 < paces_under(pacer, [0.5] * 4)[-1] < 0.5
+    assert [pacer.review(0.0, load=1.3) or pacer.pace for _ in range(40)][-20:] == [0.26] * 20
+    assert [pacer.review(0.0, load=0.5) or pacer.pace for _ in range(60)][-1] == 1.0
+    assert [pacer.review(0.0, load=1.3) or pacer.pace for _ in range(20)][-1] == 0.65
