@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from hopsight import messages
+from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.places import Places
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.explain import Mixture, settle
@@ -216,3 +217,16 @@ def test_quiet_suspicions_wait_while_a_fault_needs_the_copies_of_a_policed_neigh
     quiet.stage = Stage.quiet
     bench.evidence.policers.limits[COPIES, bench.number["spine-0-0"]] = 20_000 if is_policed else np.inf
     assert (ordered_for(bench, NEW) == 0) == (eats_copy and is_policed)
+
+
+@pytest.mark.parametrize(("gap_s", "is_weighed"), [(0.2, True), (0.45, False)])
+def test_a_localizer_that_is_behind_lets_a_fault_that_has_paged_wait(new_bench, monkeypatch, gap_s, is_weighed):
+    bench, weighed = new_bench(searching=True, **LARGE), []
+    trials, trial = bench.watch.trials, suspect(bench, NEW)
+    trial.stage, trial.fault, trial.weighed_at = Stage.followed, np.zeros(1, FAULT)[0], bench.now
+    trial.fault["rate"], bench.evidence.news[trial.node] = 0.001, 2
+    monkeypatch.setattr(trials, "_weigh", lambda trial, now, work: weighed.append(now - bench.now))
+    monkeypatch.setattr(trials, "_follow", lambda trial, now: None)
+    for now in bench.now + np.arange(0, 3, gap_s):
+        trials.advance(now, True)
+    assert weighed and (weighed[0] < 2) == is_weighed
