@@ -5,7 +5,7 @@
 - **Test:** `tests/lab/sim/test_policed_fabrics.py::test_a_sound_fabric_with_policers_reads_healthy`, which is [L16](L16.md)'s; no small scenario was found for the figures below
 - **Known issue:** In a large fleet many sound switches read `partial`: about a quarter in `tenth-production`, 70% in a rolling upgrade with ERSPAN I, and over 90% in `larkfield` on one 32-core machine.
 
-**Cause.** At full size the probers shed what `healthy` needs ([X13](X13.md)). The rest was not traced, and no fix was tried.
+**Cause.** At full size the probers shed what `healthy` needs ([X13](X13.md)); in the simulator, where they need not, 1 to 3% of `larkfield` reads `partial`. The rest was not traced, and no fix was tried.
 
 **It does not show in the small.** With 26 switches and ERSPAN I, three leaves were switched off in turn, in maintenance. The median share
 of healthy ones, among the switches not beside those leaves, was at least 80%.
