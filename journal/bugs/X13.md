@@ -25,7 +25,7 @@
 - A busy prober that falls well below the pace that `healthy` needs goes on down while it is short of its core: to 85% of the needed rate, a tenth of that
   large. Its follow-up is not cut until it is slower still.
 
-One run each, on like machines whose hosts had other work. *Stolen* is the cores that the host took. The tests were not run without the fixes.
+One run each, on like machines whose hosts had other work. *Stolen* is the cores that the host took. Each of the four tests was seen to fail without its fix.
 
 | | in time | alerted at all | p50 s | `partial` | stolen |
 | --- | --- | --- | --- | --- | --- |
