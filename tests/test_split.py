@@ -25,7 +25,8 @@ def stands_aside(ours: str, theirs: str, analyzers: str = "abc", until_s: float 
 
 
 @pytest.mark.parametrize(
-    ("smaller", "larger", "analyzers"), [("ap", "bcq", "abc"), ("ap", "bq", "ab"), ("ab", "cp", "abcd")]
+    ("smaller", "larger", "analyzers"),
+    [("ap", "bcq", "abc"), ("ap", "bq", "ab"), ("ab", "cp", "abcd"), ("bc", "ap", "abc")],
 )
 def test_exactly_one_group_goes_on(smaller: str, larger: str, analyzers: str) -> None:
     assert all(stands_aside(smaller, larger, analyzers)[4:])

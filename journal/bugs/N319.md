@@ -15,3 +15,6 @@ nodes and a higher rank, it stands aside. The tester's case now pages all five f
 it was the real run that showed the difference.
 
 **Cost.** Such a node reads the view twice a second.
+
+**What a second tester found.** If all probers were with the fewer analyzers, the others did not look, and kept their copies: four of five faults were never paged.
+A node that reaches no prober now looks too. The test's last case fails without that.

@@ -22,9 +22,9 @@ class Split:
         self._last: tuple[int, float] | None = None  # the date of the view that was last read
 
     def is_outnumbered(self, now: float) -> bool:
-        """Call it at every tick. A node that reaches most of the analyzers has no need to look."""
+        """Call it at every tick. A node that reaches a prober and most of the analyzers has no need to look."""
         self._now, analyzers = now, self._post.live(ANALYZER)
-        if 2 * len(analyzers) > len(self._config.analyzers):
+        if 2 * len(analyzers) > len(self._config.analyzers) and self._post.live(PROBER):
             self._last = None
             return False
         if not self._is_reading and now >= self._read_at + POLL_S:

@@ -1,6 +1,7 @@
 """One damaged disk needs no person, whatever moment the stores were stopped at."""
 
 import random
+import time
 from functools import partial
 
 import pytest
@@ -8,6 +9,8 @@ import pytest
 from hopsight.ledger.etcd import LedgerUnavailable, get, put
 from hopsight.ledger.store import rescue
 from hopsight.ledger.store.disks import Copy
+from hopsight.ledger.store.guard import NO_ANSWER_S
+from hopsight.ledger.store.node import find_program
 from hopsight.ledger.store.wal import last_entries, read_log
 
 pytestmark = pytest.mark.cluster
@@ -92,3 +95,18 @@ def test_whatever_bit_of_a_log_has_flipped_it_gives_its_true_entries_or_none(sta
         answers.append(rescue.entries_lacking(copy, entries[-1][:2], [shared[:2]]))
     assert all(answer in ([], entries[-3:]) for answer in answers)
     assert all(answers[: written.index(entries[-5].record)]), "damage further back does not matter"
+
+
+def test_the_two_sound_stores_soon_serve_when_the_thirds_etcd_hangs_as_it_loads(stores, tmp_path, monkeypatch):
+    """As it does on some flipped bits. The store that hangs is one of the two with the newest logs."""
+    lagging, _, hanging = stores.names
+    stores.supervisor.kill(lagging)
+    stores.eventually(partial(stores.ledger.append_alert, stores.alert("tor", 1)))
+    stores.supervisor.kill()
+    hangs = f'case "$*" in *--name={hanging}*) exec sleep 600;; esac\nexec "{find_program("etcd")}" "$@"'
+    (program := tmp_path / "etcd").write_text(f"#!/bin/sh\n{hangs}\n")
+    program.chmod(0o755)
+    monkeypatch.setenv("HOPSIGHT_ETCD", str(program))
+    stores.supervisor.start(*stores.names)
+    time.sleep(NO_ANSWER_S + 10)
+    assert stores.ledger.alerts_after(0)

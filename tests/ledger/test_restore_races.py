@@ -18,7 +18,7 @@ from hopsight.ledger.store.advice import ask_for_advice
 from hopsight.ledger.store.gone import give_up
 from hopsight.ledger.store.guard import CALM_POLL_S
 from hopsight.ledger.store.reports import ask
-from hopsight.ledger.store.rules import Report
+from hopsight.ledger.store.rules import Report, served_since
 from hopsight.supervisor import Supervisor
 
 pytestmark = pytest.mark.cluster
@@ -201,3 +201,11 @@ def test_two_backups_to_one_name_do_not_spoil_each_other(start_stores, tmp_path,
     backup.back_up(stores.config, file)
     assert any(entry.key.startswith(keys.ALERT) for entry in database.entries(file))
     assert not list(tmp_path.glob("*.part"))
+
+
+def test_a_restore_is_not_overtaken_by_a_partner_that_serves_that_very_restore():
+    """Its own store was killed just before it noted that it was serving."""
+    reports = {"partner": Report(state="waiting", generation=200, served_at=300), "old": None}
+    assert not served_since(reports, restored_at=200, generation=200)
+    reports["old"] = Report(state="waiting", generation=100, served_at=300)
+    assert served_since(reports, restored_at=200, generation=200) == ["old"]

@@ -144,7 +144,7 @@ class Guard:
         complain_at, complaint, asked = time.monotonic() + COMPLAIN_AFTER_S, "", set[str]()
         while backup.generation == backup_generation:
             reports = self._gather()
-            if later := rules.served_since(reports, copy.restored_at):
+            if later := rules.served_since(reports, copy.restored_at, copy.generation):
                 log.error("the ledger has been served since a backup was restored here, so that is not used", by=later)
                 self._disks.retire(copy)
                 break

@@ -105,9 +105,10 @@ def newer_but_damaged(reports: Reports) -> list[str]:
     return [name for name, disk in disks.items() if disk.damage and (disk.log_end or (0, 0)) > newest_sound]
 
 
-def served_since(reports: Reports, restored_at: int) -> list[str]:
+def served_since(reports: Reports, restored_at: int, generation: int) -> list[str]:
     """The stores that have overtaken a restore. Its generation is the later one, and would undo what they confirmed."""
-    return [name for name, report in heard(reports).items() if 0 < restored_at < report.served_at]
+    others = {name: report for name, report in heard(reports).items() if report.generation != generation}
+    return [name for name, report in others.items() if 0 < restored_at < report.served_at]
 
 
 def logs_to_take(reports: Reports, me: str) -> list[str]:
