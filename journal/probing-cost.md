@@ -53,3 +53,9 @@ Background raised about 100 suspicions a second at Larkfield, which took nearly 
 `QUIET_S_PER_SWITCH` raised from (0.08, 2) to (8, 8), `larkfield` went from 294 to 299 of 300 in time, and its p99 from 10.8 s to
 7.2 s. Other changes came with it, and a run that shared its cores gave 297 and 9.2 s. The first method's p99 was 1.8 s.
 Shedding ordered probes when the pace is under 30% did not cure the audit on 8 cores ([audit.md](audit.md)).
+
+## Cores against fleet size, with an earlier localizer
+
+Each point is one drill, when `max_gbit` was 7; [cost.csv](../docs/cost.csv) has the figures. Today's cost is higher: see [sizing](../docs/sizing.md).
+
+![Cores against fleet size](../docs/pictures/cost.png)

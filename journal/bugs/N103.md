@@ -19,3 +19,6 @@ If the damaged value has no checksum and the old disk is far behind, all three w
 **The gap that was left.** A guard that was killed between its etcd's copying and its own next look kept the new copy. One that was paused there left its etcd
 answering, so the sound store found two that agreed, and copied from them. Both lost the alert on all three disks, and both tests were seen to fail. Such a copy is now marked
 on the disk as in doubt, and a guard deletes it when it starts. Its etcd is hidden from clients and comparisons until the guard has looked, which costs that join one more start of etcd.
+
+**A cost that a tester found.** Of five stores, two that return together may void each other's copies a few times, and so take up to 23 s to join instead of 3.
+The other three serve meanwhile.

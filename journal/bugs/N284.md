@@ -14,3 +14,6 @@ With two stores added instead, the old three served as if all was well, and the 
 Both cases were seen to fail without that.
 
 **Cost.** With new addresses that takes 15 to 30 s. Stores whose number was changed no longer serve until the restore.
+
+**What a tester of this fix found.** With fewer stores than before, the restore was still refused for 110 to 290 s. An etcd that lists more members than
+the configuration now counts too: the test's case `fewer`.

@@ -93,7 +93,7 @@ def test_a_restore_that_was_overtaken_while_its_store_was_down_does_not_undo_lat
     assert stores.eventually(lambda: [stores.ledger.alerts_after(0)]) == [[alert]]
 
 
-@pytest.mark.parametrize("change", ["addresses", "number"])
+@pytest.mark.parametrize("change", ["addresses", "number", "fewer"])
 def test_stores_that_are_started_on_a_changed_configuration_ask_for_the_restore_and_take_it(
     start_stores, tmp_path, change
 ):
@@ -107,6 +107,8 @@ def test_stores_that_are_started_on_a_changed_configuration_ask_for_the_restore_
             settings["stores"][name]["peer"] = ports.take()
         for name in ("store-3", "store-4") if change == "number" else ():
             settings["stores"][name] = {use: ports.take() for use in ("client", "peer", "guard")}
+        for name in stores.names[1:] if change == "fewer" else ():
+            del settings["stores"][name]
         stores.config_file.write_text(yaml.safe_dump(settings))
         stores.config, stores.names = load_config(stores.config_file), tuple(settings["stores"])
         with Supervisor(stores.config_file, tmp_path / "logs") as nodes:

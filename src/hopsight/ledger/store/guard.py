@@ -295,7 +295,8 @@ class Guard:
             if rules.is_void(reports, decided):
                 return False
             if waited_s > self._patience_s:
-                if is_loaded and self._is_for_other_stores():
+                lists_more = len(self._node.listed_members()) > len(self._config.stores)
+                if (is_loaded or lists_more) and self._is_for_other_stores():
                     return False
                 log.error("etcd does not answer", starters=decided.starters)
                 # It is this disk's fault if another starter has answered, and may be if etcd has not even loaded.
