@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** wrong answer
-- **Test:** none yet: `hopsight sweep replay production:3700017` showed it on 777bcf0
+- **Test:** `tests/localizer/test_what_is_said.py::test_stray_losses_from_before_a_fault_are_not_listed_where_it_has_plenty_of_its_own`; `hopsight sweep replay production:3700017` showed it on 777bcf0
 - **Found by:** running the seeds of [N5](N5.md) again
 - **Known issue:** An alert that comes within a second of its fault can list a probe or two that something else lost.
 

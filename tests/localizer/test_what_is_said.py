@@ -230,3 +230,15 @@ def test_late_news_of_old_probes_does_not_make_a_switch_seem_silent(bench) -> No
     bench.send(bench.to_hosts("tor-1-1"), 10)
     bench.watch.read("analyzer-0", bench._waiting.pop()[1], bench.now)
     assert bench.evidence.mirrors.passed_at[bench.number["tor-1-1"]] == passed_at
+
+
+def test_stray_losses_from_before_a_fault_are_not_listed_where_it_has_plenty_of_its_own(bench) -> None:
+    routes = bench.to_hosts("tor-1-1")
+    bench.drop("tor-1-1", 1e-4, behind="leaf-*")
+    bench.probe(routes, 1)
+    bench.drops.clear()
+    bench.probe(routes, 0.5)
+    began_at = bench.now
+    bench.drop("tor-1-1", 0.002, behind="leaf-*")
+    bench.probe(routes, 1)
+    assert (bench.verdict("tor-1-1").rows["at"] > began_at).all()

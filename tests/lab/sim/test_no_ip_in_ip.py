@@ -20,3 +20,10 @@ def test_heavy_loss_on_its_way_up_is_paged_for_the_replies_that_it_drops(rate: f
     record = Simulation(Scenario.model_validate(fields)).run()
     assert not findings_of(record).problems
     assert {probe.leg for alert in record.claims for probe in alert.evidence} == {"reply"}
+
+
+def test_a_tor_without_it_that_drops_all_on_one_uplink_is_alerted() -> None:
+    loss = {"at": 5, "kind": "loss", "switch": "tor-0-1", "peer": "leaf-0-0", "rate": 1, "stage": "egress"}
+    fabric = FABRIC | {"leaves_per_pod": 2, "spines_per_plane": 2}
+    fields = {"duration": 15, "fabric": fabric, "cluster": {"analyzers": 1}, "events": [GEAR[0], loss]}
+    assert Simulation(Scenario.model_validate(fields)).run().firing

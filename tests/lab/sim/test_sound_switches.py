@@ -126,3 +126,28 @@ def test_a_rack_that_is_off_there_is_not_paged_without_them() -> None:
 def test_a_chip_that_drops_all_between_two_pods_is_not_taken_for_a_link_that_flaps() -> None:
     loss = {"kind": "loss", "switch": "spine-0-0", "rate": 1, "direction": "across", "stage": "egress", "chip": 1}
     assert alerts(11, loss | {"at": 1}, pods=2, spines_per_plane=2, spine_chips=2)
+
+
+def test_a_leaf_whose_mirror_stops_just_as_its_last_spine_dies_is_not_named() -> None:
+    events = [
+        {"at": 1, "kind": "link_down", "switch": "leaf-0-0", "peer": "spine-0-0"},
+        {"at": 6.8, "kind": "mirror_off", "switch": "leaf-0-0"},
+        {"at": 7, "kind": "switch_down", "switch": "spine-0-1"},
+    ]
+    fabric = FABRIC | {"pods": 2, "tors_per_pod": 3, "spines_per_plane": 2, "hosts_per_tor": 12}
+    noise = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
+    fields = {"duration": 14, "fabric": fabric, "noise": noise, "events": events, "seed": 1}
+    assert {alert.switch for alert in Simulation(Scenario.model_validate(fields)).run().firing} <= {"spine-0-1"}
+
+
+def test_no_leaf_is_named_for_a_dead_borders_losses_just_after_the_spines_mirrors_mend() -> None:
+    """They do so as the scenario ends. Until then the replies that the border took were last seen at the leaves."""
+    events = [
+        {"at": 0, "kind": "mirror_limit", "switch": "spine-*", "per_second": 3000, "burst": 1},
+        {"at": 1, "kind": "switch_off", "switch": "border-0"},
+        {"at": 6, "kind": "switch_down", "switch": "border-1"},
+    ]
+    fabric = FABRIC | {"pods": 2, "tors_per_pod": 3, "spines_per_plane": 2, "borders": 3, "hosts_per_tor": 12}
+    noise = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
+    fields = {"duration": 15, "fabric": fabric, "noise": noise, "events": events, "seed": 4}
+    assert [alert.switch for alert in Simulation(Scenario.model_validate(fields)).run().firing] == ["border-1"]

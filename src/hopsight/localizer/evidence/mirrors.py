@@ -63,6 +63,18 @@ class Mirrors:
         shares[nodes, :, :RUN_END] = theirs
         return shares
 
+    def shares_with_gaps(self, since: float, nodes: np.ndarray) -> np.ndarray:
+        """With each of those nodes at its worst since then, if it was seen to miss far more copies than it does now."""
+        if not len(nodes):
+            return self.shares
+        shares, sums = self.shares.copy(), self._by_span[:, nodes, ANY_COPY][self._spans >= int(since / SPAN_S)]
+        worst, theirs = (
+            (sums[..., 1] / (sums[..., 0] + FEW)).max(axis=0, initial=0)[:, None],
+            shares[nodes, :, ANY_COPY],
+        )
+        shares[nodes, :, ANY_COPY] = np.where(worst > theirs + 1 / FEW, worst, theirs)
+        return shares
+
     def hear(self, copies: np.ndarray, now: float) -> None:
         """While no copy came from any switch, none can be said to have stopped its mirror."""
         last_at = self.copied_at.max()

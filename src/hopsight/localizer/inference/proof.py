@@ -251,9 +251,11 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     for side in {*(own["way"][unnamed] & 1).tolist()}:
         those = np.flatnonzero(unnamed & (own["way"] & 1 == side))
         hop, since = own[those[-1]], rows["at"][those[0]]
-        is_located[those] &= is_side_clear(
-            known, evidence.mirrors.shares, fault, hop, events[those].sum(), logged, since
-        )
+        # A fault beyond its neighbours seems to be here while their mirrors are dark. Those may have mended since.
+        peers = evidence.site.graph.peer[ports_of(evidence.site.graph, int(hop["node"]), side)]
+        peers = peers[peers < len(evidence.site.fabric)]
+        shares = evidence.mirrors.shares_with_gaps(since - RECENT_S, peers[known.beside[peers, side] > LOUD / FEW])
+        is_located[those] &= is_side_clear(known, shares, fault, hop, events[those].sum(), logged, since)
     # If most of them may be one prober's own, so may the rest, with a copy missing.
     at_prober, own_events = beside["node"] >= len(evidence.site.fabric), rows["loss"]["events"] * weighing.shares
     is_probers = not is_spread and own_events[at_prober & is_shared].sum() > own_events[at_prober & ~is_shared].sum()
