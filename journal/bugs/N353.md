@@ -14,3 +14,5 @@ share as it was at the check, and not as it had been when the probes were lost.
 **Fix.** A neighbour that has a known fault beyond it counts at its worst since those losses began, as far back as 3 s.
 
 **Cost.** A leaf that does lose replies beside such a border is alerted up to 3 s later after a gap in the spines' copies.
+
+**Old and new.** The five runs that paged a leaf on `06bed35` page none. The test's case failed without the fix.
