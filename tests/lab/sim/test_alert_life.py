@@ -119,3 +119,16 @@ def test_a_mended_links_alert_ends_though_its_far_end_has_no_mirror_and_ends_no_
         {"at": 9, "kind": "mirror_off", "switch": "leaf-1-0"},
     )
     assert [event.state for at, event in alerts if at < 55 and event.state != "updated"] == ["firing", "resolved"]
+
+
+def test_no_all_clear_is_given_while_no_copy_arrives() -> None:
+    alerts = told(
+        52,
+        LOSS | {"switch": "tor-0-1", "direction": "down", "rate": 0.3, "for": 4},
+        LOSS | {"switch": "tor-0-2", "direction": "up", "rate": 0.02, "for": 4},
+        LOSS | {"switch": "tor-1-1", "direction": "down", "stage": "egress", "rate": 0.01},
+        LOSS | {"switch": "tor-1-2", "direction": "up", "rate": 0.01},
+        {"at": 12, "kind": "mirror_off", "switch": "*"},
+        settings={"promise": {"loss": 0.01}},
+    )
+    assert [event.state for at, event in alerts if at < 52 and event.state != "updated"] == ["firing"] * 4

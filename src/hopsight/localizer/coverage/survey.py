@@ -80,7 +80,7 @@ class Surveyor:
         baselines = self._evidence.baselines.fresh(now).values()
         if baselines and all(baseline.deaf for baseline in baselines):
             return BLIND.format("no reply reaches any prober")
-        if baselines and now - max(self._started_at, self._evidence.mirrors.copied_at.max()) > SILENT_S:
+        if baselines and self._evidence.has_no_copies(now):
             is_sending = now - self._evidence.baselines.sent_at < SILENT_S / 2
             return BLIND.format("no mirror copy reaches any analyzer") if is_sending else STOPPED
         return None

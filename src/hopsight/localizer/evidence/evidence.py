@@ -29,6 +29,7 @@ class Evidence:
         self.baselines, self.mirrors = Baselines(site, now), Mirrors(site)
         self.links = Links(site, self.baselines.multipath, self.places, self.mirrors.shares, now)
         self.policers = Policers(site, self.baselines, self.mirrors, self.places, now)
+        self._started_at = now
         self.known = Known.of(site, self.places, self.links.table)
         self.flows, self.history = Flows(self.known), History(self.places)
         # Marked probes for silent hosts that were last seen just above their ToR. They are not weighed, only listed.
@@ -75,6 +76,10 @@ class Evidence:
     def hear_mirrors(self, analyzer: str, copies: np.ndarray, now: float) -> None:
         self.mirrors.hear(copies, now)
         self.policers.hear(analyzer, copies)
+
+    def has_no_copies(self, now: float) -> bool:
+        """From any switch. Probes are still counted then, but no loss is put on a switch."""
+        return bool(now - max(self._started_at, self.mirrors.copied_at.max()) > SILENT_S)
 
     def is_away(self, node: int, now: float) -> bool:
         """Of a switch that loopbacks cannot reach: whether routing goes round it, as far as can be seen."""
