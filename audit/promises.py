@@ -107,6 +107,9 @@ def check(run: str, record: Record) -> list[Result]:
                 findings.append(next(checking))
         except StopIteration as end:
             looked_at = end.value
+        except (FileNotFoundError, ValueError) as error:  # the cluster did not come back; the other checks still count
+            looked_at = "nothing"
+            findings.append(f"the record lacks what this check needs: {error!r}")
         if looked_at or findings:
             results.append(Result(run, name, promises, findings))
             print(f"{'BROKEN' if findings else 'held':7}{name}: {looked_at}")

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** other
-- **Test:** none yet
+- **Test:** `tests/console/notify/test_restarted_peer.py::test_a_node_that_was_cut_off_earlier_waits_from_when_the_other_last_saw`, for the early page
 - **Found by:** the check of the promises from outside
 - **Known issue:** `HopsightBlind` can page up to 5 s early if one api node was cut off just before the other went blind, and about 2 s late when the stores lose their quorum.
 

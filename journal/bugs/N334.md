@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** wrong answer
-- **Test:** none yet
+- **Test:** `tests/lab/sim/test_busy_hosts_at_a_failover.py::test_nor_when_the_stores_have_had_no_quorum`
 - **Found by:** the check of the promises from outside
 - **Known issue:** Just after a start or a loss of quorum, a host that is only busy can get a `hosts_silent` notice for about a second. No alert comes of it.
 

@@ -38,3 +38,21 @@ def test_blindness_that_has_paged_pages_again_at_once_at_a_restarted_peer(pages)
 def test_the_wait_counts_from_when_the_node_last_saw_and_not_from_its_last_heartbeat(pages):
     pages.tracker.saw_at = 104
     assert [pages(101 + BLIND_FOR_S, BLIND_FOR_S + 1), pages(105 + BLIND_FOR_S, BLIND_FOR_S + 5)] == [False, True]
+
+
+def test_a_node_that_was_cut_off_earlier_waits_from_when_the_other_last_saw(monkeypatch):
+    """The other sends a heartbeat at 100 and sees until 104. Each steps every 5 s."""
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(alertmanager, "time", clock)
+
+    def courier(sees_until: float) -> alertmanager.AlertmanagerCourier:
+        def picture() -> SimpleNamespace:
+            return SimpleNamespace(blindness=["no ledger"] * (clock.now > sees_until))
+
+        tracker = SimpleNamespace(picture=picture, saw_at=sees_until)
+        return alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
+
+    other, cut_off, held = courier(104), courier(0), {}
+    for clock.now, node in ((100, other), (103, cut_off), (105, other), (108, cut_off), (110, other), (113, cut_off)):
+        held |= {alert["labels"]["alertname"]: alert for alert in node._own_health([*held.values()], clock.now)}
+    assert alertmanager.BLIND not in held

@@ -12,3 +12,10 @@ def test_a_busy_host_is_not_called_silent_when_its_prober_dies() -> None:
     kill = {"at": 6, "for": 6, "kind": "kill", "process": "prober-0"}
     record = Simulation(Scenario.model_validate(fields | {"events": [kill]})).run()
     assert not [text for reading in record.coverage for text in reading.caveats if "not answering" in text]
+
+
+def test_nor_when_the_stores_have_had_no_quorum() -> None:
+    fields = {"seed": 3, "duration": 18, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    pauses = [{"at": 4, "for": 6, "kind": "pause", "process": store} for store in ("store-1", "store-2")]
+    record = Simulation(Scenario.model_validate(fields | {"events": pauses})).run()
+    assert not [text for reading in record.coverage for text in reading.caveats if "not answering" in text]
