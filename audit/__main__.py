@@ -85,8 +85,8 @@ def main() -> None:
         if not (folder / "drill/run.json").exists():
             sys.exit(2)
         record = Record(folder)
-        # Its own checks know of no ledger that goes back, and of no new topology.
-        drill_failed |= bool(code and not record.losses and not record.chores("change_topology"))
+        # Its own checks know of no ledger that goes back.
+        drill_failed |= bool(code and not record.losses)
         results += promises.check(name, record)
     print(promises.table(results))
     broken = sum(bool(result.findings) for result in results)

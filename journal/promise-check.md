@@ -21,7 +21,7 @@ The localizer, the prober and the restore were changed again after that commit, 
 | `together` | 72003 | 15 of 21 | none by the end | 96% | P4, P6, P7, P19, P31 |
 | `restores` | 72004 | 9 of 9 | not checked | capped | P41 |
 | `rollbacks` | 72005 | 9 of 9 | not checked | not checked | |
-| `changes` | 72006 | 8 of 8 | 6.6 s | 90% | |
+| `changes` | 72006 | 8 of 8 | 6.6 s | 90% | the audit's checks held, but the drill's own failed: 18% of its readings of undisturbed switches were not healthy (about 1% outside the change of topology and the full ledger), and `probe_load` |
 
 `together` never got to its second reading, so it counts for nothing under P3, P8, P23, P33 and P34. The drill's own reading, after it had restarted every node, found nothing lost or changed.
 The drill's own verdict fails the last three runs: it knows nothing of the losses, the new topology and the full ledger that they bring about on purpose.
@@ -85,3 +85,6 @@ A drill cannot cut an analyzer's control network alone, or the path between two 
 | `d24d86c` | a tester's four, on 75 switches and 8 busy cores, with scripts for single cases. Four more before them were too starved to count for time | 15 promises, and two more in the letter: P1, P4, P5, P7, P10, P11, P19, P21, P29, P31, P33, P36, P37, P40, P41; P25, P26. 87 of 99 faults were in time, and none of 94 alerts was false. From it came N281, N282, N305 to N310, N317 and N318. One alert took 61.5 s to resolve, which has not come again |
 | `76726c8` | the four main runs, and two more | 118 of 126 faults in time (O5, [N94](bugs/N94.md)); false notices ([N95](bugs/N95.md)); a link's direction ([N96](bugs/N96.md)); blindness ([N97](bugs/N97.md)). None of 125 alerts was false. Four wrong readings of maintenance were put down to the audit's client, which was mended; its rule for an outage gained the case of an empty store that returns as a second fails |
 | `a73515b` to `951dde3` | eight, nearly all short of CPU | a cursor that skipped outcomes (S14); [N90](bugs/N90.md) to [N93](bugs/N93.md). When starved, up to 21 of 48 faults were late or missed, and outcomes up to 60 s late. No false alert, and nothing lost |
+
+**A second reading of the audit's new rules** found no earlier rule weakened. It found that the audit ignored the drill's own verdict for any run with a change of topology,
+which was too wide; that is undone, so `changes` fails until the drill's checks know of those two gaps. The excuse for `trace` while the archive is away still accepts any error.

@@ -1,7 +1,7 @@
 # N333: Behind the lab's relay, the cluster does not come back after 17 s without a quorum
 
 - **State:** open
-- **Kind:** crash or hang
+- **Kind:** late or missed
 - **Test:** `tests/ledger/test_slow_ledger.py::test_calls_that_go_unanswered_open_no_more_connections_than_there_are_stores`, for the likely cause
 - **Found by:** the check of the promises from outside
 - **Known issue:** With a proxy between the nodes and the stores, as in the lab, the connections that pile up while a store hangs can keep hopsight blind for a minute or more after the quorum is back.

@@ -3,11 +3,10 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (44)
+## Open, or partly fixed (42)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
-| [A7](A7.md) | `nic_cap` is passed after a prober's pause (partly fixed) | other | `prober/test_whole_probers.py` |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
 | [I22](I22.md) | Loss at the only ToR below the only leaf is not always alerted | late or missed | `localizer/test_loud_faults.py` |
 | [L13](L13.md) | Quiet loss is missed beside a prober that loses probes | late or missed | `lab/sim/test_stutters.py` |
@@ -15,44 +14,43 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [L16](L16.md) | Too few sound switches read healthy | other | `lab/sim/test_policed_fabrics.py` |
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet | late or missed | `localizer/test_notices.py` |
 | [L19](L19.md) | A switch that has been switched off is paged (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py`, `localizer/test_loud_neighbours.py` |
-| [L20](L20.md) | A false `link_shut` (partly fixed) | wrong answer | `localizer/test_notices.py` |
-| [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds | wrong answer | none |
-| [N5](N5.md) | One due fault in seven never gets its alert on a simulated working day | late or missed | `lab/sim/test_policed_fabrics.py` |
+| [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | wrong answer | see its file |
+| [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_policed_fabrics.py` |
 | [N24](N24.md) | Two lossy links into one ToR are alerted late | late or missed | `localizer/test_loud_faults.py` |
-| [N25](N25.md) | A switch's loss is put on one link if its other neighbour on that side has no mirror | wrong answer | `lab/sim/test_simulation.py` |
 | [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine | late or missed | `lab/sim/test_total_loss.py` |
 | [N27](N27.md) | Without IP-in-IP, a leaf that cuts off its whole pod is not alerted | late or missed | `lab/sim/test_total_loss.py` |
-| [N81](N81.md) | Corruption on one link or host's port is put on its whole switch | wrong answer | `lab/sim/test_cut_seeds.py` |
-| [N82](N82.md) | A link that has just been shut pages, beside quiet loss at one of its ends | wrong answer | `lab/sim/test_cut_seeds.py` |
-| [N93](N93.md) | One damaged disk needs a person, if all stores stopped and its log is the longest | crash or hang | `ledger/test_one_damaged_disk.py` |
-| [N94](N94.md) | Under a probe budget, loss far above a switch's floor is alerted late or never | late or missed | `lab/sim/test_probe_budget.py` |
-| [N95](N95.md) | A busy host is called silent just after its prober fails | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
-| [N96](N96.md) | A link that loses both ways is said to lose on the way up | wrong answer | none |
-| [N97](N97.md) | While api nodes are cut off in turn, the other one is at times blind | late or missed | none |
+| [N97](N97.md) | While api nodes are cut off in turn, the other one is at times blind (partly fixed) | late or missed | `ledger/test_slow_ledger.py` |
 | [N110](N110.md) | Below leaves that end no IP-in-IP, large packets are not tested on their way up | late or missed | `lab/sim/test_look_alikes.py` |
 | [N115](N115.md) | A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N116](N116.md) | Outages are not alerted at a switch whose deep queues are full too | late or missed | `lab/sim/test_look_alikes.py` |
 | [N121](N121.md) | With ERSPAN I, quiet loss on the way to stalled hosts is never alerted | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [N122](N122.md) | A ToR that eats everything for its hosts is taken for a rack that is off | late or missed | `lab/sim/test_simulation.py` |
-| [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link | wrong answer | `lab/sim/test_hidden_faults.py`, `lab/sim/test_claims.py` |
+| [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link (partly fixed) | wrong answer | `lab/sim/test_hidden_faults.py`, `lab/sim/test_claims.py` |
 | [N124](N124.md) | Sound switches read partial beside a dead spine, or among many faults | late or missed | `lab/sim/test_simulation.py` |
-| [N131](N131.md) | A line chip that drops everything and its copies is missed, and sound leaves are paged | wrong answer | `lab/sim/test_cut_seeds.py` |
-| [N132](N132.md) | Congestion on a leaf's link to a stalled rack pages as loss | wrong answer | none |
-| [N133](N133.md) | A true alert lists probes that its switch did not drop | wrong answer | none |
-| [N134](N134.md) | A sound spine gets a warning beside quiet loss at a leaf below it | wrong answer | none |
-| [N135](N135.md) | A ToR that eats some of its hosts' replies reads healthy for a moment after their stall | wrong answer | `lab/sim/test_cut_seeds.py` |
-| [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert (partly fixed) | wrong answer | `localizer/test_explained_alert.py` |
+| [N200](N200.md) | In a fabric of two levels, racks that are switched off page (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py` |
+| [N227](N227.md) | A ToR that drops all that leaves it, on and off, is alerted late or never | late or missed | `lab/sim/test_working_day.py` |
+| [N228](N228.md) | Sprayed replies that a ToR loses are not pinned on it | late or missed | `lab/sim/test_working_day.py` |
+| [N229](N229.md) | An early alert lists probes that were not its switch's | wrong answer | `localizer/test_what_is_said.py` |
+| [N248](N248.md) | A sound ToR is paged for two faults in its two leaves | wrong answer | `lab/sim/test_claims.py` |
+| [N260](N260.md) | At full size on a full machine, one alert gave a wrong rate | wrong answer | none |
+| [N318](N318.md) | In single seconds the fleet gets more probes than `probing.budget` | other | `prober/test_followup.py` |
+| [N321](N321.md) | A mended link's alert stays open if its far end has lost its mirror and ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
+| [N323](N323.md) | An etcd that hangs on a damaged database keeps the two sound stores out for minutes | late or missed | `ledger/test_one_damaged_disk.py` |
+| [N332](N332.md) | `HopsightBlind` does not keep to its 12 s | other | `console/notify/test_restarted_peer.py` |
+| [N333](N333.md) | Behind the lab's relay, the cluster does not come back after 17 s without a quorum | late or missed | `ledger/test_slow_ledger.py` |
+| [N334](N334.md) | A busy host is called silent just after the stores had no quorum | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
+| [N354](N354.md) | A ToR without IP-in-IP that drops everything on one uplink is never alerted | late or missed | `lab/sim/test_no_ip_in_ip.py` |
+| [N355](N355.md) | A leaf is paged when its last spine dies just as its own mirror stops | wrong answer | `lab/sim/test_sound_switches.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
-| [R2](R2.md) | A store that finds the other two differing stays out (partly fixed) | crash or hang | `ledger/test_spreading_damage.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [W13](W13.md) | An open alert for one port hides a fault of the whole switch (partly fixed) | wrong answer | `lab/sim/test_two_faults.py` |
-| [X2](X2.md) | Outcomes were once 22 s late in an audit | late or missed | none |
+| [X2](X2.md) | Outcomes were once 22 s late in an audit | late or missed | `ledger/test_slow_ledger.py` |
 | [X5](X5.md) | Congestion, a deep queue or a flapping link pages or warns as loss (partly fixed) | wrong answer | see its file |
 | [X6](X6.md) | A fault that is due a page stays a warning (partly fixed) | late or missed | `localizer/test_crowding.py`, `localizer/test_rise_to_critical.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_policed_fabrics.py` |
-| [X13](X13.md) | At full size the probers shed half of their plan | late or missed | none |
+| [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py` |
 
-## Fixed (211)
+## Fixed (288)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -62,6 +60,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [A4](A4.md) | In large racks half of the lost probes are never called lost | late or missed | `prober/test_whole_probers.py` |
 | [A5](A5.md) | After 131,072 starts or topology changes no prober can start | crash or hang | `prober/test_whole_probers.py` |
 | [A6](A6.md) | Probes get no outcome after the analyzers were long cut off from the ledger | late or missed | `analyzer/test_sealer_backlog.py` |
+| [A7](A7.md) | `nic_cap` is passed after a prober's pause | other | `prober/test_whole_probers.py` |
 | [A8](A8.md) | Empty UDP datagrams end an analyzer | security | `wire/test_odd_arrivals.py` |
 | [A9](A9.md) | An interface that is made again is never used again | crash or hang | `wire/test_replugged.py` |
 | [A10](A10.md) | A second process under a node's name leaves the first deaf, while others count it live | crash or hang | `test_namesakes.py` |
@@ -143,6 +142,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [L12](L12.md) | Flapping 50% loss is called a black hole | wrong answer | `lab/sim/test_simulation.py` |
 | [L14](L14.md) | A dead ToR that was taken to police IP-in-IP is never alerted | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [L18](L18.md) | "In one class alone" is said wrongly | wrong answer | `localizer/test_what_is_said.py` |
+| [L20](L20.md) | A false `link_shut` | wrong answer | `localizer/test_notices.py` |
 | [L21](L21.md) | A prober's counter fell without a restart | wrong answer | `console/test_counters_at_takeover.py` |
 | [L22](L22.md) | No `hosts_silent` for a dead rack | late or missed | `lab/sim/test_what_is_told.py` |
 | [L23](L23.md) | No `hosts_off` or `hosts_silent` for a rack while nodes fail | late or missed | `lab/sim/test_what_is_told.py` |
@@ -167,12 +167,19 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N21](N21.md) | While work is short, a loud fault waits behind the neighbours that it makes suspects of | late or missed | `localizer/test_bounded_work.py` |
 | [N22](N22.md) | A prober's link is a stronger rival than it should be | late or missed | `localizer/test_loud_faults.py` |
 | [N23](N23.md) | Most of what enters a ToR without egress copies is lost, and it is never alerted | late or missed | `localizer/test_loud_faults.py` |
+| [N25](N25.md) | A switch's loss is put on one link if its other neighbour on that side has no mirror | wrong answer | `lab/sim/test_simulation.py` |
 | [N40](N40.md) | A sweep left out the runs that did not end | other | `lab/test_sweep.py` |
 | [N41](N41.md) | The checker wanted stalled hosts to delay probes that never reached them | other | `lab/drill/test_checks.py` |
 | [N80](N80.md) | A switch that drops nearly all large packets is first alerted as `down` | wrong answer | `localizer/test_what_is_said.py` |
+| [N81](N81.md) | Corruption on one link is put on its whole switch | wrong answer | `lab/sim/test_cut_seeds.py` |
+| [N82](N82.md) | A link that has just been shut pages, beside quiet loss at one of its ends | wrong answer | `lab/sim/test_cut_seeds.py`, `localizer/test_loud_neighbours.py` |
 | [N90](N90.md) | The leading localizer compiles the control for loud neighbours at its first fault, and is blind meanwhile | late or missed | `test_rehearsal.py` |
 | [N91](N91.md) | Readers of the history make a reader that keeps up get its outcomes late | late or missed | `console/test_turns.py` |
 | [N92](N92.md) | A mistake in a command's arguments is answered with a box of several lines | other | `test_careless_commands.py` |
+| [N93](N93.md) | One damaged disk needs a person, if all stores stopped and its log is the longest | crash or hang | `ledger/test_one_damaged_disk.py` |
+| [N94](N94.md) | Under a probe budget, loss far above a switch's floor is alerted late or never | late or missed | `lab/sim/test_probe_budget.py` |
+| [N95](N95.md) | A busy host is called silent just after its prober fails | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
+| [N96](N96.md) | A link's alert gives the wrong direction | wrong answer | `localizer/test_what_is_said.py` |
 | [N100](N100.md) | One flipped bit in one store empties the archive, or ends probing or the feeds for good | lost data | `ledger/test_damaged_numbers.py` |
 | [N101](N101.md) | A reader or an archiver that is behind on large seals never catches up | crash or hang | `ledger/test_passing_trouble.py` |
 | [N102](N102.md) | `check` refuses api nodes that listen alike on different machines | other | `test_careless_commands.py` |
@@ -184,8 +191,75 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N114](N114.md) | A faulty leaf gets an all-clear once all its links downwards are shut | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N120](N120.md) | A black hole or outages at a ToR's host ports are never alerted while its hosts are stalled | late or missed | `lab/sim/test_stalled_hosts.py`, `analyzer/test_evidence.py` |
 | [N130](N130.md) | The advice can be to give up the sound store and go on from the damaged one | wrong answer | `ledger/test_store_rules.py` |
+| [N131](N131.md) | A line chip that drops everything and its copies is missed, and sound leaves are paged | wrong answer | `lab/sim/test_cut_seeds.py` |
+| [N132](N132.md) | Congestion on a leaf's link to a stalled rack pages as loss | wrong answer | `localizer/test_like_for_like.py` |
+| [N133](N133.md) | A true alert lists probes that its switch did not drop | wrong answer | `lab/sim/test_no_ip_in_ip.py` |
+| [N134](N134.md) | A sound spine gets a warning beside quiet loss at a leaf below it | wrong answer | `localizer/test_loud_neighbours.py` |
+| [N135](N135.md) | A ToR that eats some of its hosts' replies reads healthy for a moment after their stall | wrong answer | `lab/sim/test_cut_seeds.py` |
+| [N201](N201.md) | A switch that comes back dead is paged late, or its sound neighbours first | wrong answer | `lab/sim/test_back_but_dead.py` |
+| [N202](N202.md) | A chip that drops all between two pods is taken for a link that flaps | late or missed | `lab/sim/test_sound_switches.py` |
+| [N220](N220.md) | One ToR without IP-in-IP leaves its pod's leaves untried | late or missed | `lab/sim/test_working_day.py` |
+| [N221](N221.md) | What a ToR eats on the way to its hosts is put on the way home | late or missed | `lab/sim/test_working_day.py` |
+| [N222](N222.md) | What a policer took when it was first met hides a quiet fault | late or missed | `lab/sim/test_working_day.py` |
+| [N223](N223.md) | Outages across a switch are taken for links that flap | late or missed | `lab/sim/test_working_day.py` |
+| [N224](N224.md) | A link that is shut holds back the alert for a black hole two hops away | late or missed | `lab/sim/test_working_day.py` |
+| [N225](N225.md) | A trial looks elsewhere, or ends, while the baseline shows its switch's fault | late or missed | `localizer/test_search.py` |
+| [N226](N226.md) | Bit errors that are due a page are settled as a warning | late or missed | `localizer/test_search.py` |
+| [N240](N240.md) | A ToR that loses on its last hop reads healthy for seconds after its hosts' stall | wrong answer | `lab/sim/test_cut_seeds.py` |
+| [N241](N241.md) | A warning is said again, for a new kind, while its fault is overdue for a page | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N242](N242.md) | A link's alert says `down` for loss on the way up, or across | wrong answer | `localizer/test_what_is_said.py` |
+| [N243](N243.md) | A bad link waits for a test that it does not need, and is then put on its whole switch | wrong answer | `localizer/test_what_is_said.py` |
+| [N244](N244.md) | A ToR's rate takes in what its hosts drop | wrong answer | `localizer/test_what_is_said.py` |
+| [N245](N245.md) | A loud black hole is called `loss` | wrong answer | `localizer/test_what_is_said.py` |
+| [N246](N246.md) | A chip's alert goes to and fro between the chip and the whole switch | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N247](N247.md) | An update can list the probes of a switch's earlier alert | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N249](N249.md) | A switch reads healthy though its link loses 20%, and no alert names that link | wrong answer | `lab/sim/test_hidden_faults.py` |
+| [N250](N250.md) | An alert for total loss goes to and fro between `loss` and `blackhole` | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N251](N251.md) | A switch that passes probes is called down | wrong answer | `localizer/test_what_is_said.py` |
+| [N252](N252.md) | A false `link_shut` as a ToR that lost everything recovers | wrong answer | `localizer/test_notices.py` |
+| [N253](N253.md) | The fit's odds are 0.01 too high for a loss that is hardly above background | other | `localizer/test_fit.py` |
+| [N280](N280.md) | A damaged leader's snapshot goes to a store that was paused, and the two outvote the sound one | lost data | `ledger/test_spreading_damage.py` |
+| [N281](N281.md) | A plain request that waits at a cut-off api node undoes later changes | lost data | `console/test_cut_off_node.py` |
+| [N282](N282.md) | An api node that is stopped tells waiting readers that they have caught up | wrong answer | `console/test_cut_off_node.py` |
+| [N283](N283.md) | A restore that was overtaken while its store was down is used later | lost data | `ledger/test_restore_races.py` |
+| [N284](N284.md) | Stores that are started on new addresses stand still, and refuse the restore that they need | crash or hang | `ledger/test_restore_races.py` |
+| [N285](N285.md) | After a restore, files that were dropped for their age are reported as lost | wrong answer | `ledger/test_retention.py` |
+| [N286](N286.md) | A restore fails now and then, because another process has taken a port that it picked | other | `ledger/test_hidden_ports.py` |
+| [N287](N287.md) | On an existing etcd that does not compact, probing stops for good after some hours | crash or hang | `ledger/test_own_etcd.py` |
+| [N288](N288.md) | A restore on a disk that is short of room blames the backup, and leaves files that stop probing | other | `ledger/test_restore_races.py` |
+| [N289](N289.md) | Stores that are merely slow are given up, again and again | late or missed | `ledger/test_slow_ledger.py` |
+| [N290](N290.md) | Two backups to one name spoil each other | lost data | `ledger/test_restore_races.py` |
+| [N300](N300.md) | A change of topology gives the all-clear for a bad link that is shut | wrong answer | `localizer/test_new_topology.py` |
+| [N301](N301.md) | A dead switch is never alerted once the topology has changed | late or missed | `localizer/test_new_topology.py` |
+| [N302](N302.md) | A bad link's alert is resolved when its far end is switched off | wrong answer | `lab/sim/test_alert_life.py` |
+| [N303](N303.md) | A machine that missed a change of topology starts a second cluster | wrong answer | `topology/test_two_topologies.py` |
+| [N304](N304.md) | One bad link pages from both ends in the same instant | wrong answer | `localizer/test_explained_alert.py`, `ledger/test_late_writes.py` |
+| [N305](N305.md) | A webhook that knows only alerts is said to be failing, and that pages | wrong answer | `console/notify/test_after_a_loss.py` |
+| [N306](N306.md) | A restart of Alertmanager pages `HopsightBlind` while one api node is cut off | wrong answer | `console/notify/test_restarted_peer.py` |
+| [N307](N307.md) | `alerts --follow` leaves out a second notice of one kind at one switch | wrong answer | `console/test_terminal.py` |
+| [N308](N308.md) | The console takes the keyboard from a note when its alert moves up | other | `console/web/test_pages.py` |
+| [N309](N309.md) | While S3 hangs, a few traces block the metrics and the alert feed | crash or hang | `ledger/test_hung_archive.py` |
+| [N310](N310.md) | A topology without one prober is refused by running nodes, and taken by one that restarts | late or missed | `topology/test_reload_failures.py` |
+| [N311](N311.md) | An analyzer that is cut off from the other nodes alone keeps its share of the copies | late or missed | `analyzer/test_solitude.py` |
+| [N312](N312.md) | A prober whose links to the fabric are cut keeps its racks | late or missed | `lab/sim/test_partial_cuts.py` |
+| [N313](N313.md) | A localizer that cannot reach one prober stays in charge | late or missed | `lab/sim/test_partial_cuts.py` |
+| [N314](N314.md) | Just after maintenance is confirmed, the switch's neighbour can still be paged for their link | wrong answer | `ledger/test_late_writes.py` |
+| [N315](N315.md) | A revoked token works on if the configuration is in a linked folder that was switched | security | `security/test_switched_folder.py` |
+| [N316](N316.md) | While probing is stopped, the `blind` notice blames the mirrors | wrong answer | `localizer/test_notices.py` |
+| [N317](N317.md) | `HopsightBlind` pages after 8 s of blindness, and not 12 | wrong answer | `console/notify/test_restarted_peer.py` |
+| [N319](N319.md) | Two groups of nodes that reach the ledger but not each other both work | wrong answer | `test_split.py` |
+| [N320](N320.md) | A sound prober stands down again and again while its racks are off | late or missed | `lab/sim/test_partial_cuts.py` |
+| [N322](N322.md) | A store that is killed as its restore begins to serve throws the restore away | crash or hang | `ledger/test_restore_races.py` |
+| [N324](N324.md) | Alerts are resolved while no copy arrives | wrong answer | `lab/sim/test_alert_life.py` |
+| [N330](N330.md) | A switch reads healthy just after its maintenance is confirmed | wrong answer | `console/test_coverage_at_once.py` |
+| [N331](N331.md) | A switch is not yet faulty at one api node when a reader already has its alert | wrong answer | `console/test_coverage_at_once.py` |
+| [N350](N350.md) | Loss at a ToR with no mirror gets no notice if its trial begins again | late or missed | `localizer/test_notices.py` |
+| [N351](N351.md) | An alert is updated to a rate that its fault never had, just after the fault ends | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N352](N352.md) | A leaf's alert goes to and fro between two bad links | wrong answer | `lab/sim/test_simulation.py` |
+| [N353](N353.md) | Leaves are paged for a border's losses just after the spines' mirrors mend | wrong answer | `lab/sim/test_sound_switches.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
+| [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |
 | [O4](O4.md) | A bad link pages a second time, from its other end, when the leading analyzer dies | wrong answer | `localizer/test_explained_alert.py` |
 | [O6](O6.md) | HopsightLostWrites pages 31 s late | late or missed | `console/notify/test_after_a_loss.py` |
 | [O7](O7.md) | The earlier localizer gives wrong details in its alerts | wrong answer | none |
@@ -196,6 +270,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [O12](O12.md) | A probe that was read as answered comes again as insufficient_evidence | wrong answer | `console/notify/test_after_a_loss.py` |
 | [O13](O13.md) | `hopsight compile` misses one form of a loop, which a running localizer then compiles | late or missed | `localizer/test_crowding.py` |
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
+| [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/test_spreading_damage.py`, `ledger/test_checksums.py` |
 | [R3](R3.md) | Six slow readers shut out all others | other | `console/test_slow_readers.py` |
 | [R4](R4.md) | One event can block a webhook for good | crash or hang | `console/notify/test_crashing_receiver.py` |
 | [R5](R5.md) | A store that tries etcd again gets in the way of a restore | other | `ledger/test_hanging_etcd.py`, `ledger/test_restore_races.py` |
