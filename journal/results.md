@@ -1,5 +1,36 @@
 # The last runs, failures included
 
+## The small acceptance drills at `cde8a70`
+
+Each once, four at a time on 8 cores each; a drill passes only if its own checks and the judge's do. 15 of 19 passed, and none had a false alert.
+For the first five minutes the test suite ran on the same cores. `bench`, the two `tenth` drills, `larkfield-census` and `larkfield-production` were not run; [X13](bugs/X13.md) has `larkfield`.
+
+    PASS blind-spots seed 7: 1 of 1 faults alerted, 0 false; system 3.32 cores; time to alert p50 0.97 s, p99 0.97 s, worst 0.97 s
+    FAIL cables seed 24: 10 of 10 faults alerted, 0 false; system 2.45 cores; time to alert p50 0.94 s, p99 2.11 s, worst 2.11 s
+    PASS chassis seed 5: 7 of 7 faults alerted, 0 false; system 2.45 cores; time to alert p50 0.50 s, p99 1.75 s, worst 1.75 s
+    FAIL congestion seed 25: 5 of 5 faults alerted, 0 false; system 3.51 cores; time to alert p50 0.94 s, p99 10.03 s, worst 10.03 s
+    PASS crashes seed 9: 5 of 5 faults alerted, 0 false; system 1.69 cores; time to alert p50 0.94 s, p99 1.02 s, worst 1.02 s
+    PASS eaten-copies seed 4: 6 of 6 faults alerted, 0 false; system 3.62 cores; time to alert p50 0.74 s, p99 1.22 s, worst 1.22 s
+    PASS false-all-clear seed 880411: 1 of 1 faults alerted, 0 false; system 2.22 cores; time to alert p50 0.69 s, p99 0.69 s, worst 0.69 s
+    PASS false-leads seed 3: 0 of 0 faults alerted, 0 false; system 2.84 cores; time to alert p50 -, p99 -, worst -
+    PASS first seed 1: 2 of 2 faults alerted, 0 false; system 2.15 cores; time to alert p50 0.64 s, p99 1.12 s, worst 1.12 s
+    PASS long-absence seed 920533: 5 of 5 faults alerted, 0 false; system 2.51 cores; time to alert p50 0.87 s, p99 3.49 s, worst 3.49 s
+    PASS plain-switches seed 8: 4 of 4 faults alerted, 0 false; system 2.48 cores; time to alert p50 0.80 s, p99 1.40 s, worst 1.40 s
+    PASS queues-and-bits seed 23: 11 of 11 faults alerted, 0 false; system 3.73 cores; time to alert p50 1.67 s, p99 8.54 s, worst 8.54 s
+    PASS quiet-loss seed 2: 9 of 9 faults alerted, 0 false; system 2.22 cores; time to alert p50 0.89 s, p99 1.49 s, worst 1.49 s
+    PASS routine seed 21: 0 of 0 faults alerted, 0 false; system 3.65 cores; time to alert p50 -, p99 -, worst -
+    PASS routine-and-faults seed 22: 8 of 8 faults alerted, 0 false; system 3.60 cores; time to alert p50 0.75 s, p99 1.77 s, worst 1.77 s
+    PASS store-failures seed 10: 4 of 4 faults alerted, 0 false; system 1.69 cores; time to alert p50 0.74 s, p99 1.00 s, worst 1.00 s
+    FAIL three-a-second seed 27: 4 of 4 faults alerted, 0 false; system 1.06 cores; time to alert p50 4.75 s, p99 10.38 s, worst 10.38 s
+    PASS tight-limits seed 26: 6 of 6 faults alerted, 0 false; system 2.76 cores; time to alert p50 4.14 s, p99 4.50 s, worst 4.50 s
+    FAIL whisper seed 6: 3 of 3 faults alerted, 0 false; system 2.19 cores; time to alert p50 16.33 s, p99 16.82 s, worst 16.82 s
+
+- `cables` and `whisper`: 22% and 11% of the readings of undisturbed switches were `partial` ([L16](bugs/L16.md)). Both ran beside the tests; whether that was the cause is not known.
+- `congestion`: loss in outages of 2 ms took 10.03 s ([N116](bugs/N116.md) is the nearest known bug). The drill's own check also took two warnings, for two congested ToRs of one event, for one link alerted twice.
+- `three-a-second`: under its probe budget, one loss of 5% took 10.4 s. Neither lateness was traced.
+
+## Earlier runs
+
 > The runs at `8a62e9b` are of a localizer that has been replaced: see [deciding.md](deciding.md).
 
 All are of the code at `8a62e9b`, each run once. No campaign's seeds had been used before.
