@@ -28,6 +28,29 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### dda208e, against d24d86c
+
+The same 96 unused seeds, from 4500000; every run ended. The fixes for N319's second case, N322, N324 and N353 came later.
+A little more is in time, and fewer alerts are false. But more alerts stay open, and some have the wrong kind: see [N325](bugs/N325.md).
+
+| campaign | runs | clean | wrong | due | in time | late | never | read healthy | sound named | false alerts | cpu s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| production old | 64 | 16 | 41 | 1019 | 86.46% | 41 | 97 | 2 | 4 | 4 | 183 |
+| production new | 64 | 16 | 39 | 1019 | 88.91% | 29 | 84 | 1 | 2 | 2 | 171 |
+| innocent old | 12 | 9 | 0 | 0 | - | 0 | 0 | 0 | 0 | 0 | 74 |
+| innocent new | 12 | 7 | 0 | 0 | - | 0 | 0 | 0 | 0 | 0 | 80 |
+| loud old | 10 | 3 | 5 | 70 | 91.43% | 1 | 5 | 0 | 0 | 0 | 120 |
+| loud new | 10 | 5 | 5 | 70 | 94.29% | 0 | 4 | 0 | 0 | 0 | 118 |
+| beside-loud old | 10 | 5 | 1 | 10 | 100% | 0 | 0 | 0 | 0 | 0 | 84 |
+| beside-loud new | 10 | 6 | 0 | 10 | 100% | 0 | 0 | 0 | 0 | 0 | 86 |
+
+Runs in which each check failed, old/new:
+
+- production: every_fault_alerted 36/36, alerts_in_time 41/40, healthy_when_quiet 28/29, alerts_resolve 1/4, alert_kinds_true 2/4, no_false_all_clear 0/1, no_false_alerts 2/2, no_host_alerts 2/1, no_needless_pages 2/1, every_alert_precise 4/0, alerts_precise 1/0, alert_details_true 3/1, alert_evidence 1/0, notices_true 2/0, overdue_never_healthy 2/1, never_falsely_healthy 1/1.
+- innocent: healthy_when_quiet 3/4, notices_in_time 0/1.
+- loud: every_fault_alerted 4/4, alerts_in_time 5/4, healthy_when_quiet 4/2, alert_kinds_true 2/1, alert_details_true 0/1.
+- beside-loud: healthy_when_quiet 4/4, notices_true 1/0.
+
 ### ee956b2, against the localizer of c65da00
 
 The same 56 unused seeds, from 3700000, and the same checks. A run was stopped at 300 CPU seconds, and its faults then count as never alerted.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (42)
+## Open, or partly fixed (43)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -36,6 +36,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N318](N318.md) | In single seconds the fleet gets more probes than `probing.budget` | other | `prober/test_followup.py` |
 | [N321](N321.md) | A mended link's alert stays open if its far end has lost its mirror and ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
 | [N323](N323.md) | An etcd that hangs on a damaged database keeps the two sound stores out for minutes | late or missed | `ledger/test_one_damaged_disk.py` |
+| [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy | wrong answer | none |
 | [N332](N332.md) | `HopsightBlind` does not keep to its 12 s | other | `console/notify/test_restarted_peer.py` |
 | [N333](N333.md) | Behind the lab's relay, the cluster does not come back after 17 s without a quorum | late or missed | `ledger/test_slow_ledger.py` |
 | [N334](N334.md) | A busy host is called silent just after the stores had no quorum | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
