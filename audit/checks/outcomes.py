@@ -119,7 +119,7 @@ def lookups_agree_with_the_feed(record: Record) -> Findings:
 
 
 def an_alerts_probes_are_shown_and_trace_answers(record: Record) -> Findings:
-    """`trace` may fail only if the stores have just had no quorum, or the archive is away."""
+    """`trace` may say that no node can answer only if the stores have just had no quorum, or the archive is away."""
     for row in record.answers["evidence"]:
         if row["code"] != 200 or not row["body"]["hops"]:
             yield f"{row['code']} and no hops for a probe of {row['switch']}'s alert, at {record.when(row['seen_at'])}"
@@ -128,6 +128,7 @@ def an_alerts_probes_are_shown_and_trace_answers(record: Record) -> Findings:
     gaps += [(chore["started_at"], chore["ended_at"]) for chore in record.chores("unmount_archive")]
     for row in traces:
         excused = any(start < row["seen_at"] and row["asked_at"] < end for start, end in gaps)
+        excused &= row["code"] == 1 and row["err"].startswith("no API node can answer")
         if row["code"] and not excused and row["seen_at"] < record.run["ended_at"]:
             yield f"`hopsight trace` exited {row['code']} at {record.when(row['seen_at'])}: {row['err']!r}"
     early = sum(row["body"].get("outcome", "") is None for row in record.answers["evidence"])

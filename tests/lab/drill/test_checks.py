@@ -512,6 +512,13 @@ def test_both_ends_of_a_link_may_fire_for_a_fault_each_or_one_after_the_other():
     assert not complaints(record, "link_alerted_once")
 
 
+def test_each_switch_of_one_event_may_fire():
+    record = sound_record()
+    happen(record, "congestion", 30, switch="tor-1-[01]", rate=0.01)
+    record.alerts += [replace(record.alerts[0], switch=tor, kind="congestion", seen_at=36) for tor in (SURGING, DARK)]
+    assert not complaints(record, "link_alerted_once")
+
+
 @pytest.mark.parametrize("moments", [range(10, 15), range(15, 25)], ids=["five", "five more once it has ended"])
 def test_a_few_updates_are_no_storm(moments):
     record = sound_record()

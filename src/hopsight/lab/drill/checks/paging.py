@@ -4,9 +4,10 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
+from typing import Any
 
 from hopsight.lab.drill.checks.matching import causes_of
-from hopsight.lab.drill.record import Alert, Record
+from hopsight.lab.drill.record import Alert, Episode, Record
 
 MAINTENANCE_SLACK_S = 1
 MOST_UPDATES = 5  # one each for its severity, kind, part and rate, and one for its direction, class and size
@@ -35,10 +36,15 @@ def link_alerted_once(record: Record) -> Iterator[str]:
             fired.pop(alert.switch, None)
         elif alert.state == "firing":
             fired[alert.switch], causes = alert, causes_of(record, alert)
-            for far_end in sorted(causes[0].ends & fired.keys() - {alert.switch}) if len(causes) == 1 else ():
+            for far_end in sorted(_far_ends(causes[0], alert.switch) & fired.keys()) if len(causes) == 1 else ():
                 theirs = fired[far_end], record.open_alert(far_end, alert.seen_at)
                 if all(said and causes_of(record, said) == causes for said in theirs):
                     yield f"{alert} is a second alert, after {fired[far_end]}, for {causes[0]}"
+
+
+def _far_ends(cause: Episode[Any], switch: str) -> frozenset[str]:
+    """An event on several switches is a fault on each, and they are not each other's far ends."""
+    return (cause.switches if switch == cause.peer else cause.ends - cause.switches) - {switch}
 
 
 def no_update_storms(record: Record) -> Iterator[str]:
