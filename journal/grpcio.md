@@ -23,5 +23,5 @@ grpcio drops the switch, which is experimental. The minimal stack was left out, 
 
 Starting a guard's code and making a first call took 0.42 to 0.48 s either way: etcd's message classes already loaded grpcio.
 
-Proxies, gRPC's own DNS client and its look-up of service settings are off. Each call in progress has a channel to itself,
-which is dropped when a call fails, so gRPC's back-off never delays the return to a member.
+Proxies, gRPC's own DNS client and its look-up of service settings are off. A process has one channel to each member,
+which is dropped when it breaks, so gRPC's back-off never delays the return to a member ([N333](bugs/N333.md)).

@@ -1,9 +1,8 @@
 # N97: While api nodes are cut off in turn, the other one is at times blind
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/ledger/test_slow_ledger.py`; open: `::test_calls_that_go_unanswered_open_no_more_connections_than_there_are_stores`
-- **Known issue:** If a proxy between the nodes and the stores is very short of CPU, as the lab's relay can be, the nodes' reconnecting keeps it so, and hopsight stays blind.
+- **Test:** `tests/ledger/test_slow_ledger.py::test_calls_that_go_unanswered_open_no_more_connections_than_there_are_stores`, `tests/ledger/test_kept_connections.py`
 
 **How it showed.** One run on 4 cores, in which the two api nodes were cut off in turn, 24 times for 5 to 7 s, while three clients changed maintenance. In 5 of 521 readings no node saw,
 80 sampled outcomes took up to 11.8 s, and `HopsightBlind` paged once (P5, P7, P31). The run `singles` did the same when it was short of CPU, and not on 16 cores.
@@ -22,4 +21,4 @@ A try that times out closes its connection, and the next opens another. Each cos
 
 **Attempt.** N289 keeps the connections of a ledger that answers within 2 s. On one core the cluster was stuck with it as without it.
 
-**Not built.** Keeping a connection that has timed out would end this. But after a real cut TCP waits for seconds before it sends again, where a new connection works at once, so every cut would last longer.
+**Fix.** [N333](N333.md): a connection outlasts the calls that time out on it. The test was seen to fail without that.

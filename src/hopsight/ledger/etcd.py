@@ -1,16 +1,18 @@
 """Calls to an etcd cluster that move on to the next member when one is dead, paused or cut off."""
 
 import contextlib
+import math
 import queue
 import threading
 import time
 import zlib
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 from aetcd.rpc import rpc_pb2
 
-from hopsight.ledger.transport import CallFailed, CallTimedOut, Connection, Credentials
+from hopsight.ledger.transport import CallFailed, CallRefused, CallTimedOut, Connection, Credentials
 
 # The generated module builds its classes at import, so a type checker cannot see them.
 rpc: Any = rpc_pb2
@@ -23,6 +25,7 @@ GIVE_UP_S = 2.0
 # Later ones are longer, so that stores that are merely slow are not sent it too often.
 ATTEMPT_S = (0.2, 0.2, 0.2, 0.3, 0.3, 0.8)
 ELECTION_POLL_S = 0.025
+SILENT_S = 5.0  # then a connection is replaced: a proxy acknowledges what it is sent even if it has lost the far side
 LEASE_S = 2  # as long as a call is tried. etcd looks for expired leases twice a second
 LEASED_KEY = b"hopsight/leased"
 # Clients act on the values under this, and write them back to every store. So each ends with a checksum.
@@ -34,26 +37,29 @@ class LedgerUnavailable(Exception):
     """No quorum answered in time. A write may or may not have applied."""
 
 
+@dataclass
+class _Shared:
+    connection: Connection
+    calls: int = 0  # in progress
+    replace_at: float = math.inf  # unless something is answered first
+
+
 class Member:
-    """One etcd node. Thread-safe: each call in progress has a connection to itself."""
+    """One etcd node. Thread-safe.
+
+    All calls share one connection, which outlasts those that time out or are refused. New ones would pile up at a store
+    that hangs, or at a proxy before it, and keep it behind when it wakes.
+    """
 
     def __init__(self, address: str, tls: Credentials = None) -> None:
         self.address, self.tls = address, tls
-        self._idle: queue.SimpleQueue[Connection] = queue.SimpleQueue()
+        self._shared: _Shared | None = None
+        self._lock = threading.Lock()
 
     def call(self, method: str, request: Message, timeout_s: float) -> Message:
         """`method` is as in etcd's API, such as "KV/Txn". Raises CallFailed."""
-        try:
-            connection = self._idle.get_nowait()
-        except queue.Empty:
-            connection = Connection(self.address, self.tls)
-        try:
+        with self._connection() as connection:
             reply = connection.reply(f"/etcdserverpb.{method}", request.SerializeToString(), timeout_s)
-        except CallFailed:
-            connection.close()
-            self.close()  # whatever broke this connection has likely broken the others
-            raise
-        self._idle.put(connection)
         return _reply_type(request).FromString(reply)
 
     def stream(self, method: str, request: Message, timeout_s: float) -> Iterator[Message]:
@@ -63,9 +69,42 @@ class Member:
                 yield _reply_type(request).FromString(reply)
 
     def close(self) -> None:
-        with contextlib.suppress(queue.Empty):
-            while True:
-                self._idle.get_nowait().close()
+        """Calls in progress go on."""
+        with self._lock:
+            self._give_up(self._shared)
+
+    @contextlib.contextmanager
+    def _connection(self) -> Iterator[Connection]:
+        with self._lock:
+            if self._shared and time.monotonic() > self._shared.replace_at:
+                self._give_up(self._shared)
+            shared = self._shared = self._shared or _Shared(Connection(self.address, self.tls, ends_at_a_cut=True))
+            shared.calls += 1
+        is_broken = False
+        try:
+            yield shared.connection
+            shared.replace_at = math.inf
+        except CallRefused:
+            shared.replace_at = math.inf
+            raise
+        except CallTimedOut:
+            shared.replace_at = min(shared.replace_at, time.monotonic() + SILENT_S)
+            raise
+        except CallFailed:
+            is_broken = True
+            raise
+        finally:
+            with self._lock:
+                shared.calls -= 1
+                if is_broken or shared is not self._shared:
+                    self._give_up(shared)
+
+    def _give_up(self, shared: _Shared | None) -> None:
+        """The last call that is in progress on it closes it."""
+        if shared is self._shared:
+            self._shared = None
+        if shared and not shared.calls:
+            shared.connection.close()
 
 
 def _reply_type(request: Message) -> Any:

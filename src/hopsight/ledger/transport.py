@@ -22,6 +22,13 @@ _OPTIONS = (
     ("grpc.enable_channelz", 0),
     ("grpc.max_receive_message_length", -1),
 )
+# A store or a proxy that hangs still acknowledges what it is sent, since its kernel does that. Across a cut nothing
+# does, and TCP would wait ever longer to send again, where a new connection works as soon as the cut has healed.
+UNACKNOWLEDGED_MS = 500
+_ENDS_AT_A_CUT = (
+    ("grpc.keepalive_timeout_ms", UNACKNOWLEDGED_MS),  # gRPC makes this the socket's TCP_USER_TIMEOUT,
+    ("grpc.keepalive_time_ms", 2**31 - 2),  # but only if its pings are on. So they are, 25 days apart
+)
 _HEADERS = (("hasleader", "true"),)  # an etcd member without a leader then refuses at once, instead of queueing
 
 
@@ -31,6 +38,10 @@ class CallFailed(Exception):
 
 class CallTimedOut(CallFailed):
     pass
+
+
+class CallRefused(CallFailed):
+    """etcd itself answered, with an error. So the connection works."""
 
 
 def credentials(files: Tls | None) -> Credentials:
@@ -50,11 +61,12 @@ def _target(address: str) -> str:
 
 
 class Connection:
-    """Its calls raise CallFailed, and it is of no more use after one has."""
+    """Thread-safe. Its calls raise CallFailed; unless that is a refusal or a timeout, it is then of no more use."""
 
-    def __init__(self, address: str, tls: Credentials) -> None:
+    def __init__(self, address: str, tls: Credentials, *, ends_at_a_cut: bool = False) -> None:
         self._address, target = address, _target(address)
-        self._channel = grpc.secure_channel(target, tls, _OPTIONS) if tls else grpc.insecure_channel(target, _OPTIONS)
+        options = (*_OPTIONS, *_ENDS_AT_A_CUT) if ends_at_a_cut else _OPTIONS
+        self._channel = grpc.secure_channel(target, tls, options) if tls else grpc.insecure_channel(target, options)
 
     def close(self) -> None:
         """Also ends a call that another thread is waiting on."""
@@ -76,6 +88,7 @@ class Connection:
         except grpc.RpcError as error:
             if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
                 raise CallTimedOut(f"{self._address}: no answer in {timeout_s:.2g} s") from error
-            raise CallFailed(f"{self._address}: {error.details()}") from error
+            failure = CallRefused if (error.details() or "").startswith("etcdserver:") else CallFailed
+            raise failure(f"{self._address}: {error.details()}") from error
         except ValueError as error:  # it was closed
             raise CallFailed(f"{self._address}: {error}") from error
