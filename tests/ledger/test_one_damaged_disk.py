@@ -60,6 +60,26 @@ def test_stores_go_on_by_themselves_when_the_damaged_one_had_logged_more(stores,
     assert_all_hold(stores, alerts)
 
 
+def test_its_entries_are_taken_once_the_sound_stores_disks_have_room_for_them(stores):
+    stores.eventually(partial(stores.ledger.etcd.txn, (), [put(b"key", b"an early write")]))
+    damaged, forgetful, lagging = stores.names
+    old_disk = stores.copy_disk(forgetful)
+    stores.supervisor.kill(lagging)
+    stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
+    stores.supervisor.kill()
+    stores.replace_disk(forgetful, old_disk)
+    damage(stores, damaged, "log")
+    drafts = [stores.config.state_dir / name / "etcd/longer-log" for name in (forgetful, lagging)]
+    for draft in drafts:
+        draft.symlink_to("/dev/full")
+    stores.supervisor.start(*stores.names)
+    for name in (forgetful, lagging):
+        stores.await_complaint("No space left", name)
+    for draft in drafts:
+        draft.unlink()
+    assert_all_hold(stores, [alert])
+
+
 def test_its_entries_take_the_place_of_those_that_a_deposed_leader_logged_alone(stores):
     """Here the logs have parted, and the longest is of a later term."""
     deposed = stores.leader()
@@ -110,3 +130,21 @@ def test_the_two_sound_stores_soon_serve_when_the_thirds_etcd_hangs_as_it_loads(
     stores.supervisor.start(*stores.names)
     time.sleep(NO_ANSWER_S + 10)
     assert stores.ledger.alerts_after(0)
+
+
+def test_a_store_that_is_only_slow_to_load_is_tried_again_if_the_others_cannot_go_on_without_it(
+    stores, tmp_path, monkeypatch
+):
+    """One of them turns out to be damaged only once it is started."""
+    lagging, _, slow = stores.names
+    stores.supervisor.kill(lagging)
+    stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
+    stores.supervisor.kill()
+    damage(stores, lagging, "no database")
+    once = f'case "$*" in *--name={slow}*) mkdir "{tmp_path}/tried" && exec sleep 600;; esac'
+    (program := tmp_path / "etcd").write_text(f'#!/bin/sh\n{once}\nexec "{find_program("etcd")}" "$@"\n')
+    program.chmod(0o755)
+    monkeypatch.setenv("HOPSIGHT_ETCD", str(program))
+    stores.supervisor.start(*stores.names)
+    stores.await_complaint("etcd does not answer", slow)
+    assert_all_hold(stores, [alert])

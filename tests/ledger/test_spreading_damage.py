@@ -213,6 +213,21 @@ def test_if_the_sound_one_restarts_before_they_are_compared_it_keeps_its_copy(st
     assert codec.encode_alert(alert) in [entry.value for entry in database.entries(database_of(stores, sound))]
 
 
+@pytest.mark.parametrize("has_checksum", [True, False])
+@pytest.mark.parametrize("who", ["the leader", "the one that took its snapshot"])
+def test_if_a_damaged_one_restarts_before_that_its_copy_does_not_speak_against_the_sound_one(stores, who, has_checksum):
+    alert, sound = let_a_damaged_leader_send_a_snapshot(stores, has_checksum)
+    (paused,) = (name for name in stores.names if stores.guard_process(name).status() == "stopped")
+    (leader,) = set(stores.names) - {sound, paused}
+    stores.supervisor.kill(restarted := leader if who == "the leader" else paused)
+    stores.supervisor.resume()
+    stores.supervisor.start(restarted)
+    stores.await_serving()
+    call_comparison(stores)
+    for client in map(stores.connect, stores.names):
+        stores.eventually(lambda c=client: (c.alerts_after(0), c.members()) == ([alert], {"node": "10.0.0.1:7"}))
+
+
 def test_a_large_ledger_is_compared_too(stores):
     """As one of many alerts will be. The damaged store is not copied from, and is then replaced."""
     for number in range(140):

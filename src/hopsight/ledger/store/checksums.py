@@ -7,7 +7,7 @@ changes. So a live one that is no newer than the last which was told of, and who
 import contextlib
 import struct
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import BinaryIO, NamedTuple
 
 import google_crc32c
@@ -154,19 +154,24 @@ class Recorder:
 
 
 def is_damaged(copy: Copy) -> bool:
-    """Whether a stopped store's database fails a checksum: a record's own, or one that its guard saved."""
-    (whole, *changes), live, revision = saved(copy) or [Checksums()], dict[bytes, bool](), 0
+    return any(True for _ in damaged_entries(copy))
+
+
+def damaged_entries(copy: Copy) -> Iterator[Message]:
+    """Those in a stopped store's database that fail a checksum: a record's own, or one that its guard saved."""
+    (whole, *changes), live, revision = saved(copy) or [Checksums()], dict[bytes, Message | None](), 0
     fails = whole.as_test()
     later = {at: change.values for change in changes for at in range(change.first + 1, change.last + 1)}
     with contextlib.suppress(database.Unreadable):
         for revision, entry, is_deleted in database.changes(copy.database):
             is_unknown = revision in later and _checksum(entry) not in later[revision]
             if not is_deleted and (is_unknown or contents.is_damaged_record(entry)):
-                return True
+                yield entry
             if revision <= whole.last:
-                live[entry.key] = not is_deleted and (entry.mod_revision != revision or fails(entry))
-        return revision >= whole.last and any(live.values())
-    return False
+                is_bad = not is_deleted and (entry.mod_revision != revision or fails(entry))
+                live[entry.key] = entry if is_bad else None
+        if revision >= whole.last:
+            yield from (entry for entry in live.values() if entry is not None)
 
 
 def saved(copy: Copy) -> list[Checksums]:

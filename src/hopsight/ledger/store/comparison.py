@@ -8,14 +8,14 @@ import secrets
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from hopsight.config import Config
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import Member, Message, rpc
 from hopsight.ledger.store import contents, database
-from hopsight.ledger.store.checksums import Checksums
+from hopsight.ledger.store.checksums import Checksums, damaged_entries
+from hopsight.ledger.store.disks import Copy
 from hopsight.ledger.store.reports import put_question
 from hopsight.ledger.transport import CallFailed
 from hopsight.security import tls
@@ -40,7 +40,7 @@ class Verdict(NamedTuple):
 def sound_stores(
     members: Mapping[str, Member],
     checksums_of: ChecksumsOf = lambda _: Checksums(),
-    old_database: Callable[[], Path | None] = lambda: None,
+    old_copy: Callable[[], Copy | None] = lambda: None,
     doubts_agreement: bool = False,
 ) -> set[str]:
     """At a new comparison. If a guard does not answer, its checksums show nothing."""
@@ -50,14 +50,14 @@ def sound_stores(
             return checksums_of(name)
         return Checksums()
 
-    return judge(members, compare(members, call=True), if_any, old_database, doubts_agreement).sound
+    return judge(members, compare(members, call=True), if_any, old_copy, doubts_agreement).sound
 
 
 def judge(
     members: Mapping[str, Member],
     sums: Sums,
     checksums_of: ChecksumsOf,
-    old_database: Callable[[], Path | None] = lambda: None,
+    old_copy: Callable[[], Copy | None] = lambda: None,
     doubts_agreement: bool = False,
 ) -> Verdict:
     """Sound are those that most agree with, unless a checksum shows otherwise: one may be a copy of another.
@@ -65,15 +65,19 @@ def judge(
     Failing that, those that neither a checksum nor an old copy shows to be damaged. If all agree, the checksums are
     looked at only for one who `doubts_agreement`.
     """
-    most, seen = agreeing(sums), set[str]()
-    is_unlike_old = _unlike(None if most else old_database())
+    most, seen, unlike_old = agreeing(sums), set[str](), set[str]()
+    old = _OldCopy(None if most else old_copy())
 
     def is_damaged(group: set[str]) -> bool:
         tests = {name: checksums_of(name).as_test() for name in group}  # first, since they must be of an earlier moment
         for name, fails in tests.items():
-            entries = contents.entries(members[name])
-            if any(contents.is_damaged_record(entry) or fails(entry) or is_unlike_old(entry) for entry in entries):
-                seen.add(name)
+            for entry in contents.entries(members[name]):
+                if contents.is_damaged_record(entry) or fails(entry) or old.knows_as_damaged(entry):
+                    seen.add(name)
+                    old.note_damaged(entry)
+                    break
+                if old.is_unlike(entry):
+                    unlike_old.add(name)
         return bool(seen & group)
 
     if doubts_agreement and most == set(sums) and is_damaged(most):
@@ -82,6 +86,9 @@ def judge(
     if most != set(sums) and (not most or is_damaged(most)):
         groups = [{name for name in sums if sums[name] == each} for each in set(sums.values())]
         left = [group for group in groups if group != most and not is_damaged(group)]
+        if old.is_credible:
+            seen |= unlike_old
+            left = [group for group in left if not group & seen]
         sound = left[0] if len(left) == 1 else most
     if not sound:
         raise StoresDiffer(f"{' and '.join(sums)} differ, and nothing shows which is sound")
@@ -149,11 +156,30 @@ def _ask(names: Iterable[str], question: Callable[[str], Answer]) -> dict[str, A
     return answers
 
 
-def _unlike(old_database: Path | None) -> Callable[[Message], bool]:
-    """An entry never changes. So a copy of the same ledger has every live one that is no newer than its last."""
-    old: dict[int, int] = {}  # the revision of each entry, by its hash
-    if old_database:
-        with contextlib.suppress(database.Unreadable):
-            old = {hash(entry.SerializeToString()): entry.mod_revision for entry in database.entries(old_database)}
-    last = max(old.values(), default=0)
-    return lambda entry: entry.mod_revision <= last and hash(entry.SerializeToString()) not in old
+class _OldCopy:
+    """A stopped store's copy of the same ledger.
+
+    An entry never changes, so it has every live one that is no newer than its last. But it may be damaged too, and as
+    another store is, if one took the other's snapshot. It would then speak against the sound store.
+    """
+
+    def __init__(self, copy: Copy | None) -> None:
+        self._revisions: dict[int, int] = {}  # of each entry, by its hash
+        self._bad = set(map(_hash, damaged_entries(copy))) if copy else set()
+        if copy:
+            with contextlib.suppress(database.Unreadable):
+                self._revisions = {_hash(entry): entry.mod_revision for entry in database.entries(copy.database)}
+        self._last, self.is_credible = max(self._revisions.values(), default=0), not self._bad
+
+    def is_unlike(self, entry: Message) -> bool:
+        return entry.mod_revision <= self._last and _hash(entry) not in self._revisions
+
+    def knows_as_damaged(self, entry: Message) -> bool:
+        return bool(self._bad) and _hash(entry) in self._bad
+
+    def note_damaged(self, entry: Message) -> None:
+        self.is_credible &= _hash(entry) not in self._revisions
+
+
+def _hash(entry: Message) -> int:
+    return hash(entry.SerializeToString())

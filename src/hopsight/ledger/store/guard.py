@@ -10,7 +10,6 @@ import secrets
 import shutil
 import threading
 import time
-from pathlib import Path
 
 import structlog
 
@@ -82,7 +81,11 @@ class Guard:
 
     def _forget_damage(self) -> None:
         self._failed_starts, self._try_again_at, self._differs_from = 0, math.inf, set[str]()
-        self._made_for = list[str]()
+        self._made_for, self._stands_aside = list[str](), False
+
+    @property
+    def _wont_start(self) -> bool:
+        return self._failed_starts >= FAILED_STARTS or self._stands_aside
 
     @property
     def _in_use(self) -> Copy:
@@ -117,7 +120,7 @@ class Guard:
             self._end_before_failures = copy.log.end
         if not copy.is_unserved:
             self._committed = max(self._committed, (copy.generation, copy.log.committed))
-        wont_start = self._failed_starts >= FAILED_STARTS
+        wont_start = self._wont_start
         self._report = Report(
             state="waiting",
             stop=secrets.token_hex(8),
@@ -156,14 +159,14 @@ class Guard:
                 break  # to report the longer log, under a new stop
             if time.monotonic() > complain_at and complaint != (complaint := advice.why_waiting(reports)):
                 log.warning(complaint)
-            if self._failed_starts >= FAILED_STARTS and time.monotonic() > self._try_again_at:
-                self._failed_starts = FAILED_STARTS - 1
+            if self._wont_start and time.monotonic() > self._try_again_at:
+                self._failed_starts, self._stands_aside = min(self._failed_starts, FAILED_STARTS - 1), False
                 break
             time.sleep(BUSY_POLL_S)
         return False
 
     def _takes_entries(self, copy: Copy, name: str, reports: Reports, asked: set[str]) -> bool:
-        """From a damaged store. `asked` has the stops that have answered already."""
+        """From a damaged store: whether our log may have changed. `asked` has the stops that have answered already."""
         stop, address = rules.heard(reports)[name].stop, self._config.stores[name].guard.reach
         if stop in asked:
             return False
@@ -175,7 +178,10 @@ class Guard:
             return taken
         except (CallFailed, OSError) as error:
             log.warning("could not take the last entries of a damaged store's log", store=name, reason=str(error))
-            return False
+            if isinstance(error, CallFailed):
+                return False
+            time.sleep(CALM_POLL_S)  # a full disk may get room, and then we ask again
+            return True
 
     def _give_entries(self, stop: str, ends_of_terms: list[LogEnd]) -> list[Entry]:
         """In another thread. None if the log may have changed since we reported it."""
@@ -207,15 +213,15 @@ class Guard:
     def _sound_others(self, reports: Reports) -> set[str]:
         """Raises CallFailed. If the others differ, our own copy may show which of them has changed."""
 
-        def old_database() -> Path | None:
+        def old_copy() -> Copy | None:
             copy = self._disks.newest()
-            return copy.database if copy.generation == self._report.generation and not self._differs_from else None
+            return copy if copy.generation == self._report.generation and not self._differs_from else None
 
         is_uncompared = any(report.is_uncompared for report in rules.heard(reports).values())
-        doubts = is_uncompared and bool(old_database()) and not checksums.is_damaged(self._disks.newest())
+        doubts = is_uncompared and bool(old_copy()) and not checksums.is_damaged(self._disks.newest())
         began_at = time.monotonic()
         try:
-            return comparison.sound_stores(self._others.members, self._checksums_of, old_database, doubts)
+            return comparison.sound_stores(self._others.members, self._checksums_of, old_copy, doubts)
         except comparison.StoresDiffer as error:
             self._join_at = time.monotonic() + LONGEST_REST_S
             raise CallFailed(f"{error}; restart neither before reading docs/stores.md") from error
@@ -282,7 +288,7 @@ class Guard:
             began_at = time.monotonic()
             is_loaded = is_loaded or self._node.lists_the_members()
             if is_loaded or not decided.empty:  # only an empty etcd needs ours to start: the others load meanwhile
-                self._update_report(round=decided)  # which tells the next starter to follow
+                self._update_report(round=decided, is_loading=not is_loaded)  # which tells the next starter to follow
             if not self._report.digest and self._node.status() and self._node.has_cluster_version():
                 if not is_loaded and not self._node.lists_the_members() and self._is_for_other_stores():
                     return False
@@ -294,6 +300,7 @@ class Guard:
                 return self._agrees(digests)
             if rules.is_void(reports, decided):
                 return False
+            loading = rules.loading(reports, decided)
             if waited_s > self._patience_s:
                 lists_more = len(self._node.listed_members()) > len(self._config.stores)
                 if (is_loaded or lists_more) and self._is_for_other_stores():
@@ -303,10 +310,14 @@ class Guard:
                 self._failed_starts += FAILED_STARTS if digests else not is_loaded
                 self._patience_s *= 2  # a large copy may simply need longer
                 self._try_again_at = math.inf  # while a start hangs, no cure is named and a restore is refused
+                is_alone_in_it = not is_loaded and not all(loading.values())  # the others' copies are as large
+                if is_alone_in_it and not self._wont_start and not rules.is_needed(reports, self._name):
+                    self._stands_aside, self._try_again_at = True, time.monotonic() + TRY_AGAIN_S
                 return False
             time.sleep(CHECK_POLL_S)
-            # Time in which another starter was paused or cut off says nothing about a disk.
-            if not self._report.digest and all(reports[name] for name in decided.starters):
+            # Time in which another starter was paused, cut off or alone in loading says nothing about this disk.
+            is_kept_waiting = (is_loaded and any(loading.values())) or not all(map(reports.get, decided.starters))
+            if not self._report.digest and not is_kept_waiting:
                 waited_s += _awake_since(began_at)
         return False
 

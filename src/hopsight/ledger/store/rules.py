@@ -48,6 +48,7 @@ class Report(BaseModel):
     first_start: int = 0  # the generation of a new ledger, if an operator has asked for one
     committed: tuple[int, int] = (0, 0)  # the highest generation and log index that it has seen or heard to be
     round: Round | None = None  # on which it started
+    is_loading: bool = False  # in that round, its etcd has not yet read its disk
     digest: str | None = None  # of its contents in that round
     differs_from: list[str] = []  # stores whose contents were not the same as its own
     is_uncompared: bool = False  # it serves a leader's snapshot, so that it agrees with the leader shows nothing
@@ -197,6 +198,17 @@ def is_void(reports: Reports, started_on: Round) -> bool:
 def digests(reports: Reports, started_on: Round) -> dict[str, str]:
     """Those that the round's starters have made so far."""
     return {name: r.digest for name, r in heard(reports).items() if r.round == started_on and r.digest}
+
+
+def loading(reports: Reports, started_on: Round) -> dict[str, bool]:
+    """For each starter that has begun on the round."""
+    return {name: r.is_loading for name, r in heard(reports).items() if r.round == started_on}
+
+
+def is_needed(reports: Reports, me: str) -> bool:
+    """Whether too few others have a sound copy to start without `me`."""
+    others = [name for name, disk in copies(reports).items() if name != me and disk.log_end and not disk.damage]
+    return len(others) < majority(reports)
 
 
 def must_stop(reports: Reports, is_overdue: bool = False) -> bool:
