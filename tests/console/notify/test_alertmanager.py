@@ -1,12 +1,13 @@
 import signal
 import time
 from dataclasses import replace
+from datetime import datetime
 
 import httpx
 import pytest
 
 from hopsight.console.client import Client
-from hopsight.console.notify.alertmanager import REPEAT_S
+from hopsight.console.notify.alertmanager import HEARTBEAT_LIFE_S, REPEAT_S
 from hopsight.records import Notice
 
 pytestmark = pytest.mark.cluster
@@ -131,9 +132,9 @@ def test_the_heartbeat_stops_while_hopsight_is_blind(desk, tools, notify):
     for address in desk.addresses:
         with Client([address]) as client:
             desk.until(lambda client=client: client.status().blind)
-    desk.append("tor-1-3")
-    desk.until(lambda: "tor-1-3" in peer.alerts())
-    beat = peer.alerts("HopsightHeartbeat")
-    desk.append("tor-1-4")
-    desk.until(lambda: "tor-1-4" in peer.alerts())
-    assert peer.alerts("HopsightHeartbeat") == beat
+    blind_at = time.time()
+    for switch in ("tor-1-3", "tor-1-4"):
+        desk.append(switch)
+        desk.until(lambda switch=switch: switch in peer.alerts())
+    ends_at = datetime.fromisoformat(peer.alerts("HopsightHeartbeat")[None]["endsAt"]).timestamp()
+    assert ends_at <= blind_at + HEARTBEAT_LIFE_S, "a node's last one is dated to when it last saw"

@@ -1,5 +1,8 @@
 """An api node that is cut off from the ledger knows that another sees only by the heartbeat at the Alertmanager."""
 
+import json
+from contextlib import suppress
+from email.utils import formatdate
 from types import SimpleNamespace
 
 import pytest
@@ -7,6 +10,8 @@ import pytest
 from hopsight.config import Alertmanager, Notify
 from hopsight.console.notify import alertmanager
 from hopsight.console.notify.alertmanager import BLIND_FOR_S, HEARTBEAT, HEARTBEAT_LIFE_S
+from hopsight.console.notify.courier import FIRST_RETRY_S
+from hopsight.ledger.etcd import GIVE_UP_S, LedgerUnavailable
 
 
 @pytest.fixture
@@ -20,7 +25,7 @@ def pages(monkeypatch):
     def at(second: float, beat_age_s: float | None) -> bool:
         clock.now, ages = second, [] if beat_age_s is None else [beat_age_s]
         held = [courier._health_alert(HEARTBEAT, "none", "", second - age, HEARTBEAT_LIFE_S) for age in ages]
-        return bool(courier._own_health(held, second))
+        return any(alert["labels"]["alertname"] == alertmanager.BLIND for alert in courier._own_health(held, second))
 
     at.tracker = tracker
     return at
@@ -56,3 +61,33 @@ def test_a_node_that_was_cut_off_earlier_waits_from_when_the_other_last_saw(monk
     for clock.now, node in ((100, other), (103, cut_off), (105, other), (108, cut_off), (110, other), (113, cut_off)):
         held |= {alert["labels"]["alertname"]: alert for alert in node._own_health([*held.values()], clock.now)}
     assert alertmanager.BLIND not in held
+
+
+@pytest.mark.parametrize("saw_at", [100.1, 100.6, 101.3, 101.9])
+@pytest.mark.parametrize("who_saw", ["this node", "the other"])
+def test_the_page_goes_out_on_time_though_each_step_waits_for_the_ledger(monkeypatch, who_saw, saw_at):
+    """And though the peer tells the time in whole seconds."""
+    clock = SimpleNamespace(now=102.0, monotonic=lambda: clock.now, time=lambda: clock.now)
+    monkeypatch.setattr(alertmanager, "time", clock)
+
+    def wait(seconds: float) -> None:
+        clock.now += max(seconds, 0.001)
+
+    def confirmed_alerts() -> None:
+        wait(GIVE_UP_S)
+        raise LedgerUnavailable
+
+    def post(_url, _headers, body: bytes) -> None:
+        paged_at.extend(clock.now for alert in json.loads(body) if alert["labels"]["alertname"] == alertmanager.BLIND)
+
+    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"], blind=True))
+    tracker.confirmed_alerts, tracker.saw_at = confirmed_alerts, saw_at if who_saw == "this node" else 0
+    courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
+    beat = courier._health_alert(HEARTBEAT, "none", "", saw_at - 4 * (who_saw == "this node"), HEARTBEAT_LIFE_S)
+    courier._get = lambda *_: ({"date": formatdate(clock.now, usegmt=True)}, json.dumps([beat]))
+    courier._post, courier._stopped, courier._saw_at, paged_at = post, SimpleNamespace(wait=wait), 0, []
+    while not paged_at:
+        with suppress(LedgerUnavailable):
+            courier._step()
+        wait(FIRST_RETRY_S)
+    assert paged_at[0] == pytest.approx(saw_at + BLIND_FOR_S, abs=0.1)

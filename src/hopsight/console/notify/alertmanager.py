@@ -6,6 +6,7 @@ loss of one delays nothing.
 """
 
 import json
+import math
 import time
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
@@ -13,11 +14,12 @@ from typing import Any
 from urllib.parse import quote
 
 from hopsight.config import Alertmanager, Notify, read_secret
-from hopsight.console.notify.courier import Courier
+from hopsight.console.notify.courier import FIRST_RETRY_S, Courier
 from hopsight.console.tracker import Tracker
 from hopsight.console.wording import describe_congestion, describe_event, describe_fault
 from hopsight.ledger.alert_state import Alert, AlertState
 from hopsight.ledger.client import LedgerUnavailable
+from hopsight.ledger.etcd import GIVE_UP_S
 from hopsight.ledger.history import History
 
 REPEAT_S = 5.0  # so also how long a restarted Alertmanager may be without the open alerts
@@ -25,6 +27,7 @@ FIRING_LIFE_S = 86_400.0  # long, or our being down would read as every switch b
 HEARTBEAT_LIFE_S = 60.0
 BLIND_FOR_S = 2 * REPEAT_S + 2  # two heartbeats missed; longer than a store's or a localizer's failover
 BLIND_REPEAT_S = 1.0
+SAME_MOMENT_S = 0.1
 PROBES_LISTED = 10
 FAULT, BLIND, HEARTBEAT, LOST = "SwitchFault", "HopsightBlind", "HopsightHeartbeat", "HopsightLostWrites"
 
@@ -43,6 +46,8 @@ class AlertmanagerCourier(Courier):
         self._headers = {"authorization": f"Bearer {token}"} if token else {}
         self._saw_at = time.monotonic()  # when this node was last not blind
         self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
+        self._pages_at = math.inf  # unless a node sees before then
+        self._rounded_off_s = 0.0  # of the peer's clock, at the last reading
 
     def _step(self) -> None:
         # The ledger is read only once the peer has answered. So nothing stale piles up at a peer that is paused,
@@ -51,10 +56,20 @@ class AlertmanagerCourier(Courier):
         try:
             alerts = self._tracker.confirmed_alerts()
         except LedgerUnavailable:
-            self._send(self._own_health(held, peer_now))
+            self._send(self._own_health(*self._read_peer()))  # anew, since that took seconds
+            self._page_on_time()
             raise
         self._send([*self._faults(alerts, held, peer_now), *self._own_health(held, peer_now), *self._loss(peer_now)])
-        self._history.alerts(alerts.cursor, BLIND_REPEAT_S if self._tracker.picture().blind else REPEAT_S, limit=1)
+        wait_s = BLIND_REPEAT_S if self._tracker.picture().blind else REPEAT_S
+        self._history.alerts(alerts.cursor, min(wait_s, self._pages_at - time.monotonic()), limit=1)
+
+    def _page_on_time(self) -> None:
+        """If it falls due while the next step would be waiting for the ledger."""
+        while self._pages_at - time.monotonic() < GIVE_UP_S + 2 * FIRST_RETRY_S and self._tracker.picture().blind:
+            if self._stopped.wait(min(FIRST_RETRY_S, self._pages_at - time.monotonic())):
+                return
+            if time.monotonic() >= self._pages_at:
+                self._send(self._own_health(*self._read_peer()))
 
     def _send(self, alerts: list[Posted]) -> None:
         if alerts:
@@ -65,7 +80,9 @@ class AlertmanagerCourier(Courier):
         headers, body = self._get(f"{self._url}?filter={quote('source=hopsight')}", self._headers)
         held = [alert for alert in json.loads(body) if self._is_ours(alert["labels"])]
         date = headers.get("date")
-        return held, parsedate_to_datetime(date).timestamp() if date else time.time()
+        peer_now = parsedate_to_datetime(date).timestamp() if date else time.time()
+        self._rounded_off_s = min(max(time.time() - peer_now, 0), 1)  # by our clock, as far as the two agree
+        return held, peer_now
 
     def _is_ours(self, labels: dict[str, str]) -> bool:
         """Another hopsight, with other `notify.labels`, may share the peer."""
@@ -97,21 +114,29 @@ class AlertmanagerCourier(Courier):
 
     def _own_health(self, held: list[Posted], peer_now: float) -> list[Posted]:
         """A node that is cut off cannot know whether another sees. The other's heartbeat at the peer tells it."""
-        blindness = self._tracker.picture().blindness
+        blindness, now, self._pages_at = self._tracker.picture().blindness, time.monotonic(), math.inf
+        exact_now = peer_now + self._rounded_off_s
         if not blindness:
-            self._saw_at, self._expects_beat = time.monotonic(), True
-            summary = "hopsight is watching. If this stops, the lack of alerts means nothing."
-            heartbeat = self._health_alert(HEARTBEAT, "none", summary, peer_now, HEARTBEAT_LIFE_S)
-            return [heartbeat, *(_resolved(alert, peer_now) for alert in _named(BLIND, held))]
-        beats = [_unix_s(alert["endsAt"]) - HEARTBEAT_LIFE_S for alert in _named(HEARTBEAT, held)]
-        if self._expects_beat and not beats:  # the peer has restarted, and a node that sees needs time to tell it
-            self._saw_at = time.monotonic()
-        self._expects_beat = any(peer_now - beat < BLIND_FOR_S for beat in beats)
-        blind_s = time.monotonic() - max(self._saw_at, self._tracker.saw_at)
-        if min([blind_s, *(peer_now - beat for beat in beats)]) < BLIND_FOR_S:
-            return []
+            self._saw_at, self._expects_beat = now, True
+            over = (_resolved(alert, peer_now) for alert in _named(BLIND, held))
+            return [self._heartbeat(peer_now, exact_now), *over]
+        ages_s = [exact_now - _unix_s(alert["endsAt"]) + HEARTBEAT_LIFE_S for alert in _named(HEARTBEAT, held)]
+        if self._expects_beat and not ages_s:  # the peer has restarted, and a node that sees needs time to tell it
+            self._saw_at = now
+        beat_age_s, unseen_s = min(ages_s, default=math.inf), now - self._tracker.saw_at
+        self._expects_beat = beat_age_s < BLIND_FOR_S
+        if (left_s := BLIND_FOR_S - min(now - self._saw_at, unseen_s, beat_age_s)) > 0:
+            self._pages_at = now + left_s
+            # A node that was cut off before this one went blind can learn only here when it did.
+            is_news = unseen_s < min(beat_age_s - SAME_MOMENT_S, BLIND_FOR_S)
+            return [self._heartbeat(peer_now, exact_now - unseen_s)] if is_news else []
         summary = f"hopsight is blind, so no switch is watched: {'; '.join(blindness)}"
         return [self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S)]
+
+    def _heartbeat(self, peer_now: float, saw_at: float) -> Posted:
+        """Its end tells when the node last saw, by the peer's clock."""
+        summary = "hopsight is watching. If this stops, the lack of alerts means nothing."
+        return self._health_alert(HEARTBEAT, "none", summary, peer_now, saw_at - peer_now + HEARTBEAT_LIFE_S)
 
     def _loss(self, peer_now: float) -> list[Posted]:
         """It lapses by itself. An operator who restored a backup need not be woken to hear of it."""
