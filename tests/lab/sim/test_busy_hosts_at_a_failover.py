@@ -1,5 +1,7 @@
 """A busy host's stall ends within 5 s, whether or not its prober lives to hear of that."""
 
+import pytest
+
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim.simulation import Simulation
 
@@ -14,8 +16,9 @@ def test_a_busy_host_is_not_called_silent_when_its_prober_dies() -> None:
     assert not [text for reading in record.coverage for text in reading.caveats if "not answering" in text]
 
 
-def test_nor_when_the_stores_have_had_no_quorum() -> None:
-    fields = {"seed": 3, "duration": 18, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
-    pauses = [{"at": 4, "for": 6, "kind": "pause", "process": store} for store in ("store-1", "store-2")]
+@pytest.mark.parametrize(("seed", "for_s"), [(3, 6), (44001, 4)])
+def test_nor_when_the_stores_have_had_no_quorum(seed: int, for_s: int) -> None:
+    fields = {"seed": seed, "duration": 18, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    pauses = [{"at": 4, "for": for_s, "kind": "pause", "process": store} for store in ("store-1", "store-2")]
     record = Simulation(Scenario.model_validate(fields | {"events": pauses})).run()
     assert not [text for reading in record.coverage for text in reading.caveats if "not answering" in text]

@@ -7,6 +7,7 @@ import numpy as np
 from hopsight.localizer.tuning import RECENT_S, SILENT_S
 from hopsight.messages import SORTS, Baseline
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
+from hopsight.prober.tuning import UNHEARD_S
 from hopsight.rates import lean_pace
 from hopsight.site import Site
 from hopsight.topology.graph import BOUNCE, DOWN, UP, WAYS
@@ -39,7 +40,7 @@ class Baselines:
         self._unheard_s = np.zeros(len(site.fabric.nic_switch))  # for each NIC, for how long it was probed in vain
         self._unheard_at = np.full(len(self._unheard_s), np.inf)  # and when that began
         self._broken_at = np.full(len(self._unheard_s), -np.inf)  # the last gap before it had been long enough
-        self._reported_at = np.full(site.nodes, -np.inf)  # when a prober last told of each ToR's hosts
+        self._reported_at = np.full(site.nodes, -np.inf)  # when a prober last told of probing each ToR's hosts
         self.late_reply_at = np.full(site.nodes, -np.inf)  # for each ToR, when a prober last told of one
         self.is_probed = np.zeros(site.nodes, bool)
         self.passing = 1.0  # the share of routed probes that get past dead switches, both ways
@@ -66,20 +67,26 @@ class Baselines:
 
     def _note_silence(self, baseline: Baseline, racks: slice, now: float) -> None:
         """A prober waits afresh after each gap, and whenever a rack changes hands. Here the spells add up. But
-        a busy host may have answered in the gap, between two stalls, so such a silence gets all the time there is."""
+        a busy host may have answered in the gap, between two stalls, so such a silence gets all the time there is.
+        A gap longer than that time allows for, as when the stores had no quorum, voids what went before."""
         starts = self._site.fabric.rack_start[racks.start : racks.stop + 1]
         nics, sizes, hosts = slice(starts[0], starts[-1]), np.diff(starts), baseline.hosts
-        runs_each = hosts[:, SENT] / sizes / self._site.rates.census_run * hosts[:, ANSWERED].any()
+        is_probing, since = hosts[:, ANSWERED].any(), now - baseline.seconds
+        runs_each = hosts[:, SENT] / sizes / self._site.rates.census_run * is_probing
+        reported_at = self._reported_at[self._tors][racks]
+        if is_probing and (has_gap := since - reported_at > RECENT_S / 2).any():
+            is_short = np.repeat(reported_at, sizes) - self._unheard_at[nics] <= LONGEST_STALL_S
+            self._broken_at[nics][np.repeat(has_gap, sizes) & is_short] = since
+            is_void = np.repeat(since - reported_at > BROKEN_SILENCE_S - LONGEST_STALL_S, sizes) & is_short
+            self._unheard_s[nics][is_void], self._unheard_at[nics][is_void] = 0, np.inf
         unheard_s = self._unheard_s[nics] + np.repeat(runs_each.clip(max=baseline.seconds), sizes)
         unheard_s[~_are_listed(nics, baseline.unheard_nics)] = 0
-        began_at = np.where(unheard_s > 0, np.minimum(self._unheard_at[nics], now - baseline.seconds), np.inf)
-        reported_at = self._reported_at[self._tors][racks]
-        if (has_gap := now - baseline.seconds - reported_at > RECENT_S / 2).any():
-            is_short = np.repeat(reported_at, sizes) - self._unheard_at[nics] <= LONGEST_STALL_S
-            self._broken_at[nics][np.repeat(has_gap, sizes) & is_short] = now - baseline.seconds
+        began_at = np.where(unheard_s > 0, np.minimum(self._unheard_at[nics], since), np.inf)
         is_silent = _are_listed(nics, baseline.silent_nics)
         unheard_s[is_silent], self._unheard_at[nics] = np.inf, np.where(is_silent, -np.inf, began_at)
-        self._unheard_s[nics], self._reported_at[self._tors][racks] = unheard_s, now
+        self._unheard_s[nics] = unheard_s
+        if is_probing:
+            reported_at[:] = now
 
     def note_boosts(self, crossings: np.ndarray) -> tuple[tuple[np.ndarray, ...], np.ndarray]:
         """Returns where each is, as an index of `counts`, and how many of its probes can have been answered."""
@@ -150,4 +157,5 @@ class Baselines:
         reported_at = self._reported_at[self._site.fabric.nic_switch[nics]]
         began_at = self._unheard_at[nics]
         enough_s = np.where(self._broken_at[nics] > began_at, BROKEN_SILENCE_S, LONGEST_STALL_S)
+        enough_s[self._broken_at[nics] == began_at] += UNHEARD_S  # just after a gap, a NIC is listed at its first miss
         return nics[(reported_at - began_at > enough_s) & (now - reported_at < SILENT_S)]
