@@ -1,6 +1,7 @@
 """The one configuration file. Every machine of a cluster reads the same one."""
 
 import ipaddress
+import os
 import re
 from pathlib import Path
 from typing import Annotated, Self
@@ -11,6 +12,7 @@ from pydantic import AfterValidator, Field, HttpUrl, field_validator, model_vali
 from hopsight.inputs import BadInput, Strict, read_model
 
 LOOPBACK = "127.0.0.1"
+HOME_VARIABLE = "HOPSIGHT_STARTED_IN"  # how a process that starts over for a new topology remembers `Config.home`
 NODES = "probers", "analyzers", "stores", "apis"
 HOST = re.compile(r"[\w.:*\[\]-]*", re.ASCII)
 NODE_NAME = re.compile(r"[^./,=\0][^/,=\0]{0,49}")  # it names a folder, heads each message, and is in etcd's options
@@ -240,6 +242,7 @@ class Notify(Strict):
 
 class Config(Strict):
     path: Path = Field(Path(), exclude=True, description="where this was read from; `load_config` sets it")
+    home: Path = Field(Path(), exclude=True, description="that file's folder when the process started, links resolved")
     topology: Path
     state_dir: Path = Field(Path("state"), description="each node keeps its disk in a folder of its name here")
     secret_file: Path = Field(description="at least 16 random bytes, the same on every machine; keys the tokens")
@@ -342,11 +345,11 @@ def _current_folder(path: Path) -> Path:
 def load_config(path: Path) -> Config:
     """Relative paths in the file count from its folder."""
     config, folder = read_model(path, Config), path.resolve().parent
-    config.path = path.absolute()
+    config.path, config.home = path.absolute(), Path(os.environ.get(HOME_VARIABLE, folder))
     config.topology = _current_folder(path) / config.topology
-    config.state_dir = folder / config.state_dir
+    config.state_dir = config.home / config.state_dir
     config.secret_file = folder / config.secret_file
-    config.archive.path = folder / config.archive.path
+    config.archive.path = config.home / config.archive.path
     config.security.anchor(_current_folder(path))
     config.notify.anchor(folder)
     config.lab = config.lab and folder / config.lab

@@ -86,7 +86,7 @@ class ThreadClerk:
 
 class Node:
     def __init__(self, config: Config, role: str, name: str) -> None:
-        self.topology = TopologyWatch(config)
+        self._config, self.topology = config, TopologyWatch(config)
         self.site = Site.of(self.topology.fabric, config.promise, config.probing, config.secret(), config.alerting)
         self.mailbox, self.running = Mailbox(config, role, name, self.site.fingerprint, self.topology.dated), True
         self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
@@ -131,7 +131,7 @@ class Node:
             due = tick(self._wait(due, expecting()))
             if self.topology.outdated and (finished() if finished else not self.mailbox.live(PROBER)):
                 self._wind_up()
-                start_over()
+                start_over(self._config)
 
     def _wind_up(self) -> None:
         """A clerk's calls are made in order, so its last seals and alerts are written once one more has returned."""

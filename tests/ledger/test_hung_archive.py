@@ -7,6 +7,8 @@ from contextlib import closing, suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import pytest
+
 from hopsight.config import Archive, Config
 from hopsight.ledger.archive import ArchiveUnavailable, Segment
 from hopsight.ledger.archive_index import ArchiveIndex
@@ -31,3 +33,17 @@ def test_it_holds_one_reader_for_a_few_seconds_and_no_other(monkeypatch):
                 assert history._file(first) == b"x"
                 break
         assert began == [first], "what came late is kept, so a slow archive can still be read"
+
+
+def test_a_file_that_is_in_memory_is_still_given_meanwhile(monkeypatch):
+    is_back, (kept, stuck) = threading.Event(), (Segment(first=n, last=n, archived_at=0) for n in (1, 2))
+    monkeypatch.setattr(ArchiveIndex, "read", lambda _, segment: (segment == kept or is_back.wait(60)) and b"x")
+    monkeypatch.setattr("hopsight.ledger.history.Bell", Mock())
+    history = History(Config.model_construct(archive=Archive(), apis={}), SimpleNamespace(etcd=None))
+    try:
+        assert history._file(kept) == b"x"
+        with pytest.raises(ArchiveUnavailable):
+            history._file(stuck)
+        assert history._file(kept) == b"x"
+    finally:
+        is_back.set()

@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import subprocess
+import sys
 
 from hopsight.config import load_config
 
@@ -24,3 +26,25 @@ def test_a_running_node_reads_the_new_tokens_and_topology_and_keeps_its_disk(tmp
     link.unlink(), link.symlink_to("2")
     folders = [path.resolve().parent for path in (config.security.tokens_file, config.topology, config.state_dir)]
     assert folders == [new, new, old]
+
+
+NODE = """
+import pathlib, sys
+from hopsight.config import load_config
+from hopsight.topology import reload
+link = pathlib.Path(sys.argv[1])
+config = load_config(link / "hopsight.json")
+if link.resolve().name == "1":
+    link.unlink(), link.symlink_to("2")
+    reload.start_over(config)
+print(config.archive.path.parent.name, config.secret_file.parent.name)
+"""
+
+
+def test_a_node_that_starts_over_for_the_new_topology_keeps_its_archive(tmp_path):
+    for release in "12":
+        (tmp_path / release).mkdir()
+        (tmp_path / release / "hopsight.json").write_text(json.dumps(SETTINGS))
+    (link := tmp_path / "etc").symlink_to("1")
+    node = subprocess.run([sys.executable, "-c", NODE, link], capture_output=True, text=True, check=True)
+    assert node.stdout.split()[-2:] == ["1", "2"]

@@ -98,4 +98,4 @@ def run(config: Config, name: str) -> None:
         server = _Server(settings, stack.close, lambda: topology.outdated and node.tracker.picture().stale)
         server.run()
     if not server.should_exit:
-        start_over()
+        start_over(config)

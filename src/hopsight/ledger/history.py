@@ -5,7 +5,6 @@ gaps, so they mean the same on every api node, whatever has failed or been trimm
 uses them again, so the API's cursors also name a generation: see `lineage`, and `History.in_one_generation`.
 """
 
-import functools
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -61,7 +60,7 @@ class History:
     def __init__(self, config: Config, ledger: Ledger) -> None:
         self._ledger, self._etcd = ledger, ledger.etcd
         self._index = ArchiveIndex(config, ledger.etcd)
-        self._file = TimedReads(functools.lru_cache(CACHED_FILES)(self._index.read))
+        self._file = TimedReads(self._index.read, CACHED_FILES)
         self._backlog = Backlog(ledger.etcd)
         self._bell = Bell(ledger.etcd, keys.ALERT)
 

@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import OrderedDict
 from collections.abc import Callable
 from concurrent.futures import Future
 
@@ -11,14 +12,23 @@ READ_S = 4.0  # chosen: half the time after which a command turns to another api
 
 
 class TimedReads:
-    """A read that is overdue goes on by itself, and until it ends no other is begun. Thread-safe."""
+    """A read that is overdue goes on by itself, and until it ends no other is begun. Thread-safe.
 
-    def __init__(self, read: Callable[[Segment], bytes]) -> None:
+    The files that were last asked for are kept, and are given meanwhile too.
+    """
+
+    def __init__(self, read: Callable[[Segment], bytes], files_kept: int) -> None:
         self._read, self._began_at = read, dict[Future[bytes], float]()
+        self._kept, self._files_kept, self._lock = OrderedDict[Segment, bytes](), files_kept, threading.Lock()
 
     def __call__(self, segment: Segment) -> bytes:
         now, answer = time.monotonic(), Future[bytes]()
-        if all(now - began_at < READ_S for began_at in self._began_at.copy().values()):
+        with self._lock:
+            is_stuck = any(now - began_at >= READ_S for began_at in self._began_at.copy().values())
+            if segment in self._kept:
+                self._kept.move_to_end(segment)
+                return self._kept[segment]
+        if not is_stuck:
             self._began_at[answer] = now
             (reader := threading.Thread(target=self._work, args=(segment, answer), daemon=True)).start()
             reader.join(READ_S)
@@ -28,7 +38,12 @@ class TimedReads:
 
     def _work(self, segment: Segment, answer: Future[bytes]) -> None:
         try:
-            answer.set_result(self._read(segment))
+            data = self._read(segment)
+            with self._lock:
+                self._kept[segment] = data
+                if len(self._kept) > self._files_kept:
+                    self._kept.popitem(last=False)
+            answer.set_result(data)
         except Exception as error:
             answer.set_exception(error)
         finally:

@@ -13,7 +13,7 @@ from typing import NoReturn
 
 import structlog
 
-from hopsight.config import Config
+from hopsight.config import HOME_VARIABLE, Config
 from hopsight.topology.load import load_fabric
 from hopsight.topology.outline import Outline
 
@@ -71,7 +71,7 @@ class TopologyWatch:
                 time.sleep(RETRY_S)
 
 
-def start_over() -> NoReturn:
+def start_over(config: Config) -> NoReturn:
     """The process keeps its ID, so a service manager notices nothing."""
     log.info("changing to the new topology")
-    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+    os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | {HOME_VARIABLE: str(config.home)})
