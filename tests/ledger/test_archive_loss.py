@@ -187,6 +187,21 @@ def test_after_a_restore_a_query_counts_each_batch_once_and_every_file_expires(s
     assert not list(stores.config.archive.path.rglob("*.parquet"))
 
 
+@pytest.mark.parametrize("lost", [0, 1])
+def test_a_lost_file_from_between_a_backup_and_its_restore_is_told_too(stores, tmp_path, lost):
+    archive_files(stores, 5)
+    assert stores.command("backup-ledger", tmp_path / "backup").returncode == 0
+    unlisted = archive_files(stores, 3, 3, 3)[1][1:]
+    stores.supervisor.kill()
+    time.sleep(1)  # files are dated to the second
+    assert stores.command("restore-ledger", "store-0", tmp_path / "backup").returncode == 0
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    archive_files(stores, 10)
+    unlisted[lost].unlink()
+    assert stores.command("query", "SELECT count(*) FROM batches").returncode == 3
+
+
 def test_an_archiver_that_meets_a_bug_or_hangs_says_so_and_carries_on(start_stores, monkeypatch):
     stores = start_stores(file_seconds=0.06)
     mover = archiver.start(stores.config, stores.connect())

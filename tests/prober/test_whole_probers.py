@@ -1,6 +1,7 @@
 """Whole probers in virtual time, on a wire that brings loopbacks home, and answers 99% of the other probes at once."""
 
 from collections import deque
+from functools import partial
 from random import Random
 
 import numpy as np
@@ -8,9 +9,10 @@ import pytest
 
 from hopsight.config import Probing, Promise
 from hopsight.lab.network.clos import topology_of
-from hopsight.lab.scenario import Scenario, Shape
+from hopsight.lab.scenario import ProcessFailure, Scenario, Shape
 from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.ledger import MemoryLedger
+from hopsight.lab.sim.links import Links
 from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Baseline, Orders
 from hopsight.plan import RACKS, Plan, segment
@@ -63,17 +65,19 @@ class Fleet:
         fabric = build_fabric(topology_of(Scenario(duration=1, fabric=shape, cluster={"probers": probers})))
         self.site, self.agenda, roster = Site.of(fabric, Promise(), probing, b""), Agenda(100), {}
         self.ledger, self.to_hosts, self.reports = MemoryLedger(self.agenda, lambda at, seal: None), [], []
-        SimulatedNode(self.agenda, roster, ANALYZER, "analyzer-0")
-        localizer = SimulatedNode(self.agenda, roster, LOCALIZER, "analyzer-0")
-        self.nodes = [SimulatedNode(self.agenda, roster, PROBER, f"prober-{number}") for number in range(probers)]
+        self.links = Links(Random(0))
+        start = partial(SimulatedNode, self.agenda, roster, links=self.links)
+        start(ANALYZER, "analyzer-0")
+        localizer = start(LOCALIZER, "analyzer-0")
+        self.nodes = [start(PROBER, f"prober-{number}") for number in range(probers)]
         for number, node in enumerate(self.nodes):
             clerk = SimulatedClerk(self.agenda, self.ledger, node, Random(0))
             node.serve(Prober(self.site, number, Wire(self.agenda, self.to_hosts), node, clerk).tick)
 
         def give_orders(letters: list) -> float:
             self.reports += [message for _, message in letters if isinstance(message, Baseline)]
-            for name in localizer.live(PROBER) if streams else ():
-                localizer.send(PROBER, name, Orders(Plan.of(0, list(streams)).segments))
+            for name in (live := tuple(localizer.live(PROBER))) if streams else ():
+                localizer.send(PROBER, name, Orders(Plan.of(0, list(streams)).segments, probers=live))
             return self.agenda.now + 0.1
 
         localizer.serve(give_orders)
@@ -151,6 +155,19 @@ def test_nic_cap_holds_when_a_prober_takes_the_racks_of_one_that_has_woken():
 
 def test_nic_cap_holds_when_one_prober_is_paused_just_as_another_wakes():
     assert most_through([(0, 3.98, 1.33), (3, 5.3, 0.59)], 6) <= 600
+
+
+@pytest.mark.parametrize("peers", ["analyzer-*", "prober-0"])
+def test_every_rack_has_one_prober_though_one_is_cut_off_from_some_nodes(peers):
+    fleet = Fleet(3, Probing(max_rate=200_000), 3, (segment(RACKS, 0, 1),), racks=6)
+    fleet.run_for(3)
+    fleet.links.begin("prober-1", ProcessFailure(at=0, kind="cut", process="prober-1", peers=peers))
+    fleet.run_for(4)
+    fleet.to_hosts.clear()
+    fleet.run_for(2)
+    targets = np.concatenate([targets.ravel() for _, targets in fleet.to_hosts])
+    each = [np.count_nonzero(targets == address) for address in fleet.site.fabric.nic_address]
+    assert 0 < max(each) < 1.5 * min(each)
 
 
 def test_a_prober_still_starts_after_six_have_taken_up_a_new_topology_every_five_minutes_for_a_year():

@@ -94,3 +94,18 @@ def test_nodes_refuse_a_broken_topology_and_take_up_one_that_numbers_everything_
     fired = [event.switch for event in client.read_alerts(cursor) if event.state == "firing"]
     assert fired == ["tor-0-0", "spine-1-1"]
     assert "tor-0-0" in client.coverage().faulty
+
+
+def test_an_alert_stays_open_when_its_tors_hosts_are_taken_out_of_the_topology(tmp_path) -> None:
+    with Cluster(SCENARIO, tmp_path) as cluster:
+        cluster.wait_until_ready()
+        break_switch(cluster, "tor-1-1")
+        assert next_alert(cluster, "").switch == "tor-1-1"
+        described = topology_of(SCENARIO)
+        tor = next(switch for switch in described.switches if switch.name == "tor-1-1")
+        tor.ports = [peer for peer in tor.ports if not described.hosts.pop(peer, None)]
+        tor.chips, tor.interfaces = [], []
+        cluster.config.topology.write_text(described.model_dump_json())
+        until(lambda: cluster.client.switch("tor-1-1").reason == "left_out" and cluster.client.status().ready, 60)
+        time.sleep(2)
+        assert "resolved" not in [event.state for event in cluster.client.read_alerts()]

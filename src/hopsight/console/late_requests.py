@@ -5,6 +5,7 @@ node fills that in: with the present if it could learn that at once, and otherwi
 """
 
 import asyncio
+import select
 import time
 from collections import deque
 from typing import NamedTuple
@@ -18,7 +19,7 @@ from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.client import Ledger
 
 TICK_S = 0.05
-TICKS_TO_READ = 20  # a request that is in the socket reaches its route within so many
+TICKS_TO_READ = 20  # a request whose connection has been accepted reaches its route within so many
 PAUSE_S = 0.2  # far less than any client waits before it tries another node
 
 
@@ -49,12 +50,22 @@ class LateRequests:
 
     def __init__(self, ledger: Ledger, tracker: Tracker) -> None:
         self._ledger, self._tracker = ledger, tracker
-        self._ticks = deque([_Tick(0, _now(), Known(0, AlertState()))], TICKS_TO_READ)
+        self._ticks = deque([_Tick(0, _now(), Known(0, AlertState()))])  # those at which no connection was waiting
+        self._number, self._listeners = 0, select.poll()
+
+    def watch(self, listener: int) -> None:
+        """Thousands of connections can queue there during a pause, and take seconds to accept."""
+        self._listeners.register(listener, select.POLLIN)
 
     async def tick(self) -> None:
         """Runs until cancelled."""
         while True:
-            self._ticks.append(_Tick(self._ticks[-1].number + 1, _now(), self._known()))
+            self._number += 1
+            tick = _Tick(self._number, _now(), self._known())
+            if not self._listeners.poll(0):
+                self._ticks.append(tick)
+            while len(self._ticks) > 1 and self._ticks[1].number <= self._number + 1 - TICKS_TO_READ:
+                self._ticks.popleft()
             await asyncio.sleep(TICK_S)
 
     def _known(self) -> Known:
@@ -66,7 +77,7 @@ class LateRequests:
         revision, alerts = await run_sync(lambda: (self._ledger.revision(), self._tracker.confirmed_alerts()))
         if await request.is_disconnected():  # also after a delay in the network, which this node cannot see
             raise HTTPException(CLIENT_GONE)
-        was_paused = _now() - before.at > (self._ticks[-1].number + 1 - before.number) * TICK_S + PAUSE_S
+        was_paused = _now() - before.at > (self._number + 1 - before.number) * TICK_S + PAUSE_S
         if was_paused:
             return before.known
         return on_arrival if _now() - asked_at > PAUSE_S else Known(revision, alerts)

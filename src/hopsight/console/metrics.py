@@ -125,7 +125,7 @@ class Scrape:
 
     def _deliveries(self) -> Iterator[Metric]:
         labels, couriers = ("kind", "receiver"), {(courier.kind, courier.name): courier for courier in self.couriers}
-        up = {key: courier.trouble is None for key, courier in couriers.items()}
+        up = {key: is_up for key, courier in couriers.items() if (is_up := courier.is_up) is not None}
         yield _gauges("receiver_up", "Whether this api node's last attempt to reach it went well.", labels, up)
         attempts = {
             (*key, result): count for key, courier in couriers.items() for result, count in courier.counters.items()

@@ -33,10 +33,14 @@ class _Server(uvicorn.Server):
     """Lets go of the ledger first, so that waiting polls return at once instead of holding up the exit."""
 
     def __init__(
-        self, settings: uvicorn.Config, leave_ledger: Callable[[], None], outdated: Callable[[], bool]
+        self,
+        settings: uvicorn.Config,
+        leave_ledger: Callable[[], None],
+        outdated: Callable[[], bool],
+        late_requests: LateRequests,
     ) -> None:
         super().__init__(settings)
-        self._leave_ledger, self._outdated = leave_ledger, outdated
+        self._leave_ledger, self._outdated, self._late_requests = leave_ledger, outdated, late_requests
 
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         await super().startup(sockets)
@@ -44,6 +48,7 @@ class _Server(uvicorn.Server):
             for listener in server.sockets:
                 listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNREAD_MS)
                 listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES)
+                self._late_requests.watch(listener.fileno())
 
     async def on_tick(self, counter: int) -> bool:
         return await super().on_tick(counter) or self._outdated()
@@ -95,7 +100,9 @@ def run(config: Config, name: str) -> None:
             ssl_context_factory=(lambda *_: tls.serving(https)) if https else None,
         )
         # It keeps to the old topology for as long as the localizers report on that.
-        server = _Server(settings, stack.close, lambda: topology.outdated and node.tracker.picture().stale)
+        server = _Server(
+            settings, stack.close, lambda: topology.outdated and node.tracker.picture().stale, node.late_requests
+        )
         server.run()
     if not server.should_exit:
         start_over(config)

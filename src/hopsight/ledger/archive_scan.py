@@ -7,6 +7,7 @@ import time
 import weakref
 from collections.abc import Callable
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.fs
@@ -21,6 +22,7 @@ from hopsight.ledger.archive_index import ArchiveIndex, Expired
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 
 LET_GO_S = 5.0
+CLOCKS_APART_S = 60.0  # chosen: those of the api nodes, which date the files
 NO_LEDGER = (
     "the ledger cannot be reached, so the loss of the oldest or newest files would not show, "
     "and what was archived both before and after a restore counts twice"
@@ -60,7 +62,8 @@ class Scan:
         self._restored_twice = any(later[0] <= earlier[1] for earlier, later in by_position)
         self._batches: dict[str, list[int]] = {}  # by file
         ordered = sorted(self._segments.values(), key=lambda segment: segment.first)
-        self._find_gaps([s for s in ordered if not s.is_older_than(config.archive.retention_days, now)])
+        self._find_gaps(kept := [s for s in ordered if not s.is_older_than(config.archive.retention_days, now)])
+        self._find_gaps_before_unlisted(kept)
         opener, self._let_go = _Opener(self._open), threading.Event()
         weakref.finalize(opener, self._let_go.set)
         self.table = ds.FileSystemDataset.from_paths(
@@ -83,6 +86,15 @@ class Scan:
             if segment.first > reached + 1:
                 self.holes[reached + 1] = Hole(reached + 1, segment.first - 1, "no file holds them")
             reached = max(reached, segment.last)
+
+    def _find_gaps_before_unlisted(self, kept: list[Segment]) -> None:
+        """A restored ledger uses their positions again, so only a file that is no newer can be what came before."""
+        firsts, lasts, times = np.array([(s.first, s.last, int(s.archived_at)) for s in kept]).reshape(-1, 3).T
+        for segment in self._unlisted:
+            latest = segment.archived_at + CLOCKS_APART_S * (lasts == segment.first - 1)
+            before = lasts[(firsts < segment.first) & (times <= latest)]
+            if len(before) and (first := int(before.max()) + 1) < segment.first:
+                self.holes.setdefault(first, Hole(first, segment.first - 1, "no file from before a restore holds them"))
 
     def _open(self, file: str) -> pa.NativeFile:
         content = pa.BufferOutputStream()  # Arrow's own memory, which its threads can free without Python

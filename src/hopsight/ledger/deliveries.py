@@ -53,11 +53,11 @@ class Deliveries:
         end = times_written(counter)
         return {webhook: Behind(end - done.position, len(done.rejected)) for webhook, done in progress.items()}
 
-    def begin(self, webhook: str, position: int, generation: int | None = None) -> None:
+    def begin(self, webhook: str, position: int, generation: int | None = None, told: int | None = None) -> None:
         """Does nothing if the webhook has begun already, or the position's generation is over."""
         if generation is None:
             generation = keys.number_held(*self._etcd.read(get(keys.GENERATION)))
-        first = Progress(position=position, told=generation, writes=1, generation=generation)
+        first = Progress(position=position, told=generation if told is None else told, writes=1, generation=generation)
         self._write(webhook, first, self._etcd.deadline())
 
     def claim(self, webhook: str, seen: Progress) -> Progress | None:

@@ -1,7 +1,8 @@
 """A prober that keeps being paused stands down, and the others probe its racks until it has run steadily again.
 
 Otherwise its racks would get few probes, or would change hands at each pause; and a rack that has just changed hands
-gets little follow-up. One that no reply reaches stands down too, as when its links to the fabric are cut.
+gets little follow-up. One that no reply reaches stands down too, as when its links to the fabric are cut, and so
+does one that reaches no analyzer.
 """
 
 import math
@@ -42,9 +43,11 @@ class Rests:
 
     def at_work(self, probers: list[str], now: float) -> list[str]:
         """Those of them that share the racks. If all would rest, none does. It tells the others of its own rest."""
-        left_s = self._until.get(self._post.name, now) - now
+        self.tell(probers, self._until.get(self._post.name, now) - now, now)
+        return [name for name in probers if self._until.get(name, now) <= now] or probers
+
+    def tell(self, probers: list[str], left_s: float, now: float) -> None:
         if left_s > 0 and now >= self._told_at + TELL_S:
             self._told_at = now
             for name in sorted(set(probers) - {self._post.name}):
                 self._post.send(PROBER, name, Resting(left_s))
-        return [name for name in probers if self._until.get(name, now) <= now] or probers

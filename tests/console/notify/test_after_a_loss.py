@@ -17,8 +17,10 @@ from hopsight.console.client import Client, Refused
 from hopsight.console.notify.webhooks import RECOVERED_TRIED_S
 from hopsight.lab.cluster import Cluster
 from hopsight.lab.scenario import Scenario
+from hopsight.ledger import keys
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.deliveries import Deliveries
+from hopsight.ledger.etcd import delete
 from hopsight.ledger.store import backup
 from hopsight.records import AlertEvent, Intent, Outcome, Seal, batch_id
 from hopsight.supervisor import ProcessGroup
@@ -162,6 +164,22 @@ def test_after_a_restore_every_reader_writer_and_receiver_is_told(site, tmp_path
         ("ledger.went_back", ["tor-0-0"]),
         *(("alert.firing", switch) for switch in ("tor-1-0", "tor-0-1", "tor-1-1")),
     ]
+
+
+def test_a_webhook_that_is_newer_than_the_backup_is_told_too(site):
+    record = keys.named(keys.DELIVERY, "hook")
+    site.cluster.nodes.pause(*site.config.apis)
+    site.ledger.etcd.txn([], [delete(record)])
+    backup.back_up(site.config, site.saved)
+    site.cluster.nodes.resume(*site.config.apis)
+    site.start()
+    site.fire("tor-0-1")
+    site.until(lambda: site.heard())
+
+    site.restore()
+    site.fire("tor-1-0")
+    site.until(lambda: site.heard()[-1] == ("alert.firing", "tor-1-0"))
+    assert site.heard()[1:-1] == [("alert.resolved", "tor-0-1"), ("ledger.went_back", [])]
 
 
 def test_a_loss_that_no_node_saw_is_told_too_and_an_outage_is_not(site):

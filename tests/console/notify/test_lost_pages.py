@@ -3,6 +3,7 @@
 import base64
 import json
 import secrets
+import signal
 import subprocess
 import time
 
@@ -33,9 +34,7 @@ def test_an_alert_that_the_ledger_has_lost_is_resolved_so_that_the_next_one_page
 def test_one_500_from_a_receiver_that_is_coming_back_loses_no_event(desk, tools, notify):
     receiver = tools.receiver()
     receiver.status = 503
-    (desk.config_file.parent / "hook.secret").write_text(f"whsec_{base64.b64encode(secrets.token_bytes(32)).decode()}")
-    notify(webhooks={"restarting": {"url": receiver.url, "secret_file": "hook.secret"}})
-    desk.until(lambda: "restarting" in Deliveries(desk.ledger.etcd).backlogs())
+    hook_up(desk, notify, "restarting", receiver)
     desk.supervisor.kill("api-1")
     desk.append("tor-0-6")
     desk.append("tor-0-6", "updated", 0.3)
@@ -52,6 +51,60 @@ def test_one_500_from_a_receiver_that_is_coming_back_loses_no_event(desk, tools,
 
     desk.until(lambda: "alert.updated" in accepted(), 30)
     assert accepted() == ["alert.firing", "alert.updated"]
+
+
+def hook_up(desk, notify, name: str, receiver) -> None:
+    (desk.config_file.parent / "hook.secret").write_text(f"whsec_{base64.b64encode(secrets.token_bytes(32)).decode()}")
+    notify(webhooks={name: {"url": receiver.url, "secret_file": "hook.secret"}})
+    desk.until(lambda: name in Deliveries(desk.ledger.etcd).backlogs())
+
+
+def test_a_receiver_that_answers_500_to_everything_counts_as_failing_and_then_gets_every_event(desk, tools, notify):
+    receiver = tools.receiver()
+    receiver.status = 500
+    hook_up(desk, notify, "crashing", receiver)
+    desk.supervisor.kill("api-1")
+    desk.append("tor-0-5")
+    desk.until(lambda: Deliveries(desk.ledger.etcd).read("crashing").rejected, CRASHING_FOR_S + 20)
+    time.sleep(1)
+    troubles = httpx.get(f"http://{desk.addresses[0]}/status").json()["troubles"]
+    receiver.status = 204
+    desk.append("tor-0-5", "updated", 0.3)
+
+    def accepted() -> list[str]:
+        return [json.loads(request.body)["type"] for request in receiver.requests if request.status == 204]
+
+    desk.until(lambda: "alert.updated" in accepted(), 30)
+    assert (accepted(), "crashing is not getting" in " ".join(troubles)) == (["alert.firing", "alert.updated"], True)
+
+
+def test_a_node_without_the_ledger_does_not_vouch_for_a_receiver(desk, tools, notify):
+    """It would outvote the node that tries, in `HopsightReceiverFailing`."""
+    hook_up(desk, notify, "unasked", tools.receiver())
+
+    def vouches() -> bool:
+        scraped = httpx.get(f"http://{desk.addresses[0]}/metrics", timeout=10).text  # as long as Prometheus waits
+        return 'receiver_up{kind="webhook",receiver="unasked"} 1' in scraped
+
+    desk.until(vouches)
+    desk.etcd.send(signal.SIGSTOP)
+    try:
+        desk.until(lambda: not vouches(), 30)
+    finally:
+        desk.etcd.send(signal.SIGCONT)
+    desk.until(vouches, 60)
+
+
+def test_an_alert_that_the_peer_holds_is_not_posted_again(desk, tools, notify):
+    """On a slow path such a post would land after the other node's resolution, and page anew."""
+    peer = tools.alertmanager(tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}}, console_url="http://127.0.0.1:1")
+    desk.append("tor-0-3")
+    desk.until(lambda: "tor-0-3" in peer.alerts())
+    time.sleep(REPEAT_S)  # both nodes have seen it by now
+    posted_at = peer.alerts()["tor-0-3"]["updatedAt"]
+    time.sleep(REPEAT_S + 1)
+    assert peer.alerts()["tor-0-3"]["updatedAt"] == posted_at
 
 
 def test_the_shipped_prometheus_sends_its_alerts_somewhere(tools):

@@ -132,3 +132,15 @@ def test_no_all_clear_is_given_while_no_copy_arrives() -> None:
         settings={"promise": {"loss": 0.01}},
     )
     assert [event.state for at, event in alerts if at < 52 and event.state != "updated"] == ["firing"] * 4
+
+
+def test_nor_for_corruption_that_only_the_switchs_own_copies_showed() -> None:
+    tors = ("tor-0-0", "tor-0-1", "tor-1-0", "tor-1-1")
+    fault = {"at": 0, "kind": "corruption", "rate": 0.2, "direction": "down", "stage": "egress"}
+    alerts = told(
+        50,
+        *(fault | {"switch": tor, "keeps_checksum": True} for tor in tors),
+        {"at": 6, "kind": "mirror_off", "switch": "tor-*-[01]"},
+        settings={"promise": {"loss": 0.01}},
+    )
+    assert [event.state for at, event in alerts if at < 50 and event.state != "updated"] == ["firing"] * 4

@@ -3,6 +3,9 @@
 It is told each switch's present state, never history: it forgets everything when it restarts, and an old `firing`
 would reopen a resolved alert. Whatever else of ours it holds is resolved. Every api node does this at once, so the
 loss of one delays nothing.
+
+The peer believes whichever post reaches it last. So a fault that it already holds is not posted again, and a node with
+a slow path to it leaves changes of wording to the others, if they make them.
 """
 
 import json
@@ -24,6 +27,8 @@ from hopsight.ledger.history import History
 
 REPEAT_S = 5.0  # so also how long a restarted Alertmanager may be without the open alerts
 FIRING_LIFE_S = 86_400.0  # long, or our being down would read as every switch being clean again
+RENEWED_S = 3600.0
+SLOW_S = 0.5
 HEARTBEAT_LIFE_S = 60.0
 BLIND_FOR_S = 2 * REPEAT_S + 2  # two heartbeats missed; longer than a store's or a localizer's failover
 BLIND_REPEAT_S = 1.0
@@ -48,19 +53,23 @@ class AlertmanagerCourier(Courier):
         self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
         self._pages_at = math.inf  # unless a node sees before then
         self._rounded_off_s = 0.0  # of the peer's clock, at the last reading
+        self._left: set[str] = set()  # the switches whose rewording it has just left to the other nodes
 
     def _step(self) -> None:
         # The ledger is read only once the peer has answered. So nothing stale piles up at a peer that is paused,
         # and what the peer held but the ledger has not is surely over.
+        asked_at = time.monotonic()
         held, peer_now = self._read_peer()
+        is_slow = time.monotonic() - asked_at > SLOW_S
         try:
             alerts = self._tracker.confirmed_alerts()
         except LedgerUnavailable:
             self._send(self._own_health(*self._read_peer()))  # anew, since that took seconds
             self._page_on_time()
             raise
-        self._send([*self._faults(alerts, held, peer_now), *self._own_health(held, peer_now), *self._loss(peer_now)])
-        wait_s = BLIND_REPEAT_S if self._tracker.picture().blind else REPEAT_S
+        faults = self._faults(alerts, held, peer_now, is_slow)
+        self._send([*faults, *self._own_health(held, peer_now), *self._loss(peer_now)])
+        wait_s = BLIND_REPEAT_S if self._left or self._tracker.picture().blind else REPEAT_S
         self._history.alerts(alerts.cursor, min(wait_s, self._pages_at - time.monotonic()), limit=1)
 
     def _page_on_time(self) -> None:
@@ -89,7 +98,7 @@ class AlertmanagerCourier(Courier):
         own = {name: labels[name] for name in ("severity", "switch") if name in labels}
         return labels == self._labels(labels.get("alertname", ""), **own)
 
-    def _faults(self, alerts: AlertState, held: list[Posted], peer_now: float) -> list[Posted]:
+    def _faults(self, alerts: AlertState, held: list[Posted], peer_now: float, is_slow: bool) -> list[Posted]:
         """Severity is a label, so a warning that becomes critical is a new alert to the peer, and is routed afresh."""
         firing = {switch: self._fault(alerts.last[switch], peer_now) for switch in alerts.open}
         over = [
@@ -97,7 +106,12 @@ class AlertmanagerCourier(Courier):
             for alert in _named(FAULT, held)
             if alert["labels"] != firing.get(alert["labels"].get("switch"), {}).get("labels")
         ]
-        return [*firing.values(), *(_resolved(alert, peer_now) for alert in over)]
+        lasting = [alert for alert in held if _unix_s(alert["endsAt"]) > peer_now + FIRING_LIFE_S - RENEWED_S]
+        known = {_content(alert) for alert in lasting}
+        news = {switch: alert for switch, alert in firing.items() if _content(alert) not in known}
+        labels = [alert["labels"] for alert in held]
+        self._left = {switch for switch, alert in news.items() if is_slow and alert["labels"] in labels} - self._left
+        return [*(news[switch] for switch in news.keys() - self._left), *(_resolved(old, peer_now) for old in over)]
 
     def _fault(self, alert: Alert, peer_now: float) -> Posted:
         claim = alert.claim
@@ -160,6 +174,10 @@ class AlertmanagerCourier(Courier):
 
 def _named(alertname: str, alerts: list[Posted]) -> list[Posted]:
     return [alert for alert in alerts if alert["labels"]["alertname"] == alertname]
+
+
+def _content(alert: Posted) -> str:
+    return json.dumps([alert.get(field) or None for field in ("labels", "annotations", "generatorURL")], sort_keys=True)
 
 
 def _resolved(alert: Posted, peer_now: float) -> Posted:

@@ -57,6 +57,7 @@ class Courier(ABC):
         self.name = name
         self.counters = Counter(delivered=0, failed=0)
         self.trouble: str | None = None  # why the last attempt failed, as a sentence for the operator
+        self._has_ledger = True
         self._stopped = threading.Event()
         try:
             trust = ssl.create_default_context(cafile=receiver.ca_file)
@@ -64,6 +65,11 @@ class Courier(ABC):
             raise BadInput(f"{receiver.ca_file}: ca_file: {error.strerror}") from error
         unshared = httpx.Limits(max_keepalive_connections=0)  # each call's deadline begins with its connection
         self._http = httpx.Client(timeout=REQUEST_S, verify=trust, limits=unshared, headers={"user-agent": "hopsight"})
+
+    @property
+    def is_up(self) -> bool | None:
+        """None if this node cannot say: without the ledger it has no alerts to send."""
+        return False if self.trouble else self._has_ledger or None
 
     def start(self) -> None:
         threading.Thread(target=self._run, name=f"{self.kind}-{self.name}", daemon=True).start()
@@ -100,6 +106,13 @@ class Courier(ABC):
         self.counters["delivered"] += 1
         self._clear_trouble()
 
+    def _note_trouble(self, error: Exception) -> None:
+        trouble = f"{self.kind} {self.name} is not getting alerts: {error}"
+        if not self.trouble:
+            log.warning(trouble, exc_info=not isinstance(error, Undelivered))
+        self.counters["failed"] += 1
+        self.trouble = trouble
+
     def _clear_trouble(self) -> None:
         if self.trouble:
             log.info(f"{self.kind} {self.name} is getting alerts again")
@@ -110,15 +123,12 @@ class Courier(ABC):
         while not self._stopped.is_set():
             try:
                 self._step()
-                retry_s = FIRST_RETRY_S
+                self._has_ledger, retry_s = True, retry_s if self.trouble else FIRST_RETRY_S
             except LedgerUnavailable:  # the tracker reports that
+                self._has_ledger = False
                 self._stopped.wait(FIRST_RETRY_S)
             except Exception as error:  # whatever it was, deliveries must go on
-                trouble = f"{self.kind} {self.name} is not getting alerts: {error}"
-                if not self.trouble:
-                    log.warning(trouble, exc_info=not isinstance(error, Undelivered))
-                self.counters["failed"] += 1
-                self.trouble = trouble
+                self._note_trouble(error)
                 self._stopped.wait(retry_s)
                 retry_s = min(2 * retry_s, self.longest_retry_s)
         self._http.close()

@@ -2,6 +2,7 @@
 
 An event is sent only once the one before it was accepted or rejected. A rejected one is tried again on the side, until
 a later event of its switch is accepted, so each switch's events still come in order.
+It has a last try just before that.
 
 Any api node may send, after claiming the attempt in the ledger. A node that dies or stalls between sending and saying
 so causes a repeat, with the same `webhook-id`. Where the ledger began a generation, see `recoveries`.
@@ -28,7 +29,7 @@ from hopsight.inputs import BadInput
 from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.deliveries import Deliveries, Progress, Rejected
 from hopsight.ledger.history import History
-from hopsight.ledger.lineage import Generation
+from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.records import AlertEvent
 
 CLAIM_S = REQUEST_S + 1.0  # a claim that has stood this long is taken over
@@ -41,6 +42,7 @@ CRASH, CRASHING_FOR_S = 500, 30.0  # this may be about either, so the event firs
 # A receiver that knows only alerts may answer so to news of the ledger. After a mere outage, no page waits long.
 UNKNOWN_TYPE, RECOVERED_TRIED_S = {404, 405, CRASH, 501}, 1.5
 RETRY_REJECTED_S = 10.0
+LOSS_TOLD_S = 86_400.0
 MOST_REJECTED, REJECTED_KEPT_S = 100, 86_400.0
 
 log = structlog.get_logger()
@@ -66,17 +68,20 @@ class WebhookCourier(Courier):
         self._tried_after: int | None = None  # the position after which this node last tried
         self._crashed_at, self._crashing_s = math.inf, 0.0  # its last answer there if CRASH, and how long those stood
         self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
+        self._leading_to: tuple[int, int] | None = None  # the position reached, and that of the event to be sent
+        self._led_by: set[int] = set()  # the rejected events that have just had their try before it
 
     def _step(self) -> None:
         """A claim is refused once the generation is over, so all that is read before one is of the same."""
         progress, lineage = self._deliveries.read(self.name), self._history.lineage()
         if progress is None:
-            self._deliveries.begin(self.name, self._before_open_alerts(), lineage.current.id)
+            self._begin(lineage)
             return
         if progress != self._seen:
             self._seen, self._seen_at = progress, time.monotonic()
         reached = progress.position, progress.told, progress.closed, progress.rejected
-        if progress.position != self._tried_after or reached != self._reached:
+        is_newest_aside = any(old.position == progress.position for old in progress.rejected)
+        if (progress.position != self._tried_after or reached != self._reached) and not is_newest_aside:
             self._clear_trouble()  # another node got it through, or it was given up
         self._reached = reached
         if progress.claimed and time.monotonic() - self._seen_at < CLAIM_S:
@@ -84,7 +89,16 @@ class WebhookCourier(Courier):
         elif begun := untold(progress, lineage):
             self._tell_of(begun, progress)
         elif (due := self._next(progress)) and (claim := self._deliveries.claim(self.name, progress)):
+            led_by, self._led_by = self._led_by, set()
             self._deliver(*due, claim, lineage.writer_of("alerts", due[0]).id)
+            if self._leading_to != (progress.position, due[0]):
+                self._led_by = led_by | {due[0]}
+
+    def _begin(self, lineage: Lineage) -> None:
+        """It may only seem new, because the ledger has lost its record. So it is told of a loss that is recent."""
+        recent = [each.id for each in lineage.generations if each.lost and time.time() - each.id / 1000 < LOSS_TOLD_S]
+        told = max((each.id for each in lineage.generations if each.id < min(recent, default=math.inf)), default=0)
+        self._deliveries.begin(self.name, self._before_open_alerts(), lineage.current.id, told)
 
     def _tell_of(self, begun: list[Generation], progress: Progress) -> None:
         alerts = self._alerts_at(progress.position)
@@ -114,16 +128,21 @@ class WebhookCourier(Courier):
         return alerts
 
     def _next(self, progress: Progress) -> tuple[int, AlertEvent] | None:
-        """New events come first, but each after the rejected ones of its own switch that are due for another try."""
+        """New events come first, but each just after the rejected ones of its switch: the receiver may be back."""
         self._rejected_at = {old.position: self._rejected_at.get(old.position, -math.inf) for old in progress.rejected}
         due = [
             old for old in progress.rejected if time.monotonic() - self._rejected_at[old.position] > RETRY_REJECTED_S
         ]
         new = self._history.alerts(progress.position, 0 if due else RETRY_REJECTED_S, limit=1).events
-        for old in due:
-            if not new or new[0].switch == old.switch:
-                return old.position, self._history.alerts(old.position - 1, limit=1).events[0]
-        return (progress.position + 1, new[0]) if new else None
+        if not new and not due:
+            return None
+        position, switch = (progress.position + 1, new[0].switch) if new else max(due)
+        if self._leading_to != (progress.position, position):
+            self._leading_to, self._led_by = (progress.position, position), set()
+        earlier = {old.position for old in progress.rejected if old.switch == switch and old.position < position}
+        position = min(earlier - self._led_by, default=position)
+        is_new = position > progress.position
+        return position, (new if is_new else self._history.alerts(position - 1, limit=1).events)[0]
 
     def _deliver(self, position: int, event: AlertEvent, claim: Progress, generation: int = 0) -> None:
         reached, rejected = claim.position, claim.rejected
@@ -132,13 +151,20 @@ class WebhookCourier(Courier):
         try:
             self._send(Message.of(event, generation))
             reached = max(reached, position)
+            if passed := [old.position for old in rejected if old.switch == event.switch and old.position < position]:
+                log.error(f"webhook {self.name} took a later event of {event.switch}, and will not be sent {passed}")
             rejected = tuple(old for old in rejected if old.switch != event.switch or old.position > position)
         except Undelivered as error:
             is_retry = position <= reached
             keeps_crashing = error.status == CRASH if is_retry else self._keeps_crashing(error)
             if not (error.status in REJECTIONS or keeps_crashing):
                 raise
-            self.counters["failed"] += 1
+            if error.status == CRASH and position >= reached:  # it has taken nothing newer, so it may take nothing
+                self._note_trouble(error)
+            else:
+                self.counters["failed"] += 1
+                if position >= reached:
+                    self._clear_trouble()
             if not is_retry:
                 log.warning(f"webhook {self.name} rejected event {event.seq} of {event.switch}: {error}")
             reached, rejected = max(reached, position), self._set_aside(position, event, rejected)

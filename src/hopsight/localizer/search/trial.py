@@ -79,6 +79,7 @@ class Trial:
     recurred_at: float = -math.inf  # when one was last lost that may be its fault's
     share_at_fault: float = 1.0  # of its lead's losses, those that may be at its fault's port or chip
     clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
+    is_corrupting: bool = False  # which it may take the switch's own copies to show
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
     probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew
     clean: float = 0.0  # the odds that it has ended

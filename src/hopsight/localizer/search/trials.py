@@ -452,7 +452,9 @@ class Trials(dict[int, Trial]):
             trial.aside, trial.clean, trial.clean_s = None, 0.0, min(trial.clean_s, QUIET_S / 2)
             self.count_afresh(trial, now)
         assert trial.fault is not None
-        if self._evidence.is_drained(trial.node, int(trial.fault["port"]), now) or self._evidence.has_no_copies(now):
+        is_unseen = trial.is_corrupting and not self._evidence.mirrors.is_heard(now, trial.node)
+        is_unseen = is_unseen or self._evidence.has_no_copies(now)
+        if is_unseen or self._evidence.is_drained(trial.node, int(trial.fault["port"]), now):
             self._evidence.places.own(trial.node)[:] = 0  # these died on a shut link, or may have been lost unseen
             trial.probed, trial.odds, trial.clean = (0.0, trial.probed[1]), 0.0, 0.0
         if not self._evidence.can_loop[trial.node] or now - max(trial.probed[1], trial.lost_at) > ACTIVE_S:

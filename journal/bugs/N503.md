@@ -1,0 +1,13 @@
+# N503: A request that waited behind a thousand connections at a paused api node undoes later changes
+
+- **State:** fixed
+- **Kind:** wrong answer
+- **Test:** `tests/console/test_given_up_requests.py::test_nor_does_it_undo_a_later_change_for_a_request_that_waited_behind_thousands_of_connections`
+- **Found by:** a tester of the clients and connectors
+
+**How it showed.** A plain `PUT /maintenance` took effect after a start and an end that the other node had confirmed, and muted the switch for 4
+hours.
+
+**Cause.** The node remembered a pause for one second, and the queue of connections took longer than that to accept.
+
+**Fix.** It goes by what it knew when no connection was last seen waiting. The test fails without the fix.
