@@ -86,6 +86,24 @@ def test_a_query_counts_each_batch_once_after_a_backup_from_before_the_first_fil
     assert queried(stores) == prober.sealed
 
 
+def test_a_query_keeps_the_true_outcomes_of_a_batch_that_was_open_in_the_backup(stores):
+    prober, none = Prober(stores), np.zeros(0, np.uint8)
+    prober.send(2)
+    assert stores.ledger.commit_intent(reserved := Intent(prober.next_batch, 5000, b""))
+    back_up(stores)
+    assert stores.ledger.seal(Seal(Intent(reserved.batch, 50, b"plan"), Outcome.answered, none, none))
+    assert Archiver(stores.config, stores.ledger).archive_next()
+    question = "query", "SELECT * EXCLUDE (archived_at) FROM batches ORDER BY first_probe_id", "--json"
+    before = stores.command(*question).stdout
+
+    restore(stores)
+    assert stores.ledger.seal(Seal(reserved, Outcome.insufficient_evidence, none, none))
+    prober.next_batch += MAX_BATCH
+    prober.send(1)
+    after = stores.command(*question).stdout.splitlines()
+    assert (after[:-1], len(after)) == (before.splitlines(), 4)
+
+
 @pytest.mark.parametrize("written_since", [0, 3])
 def test_a_running_localizer_alerts_a_switch_that_had_events_after_the_backup(stores, written_since):
     """Another may have written as many events by then as were lost, so that the feed is no shorter."""

@@ -20,6 +20,7 @@ from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive_format import SCHEMA
 from hopsight.ledger.archive_index import ArchiveIndex, Expired
 from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.records import Outcome
 
 LET_GO_S = 5.0
 CLOCKS_APART_S = 60.0  # chosen: those of the api nodes, which date the files
@@ -33,7 +34,8 @@ class Scan:
     """`table` leaves out what is lost. Once it has been read, `holes` says what that was.
 
     A ledger that was restored from a backup does not list the files written after that, and archives some of their
-    batches again. Those files are read too, but for the batches that a listed or a later file really holds.
+    batches again. Those files are read too. A batch that two files hold counts in the listed or the later one, unless
+    it was still open in the backup, and so has its true outcomes only in the other.
     """
 
     def __init__(self, config: Config, stack: contextlib.ExitStack) -> None:
@@ -60,7 +62,7 @@ class Scan:
         )
         by_position = itertools.pairwise(sorted((segment.first, segment.last) for segment in self._unlisted))
         self._restored_twice = any(later[0] <= earlier[1] for earlier, later in by_position)
-        self._batches: dict[str, list[int]] = {}  # by file
+        self._batches: dict[str, dict[int, bool]] = {}  # by file
         ordered = sorted(self._segments.values(), key=lambda segment: segment.first)
         self._find_gaps(kept := [s for s in ordered if not s.is_older_than(config.archive.retention_days, now)])
         self._find_gaps_before_unlisted(kept)
@@ -98,34 +100,38 @@ class Scan:
 
     def _open(self, file: str) -> pa.NativeFile:
         content = pa.BufferOutputStream()  # Arrow's own memory, which its threads can free without Python
-        data = self._read_or_note(self._segments[file])
+        data = self._read_or_note(segment := self._segments[file])
         if data is None:
             pq.write_table(SCHEMA.empty_table(), content)
-        elif self._segments[file].written_to:  # the next file has the rest
-            listed = self._segments[file].last + 1 - self._segments[file].first
-            pq.write_table(pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False).slice(0, listed), content)
-        elif not self._segments[file].spans and (repeated := self._repeated(self._segments[file], _batches_in(data))):
+        elif (repeated := self._repeated(segment, data)) or segment.written_to:
             rows = pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False)
+            rows = rows.slice(0, segment.last + 1 - segment.first)  # the next file has any more
             pq.write_table(rows.filter([batch not in repeated for batch in rows["batch"].to_pylist()]), content)
         else:
             content.write(data)
         return pa.BufferReader(content.getvalue())
 
-    def _repeated(self, unlisted: Segment, batches: list[int]) -> set[int]:
+    def _repeated(self, segment: Segment, data: bytes) -> set[int]:
         """Those of its batches that are counted in another file."""
-        spans = Segment.of(unlisted.first, batches).spans
-        others = [
-            other
-            for other in self._listed
-            if any(low <= highest and lowest <= high for low, high in other.spans for lowest, highest in spans)
-        ]
-        if self._restored_twice:
-            others += self._unlisted[self._unlisted.index(unlisted) + 1 :]
+        own = _batches_in(data) if self._unlisted else {}
+        if segment.spans:
+            others = self._unlisted if not all(own.values()) else []
+        else:
+            spans = Segment.of(segment.first, list(own)).spans if own else ()
+            others = [
+                other
+                for other in self._listed
+                if any(low <= highest and lowest <= high for low, high in other.spans for lowest, highest in spans)
+            ]
+            others += [other for other in self._unlisted if other != segment] if self._restored_twice else []
+        repeated = set[int]()
         for other in others:
             if other.file not in self._batches:
-                data = self._read_or_note(other)
-                self._batches[other.file] = _batches_in(data) if data else []
-        return set(batches).intersection(itertools.chain(*(self._batches[other.file] for other in others)))
+                theirs = self._read_or_note(other)
+                self._batches[other.file] = _batches_in(theirs) if theirs else {}
+            held, is_later = self._batches[other.file], _order_of(other) > _order_of(segment)
+            repeated |= {batch for batch in own.keys() & held if (held[batch], is_later) > (own[batch], False)}
+        return repeated
 
     def _read_or_note(self, segment: Segment) -> bytes | None:
         try:
@@ -137,8 +143,14 @@ class Scan:
         return None
 
 
-def _batches_in(data: bytes) -> list[int]:
-    return pq.ParquetFile(pa.BufferReader(data)).read(["batch"], use_threads=False)["batch"].to_pylist()
+def _batches_in(data: bytes) -> dict[int, bool]:
+    """For each, whether its prober reported on it."""
+    rows = pq.ParquetFile(pa.BufferReader(data)).read(["batch", "usual"], use_threads=False).to_pydict()
+    return {batch: usual != Outcome.insufficient_evidence for batch, usual in zip(*rows.values(), strict=True)}
+
+
+def _order_of(segment: Segment) -> tuple[bool, float, int]:
+    return bool(segment.spans), segment.archived_at, segment.first
 
 
 def _its_second(segment: Segment) -> ds.Expression:

@@ -16,3 +16,11 @@ def test_loss_far_above_the_floor_is_alerted_in_time_under_a_probe_budget() -> N
     findings = findings_of(Simulation(Scenario.model_validate(fields | {"duration": 20, "events": events})).run())
     assert not findings.false_alerts
     assert [timing.late for timing in findings.timings] == [False] * 5
+
+
+def test_a_busy_host_that_is_seldom_probed_is_not_called_silent_but_one_that_is_off_is_told() -> None:
+    fields = {"seed": 1, "fabric": FABRIC | {"hosts_per_tor": 30}, "cluster": {"analyzers": 1}, "probe_budget": 3}
+    fields |= {"noise": NOISE | {"busy_hosts": 0.01}, "events": [{"at": 2, "kind": "host_off", "host": "host-0-0-1"}]}
+    record = Simulation(Scenario.model_validate(fields | {"duration": 40})).run()
+    assert not [problem for check, problem in findings_of(record).problems if check == "notices_true"]
+    assert "tor-0-0" in {switch for reading in record.coverage for _, switch in reading.notices}
