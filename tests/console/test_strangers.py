@@ -133,3 +133,10 @@ def test_without_tokens_such_a_page_cannot_silence_a_switch(desk, client):
     silenced = client.maintenance()
     client.end_maintenance("tor-0-1")
     assert silenced == []
+
+
+def test_a_client_that_offers_http_2_has_its_body_read(desk):
+    offer = {"connection": "Upgrade, HTTP2-Settings", "upgrade": "h2c", "http2-settings": ""}
+    with httpx.Client(base_url=f"http://{desk.addresses[1]}", headers=offer, trust_env=False) as http:
+        assert http.put("/maintenance/tor-0-1", json={"by": "ada"}).status_code == 200
+        assert http.delete("/maintenance/tor-0-1").status_code == 204

@@ -3,11 +3,27 @@ and wait for the rest for ever."""
 
 import asyncio
 
+import httptools
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 MOST_REQUEST_BYTES = 64 << 10  # with its body and its trailers. The longest note takes 24,000 as JSON
 MOST_PIPELINED = 16
 ARRIVAL_S = 10.0  # for a whole request, from its first byte; or for the first one, from the connection
+
+
+class _Parser(httptools.HttpRequestParser):
+    """It stops at an offer of another protocol, and would leave the body unread. So that request is read again."""
+
+    head_without_offer = b""
+
+    def feed_data(self, data: bytes | bytearray | memoryview) -> None:  # type: ignore[override]
+        try:
+            super().feed_data(data)
+        except httptools.HttpParserUpgrade as stop:
+            head, self.head_without_offer = self.head_without_offer, b""
+            if not head:
+                raise
+            self.feed_data(head + data[stop.args[0] :])
 
 
 class BoundedProtocol(HttpToolsProtocol):
@@ -16,6 +32,8 @@ class BoundedProtocol(HttpToolsProtocol):
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
+        self.parser = self._parser = _Parser(self)
+        self.parser.set_dangerous_leniencies(lenient_data_after_close=True)  # as for uvicorn's own
         self._start_waiting()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -32,9 +50,17 @@ class BoundedProtocol(HttpToolsProtocol):
     def on_headers_complete(self) -> None:
         if len(self.pipeline) >= MOST_PIPELINED:
             raise ValueError("too many requests at once")  # the parser stops, and the connection is closed
-        super().on_headers_complete()
+        parser, method = self._parser, self._parser.get_method()
+        if parser.should_upgrade() and parser.should_keep_alive() and method != b"CONNECT":
+            first = b"%s %s HTTP/%s" % (method, self.url, parser.get_http_version().encode())
+            lines = [b"%s: %s" % header for header in self.headers if header[0] != b"upgrade"]
+            parser.head_without_offer = b"\r\n".join([first, *lines, b"", b""])
+        else:
+            super().on_headers_complete()
 
     def on_message_complete(self) -> None:
+        if self._parser.head_without_offer:
+            return
         self._request_bytes = 0
         # Uvicorn times an idle connection from the end of an answer, and stops if more of the request comes after it.
         if self.cycle and not self.cycle.response_complete:
