@@ -2,7 +2,10 @@
 
 import pytest
 
+from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.localizer.tuning import BACKGROUND
 from hopsight.plan import RUN
 from hopsight.topology.graph import DOWN, NONE
 
@@ -59,6 +62,32 @@ def test_a_link_is_still_probed_while_its_switch_is_suspected_of_something_else(
     assert (streams["via"] == trial.fault["port"]).any()
 
 
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_a_known_policers_losses_below_it_do_not_end_a_clean_spell(new_bench, goes_on):
+    bench = new_bench(searching=True)
+    routes = bench.loopbacks(LEAF)
+    trial = proved(bench, LEAF, routes, 0.02)
+    bench.probe(routes, seconds=6, rate=400)
+    bench.drop("tor-3-*", 0.05, behind=LEAF, shape="whole", eats_copy=True)  # their mirrors are policed too
+    bench.drop(LEAF, 0.02 * goes_on)
+    policers, tors = bench.evidence.policers, slice(bench.site.fabric.first_tor, len(bench.site.fabric))
+    for _ in bench.rounds(2):
+        policers.limits[LOOPBACKS, tors], policers.policed_at[LOOPBACKS, tors] = 5000, bench.now
+        bench.send(routes, 200)
+    assert (trial.clean_s < 3) == goes_on
+
+
+def test_a_congestion_warning_ends_in_time_though_few_probes_fit(new_bench):
+    bench = new_bench(searching=True)
+    routes = bench.to_hosts(TOR)
+    trial = proved(bench, TOR, routes, 0.005, behind="leaf-*")
+    trial.fault["pattern"], trial.fault["rate"] = QUEUE, 0.002
+    bench.watch.trials.count_afresh(trial, bench.now)
+    trial.clean = 0
+    runs = 6 / 50 / (bench.watch.trials.sought_of(trial.fault) - BACKGROUND) / 8 / RUN
+    assert is_ever_over(bench, trial, (routes, round(runs)))
+
+
 def test_old_losses_that_are_weighed_again_do_not_end_a_clean_spell(new_bench):
     bench = new_bench(searching=True)
     routes = bench.to_hosts(TOR)
@@ -68,3 +97,17 @@ def test_old_losses_that_are_weighed_again_do_not_end_a_clean_spell(new_bench):
     trial.lost_at, trial.weighed = bench.now - 4, 1e9
     bench.probe(routes, seconds=0.5, rate=200)
     assert trial.clean_s >= 4
+
+
+@pytest.mark.parametrize("has_returned", [False, True])
+def test_a_fault_that_is_long_over_explains_no_loss_until_it_is_proved_again(new_bench, has_returned):
+    bench, spine = new_bench(searching=True), "spine-0-0"
+    routes = bench.loopbacks(spine)
+    trial = proved(bench, spine, routes, 0.02)
+    bench.probe(routes, seconds=12, rate=400)
+    bench.drop(spine, 0.02) if has_returned else bench.drop(LEAF, 0.002, behind=spine, eats_copy=True)
+    explained = []
+    for _ in range(8):
+        bench.probe(routes, seconds=0.125)
+        explained.append(bench.evidence.known.faults["rate"][trial.node])
+    assert (max(explained) > 0.01) == has_returned

@@ -65,6 +65,12 @@ def test_the_flows_that_an_unknown_fault_loses_elsewhere_do_not_hide_one(repeats
     assert repeats.kind() == "blackhole"
 
 
+def test_nor_do_those_that_a_policer_takes_hide_a_loud_one(repeats) -> None:
+    repeats.proof.fault["rate"] = 0.2
+    repeats.die_now_and_then(survivors=3)
+    assert repeats.kind() == "blackhole"
+
+
 def test_nor_do_they_take_it_back(repeats) -> None:
     repeats.die_now_and_then()
     assert repeats.kind() == "blackhole"

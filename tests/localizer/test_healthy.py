@@ -7,6 +7,7 @@ import pytest
 
 from hopsight.localizer.coverage.healthy import SHARPNESS, is_bounded
 from hopsight.localizer.evidence.known import ANY, FAULT
+from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import HEALTHY_ODDS, QUIET_SHARE, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.messages import LARGE
@@ -166,6 +167,31 @@ def test_a_search_that_lies_cannot_make_a_lossy_switch_healthy(bench, lie):
             trials.end(node)
         reasons += timeline.run(RECENT_S, lost=(PROMISED * 4 * bench.site.rates.needed, bench.to_hosts(TOR)))
     assert reasons[19] == Reason.watched and Reason.watched not in reasons[20 + round(WINDOW_S / RECENT_S) :]
+
+
+@pytest.mark.parametrize(("marked_lost", "is_healthy"), [(0, True), (4, False)])
+def test_marked_probes_that_lose_several_do_not_just_overrule_unmarked_ones(bench, marked_lost, is_healthy):
+    timeline, routes = Timeline(bench, 2), bench.to_hosts(TOR)
+    for turn in range(20):
+        bench.send(routes, 950, 1, large=True)
+        bench.drop(TOR, 1, behind="leaf-*", eats_copy=True)
+        bench.send(routes, 1, 1, large=True) if 10 <= turn < 10 + marked_lost else None
+        bench.drops.clear()
+        [reason] = timeline.run(RECENT_S, lost=(PROMISED * 2 * bench.site.rates.needed, routes))
+    assert (reason == Reason.watched) == is_healthy
+
+
+def test_a_lossy_prober_does_not_explain_replies_that_no_switch_copied(bench):
+    routes = bench.to_hosts(TOR)
+    bench.probe(routes, 1, rate=4000, run=2)
+    bench.evidence.known.set(len(bench.site.fabric), whole_switch(bench, TOR, 0.01))
+    fault = bench.evidence.known.faults[len(bench.site.fabric)]
+    fault["node"], fault["place"], fault["mode"] = len(bench.site.fabric), bench.evidence.places.first[-2], EATEN
+    bench.missing[TOR] = 0.1
+    bench.drop("host", 2 * PROMISED, behind=TOR)
+    bench.probe(routes, 8, rate=4000, run=1, large=True)
+    odds, _ = bench.watch.bounds.odds()
+    assert odds[1, bench.number[TOR], 0, 1] > 4 * HEALTHY_ODDS
 
 
 # Gaps, mirrors and hosts

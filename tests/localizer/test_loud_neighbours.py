@@ -184,3 +184,31 @@ def test_a_link_is_not_named_while_chance_may_have_spared_its_far_ends_other_lin
     port = port_of(bench, LEAF, TOR)
     place = bench.evidence.places.of_port[port, 0] + LEAVING
     assert is_proved(bench, LEAF, place, slot=BY_PORT + LEAVING, port=port, mode=SHOWN) == is_named
+
+
+@pytest.mark.parametrize(("lossy_links", "is_named"), [("spine-*", False), (SPINE, True)])
+def test_a_link_whose_losses_are_put_on_a_loud_switch_does_not_clear_its_other_end(bench, lossy_links, is_named):
+    loud, fault = bench.number["spine-0-1"], np.zeros(1, FAULT)[0]
+    fault["node"], fault["place"], fault["port"] = loud, first_place(bench, "spine-0-1"), NONE
+    fault["traffic"], fault["rate"] = ANY, 0.02
+    bench.evidence.known.set(loud, fault)
+    bench.drop(LEAF, 0.002, behind=lossy_links, eats_copy=True)
+    bench.probe(bench.loopbacks(LEAF), 1)
+    port = port_of(bench, SPINE, LEAF)
+    place = bench.evidence.places.of_port[port, 0] + LEAVING
+    assert is_proved(bench, SPINE, place, slot=BY_PORT + LEAVING, port=port, mode=SHOWN) == is_named
+
+
+def test_a_loss_on_the_way_to_a_sound_border_does_not_stand_for_what_a_loud_one_ate(bench):
+    """No copy shows which border a lone reply was bound for."""
+    replies, loopbacks = bench.to_hosts(SPINE, "border-1"), bench.loopbacks(SPINE, "border-0")
+    bench.drop("border-1", 0.05, behind=SPINE, eats_copy=True)
+    for turn, _ in enumerate(bench.rounds(4)):
+        bench.send(replies, 200, run=1)
+        if turn % 8 == 3:
+            bench.drop("border-0", 1, behind=SPINE, eats_copy=True)
+            bench.send(loopbacks, 1, run=1)
+            bench.drops.pop()
+        bench.send(loopbacks, 20, run=1)
+    rows = bench.rows_near(SPINE)
+    assert rows["loss"]["events"][rows["loss"]["nic"] < 0].tolist() == [1] * 4

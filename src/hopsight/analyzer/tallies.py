@@ -17,14 +17,15 @@ from hopsight.messages import (
     MISSED,
     STRAYED,
     TALLIES,
+    UNCOPIED,
     VOUCHED,
     cell_of,
     crossing_key,
 )
-from hopsight.plan import BASELINE
+from hopsight.plan import BASELINE, RUN
 from hopsight.site import Site
 from hopsight.topology.fabric import mirrors_egress
-from hopsight.topology.graph import NONE, Graph, port_towards
+from hopsight.topology.graph import NONE, UPPER, Graph, port_towards
 from hopsight.topology.routes import ports_of_hop, way_of_hop
 
 
@@ -127,6 +128,36 @@ def tally_copies(tallies, row, trace, seen, passed, sprayed):
             tally(tallies, switch, size + ENDINGS, int(due > 1))
             tally(tallies, switch, size + CUT, int(in_a_row > 1))
             tally(tallies, switch, size + CUT_SHORT, int(due > in_a_row > 1))
+
+
+@inner
+def _only_between(graph, lower, upper):
+    """NONE if several switches join those two."""
+    between, choices = NONE, 0
+    for port in range(graph.sides[2 * lower + UPPER], graph.sides[2 * lower + UPPER + 1]):
+        peer = signed(graph.peer[port])
+        if peer != between and port_towards(graph, peer, UPPER, upper) != NONE:
+            between, choices = peer, choices + 1
+    return between if choices == 1 else NONE
+
+
+@inner
+def count_passes(tallies, row, trace, seen, prober, out, back):
+    """Of so many probes that got through, on the way out and on the way back. A switch that made no copy is known if
+    they had no other way between the two that did. Nothing else shows that it still forwards, once it has lost its
+    mirror and no loopback can visit it. Its links get the count only of a long run: a short one may lack a copy."""
+    path, outward, hops, named = trace["path"], signed(trace["outward_hops"]), signed(trace["hops"]), 0
+    for hop in range(1, hops - 1 if out + back else 0):
+        if path[hop] == NONE and seen >> 2 * hop - 2 & 3 and seen >> 2 * hop + 2 & 3:
+            step = 1 if hop < outward else -1
+            between = _only_between(tallies.graph, signed(path[hop + step]), signed(path[hop - step]))
+            tally(tallies, between, UNCOPIED, int(between != NONE))
+            if row["run"] >= RUN:
+                path[hop], named = between, named | 1 << hop
+    count_hops(tallies, row, trace, prober, -1, outward - 1, out)
+    count_hops(tallies, row, trace, prober, outward, hops, back)
+    for hop in range(hops if named else 0):
+        path[hop] = NONE if named >> hop & 1 else path[hop]
 
 
 @kernel

@@ -121,6 +121,17 @@ def test_a_mended_links_alert_ends_though_its_far_end_has_no_mirror_and_ends_no_
     assert [event.state for at, event in alerts if at < 55 and event.state != "updated"] == ["firing", "resolved"]
 
 
+def test_but_not_while_that_link_still_loses() -> None:
+    link = {"at": 5, "switch": "spine-0-0", "peer": "leaf-1-0", "rate": 0.05, "direction": "down", "stage": "egress"}
+    alerts = told(
+        50,
+        {"at": 0, "kind": "decap_limit", "switch": "leaf-1-0", "per_second": 0},
+        LOSS | link,
+        {"at": 9, "kind": "mirror_off", "switch": "leaf-1-0"},
+    )
+    assert [event.state for at, event in alerts if at < 50 and event.state != "updated"] == ["firing"]
+
+
 def test_no_all_clear_is_given_while_no_copy_arrives() -> None:
     alerts = told(
         52,

@@ -61,20 +61,33 @@ class LossBounds:
             self._rows.setdefault(self._period, []).append(rows)
 
     def _allow_for_copies(self, rows: np.ndarray) -> np.ndarray:
-        """A probe that was last seen far above its rack reached the ToR only if the copies between went missing."""
+        """A probe that was last seen far above its rack reached the ToR only if the copies between went missing; and
+        only so did one that was last seen at its rack get home, to be lost by a prober that is known to lose some."""
         rows, mirrors, graph = take(rows, np.arange(len(rows))), self._evidence.mirrors, self._evidence.site.graph
         outward, path = rows["loss"]["outward_hops"].astype(int), rows["path"]
         far = np.flatnonzero((rows["loss"]["nic"] >= 0) & (rows["seen_at"] < outward - 1))
-        if not len(far):
+        known, is_at_rack = self._evidence.known, (rows["seen_at"] == outward) | (rows["seen_at"] == outward + 1)
+        is_probers = known.faults["rate"][path["node"][:, 0]] > 0
+        back = np.flatnonzero((rows["loss"]["nic"] >= 0) & is_at_rack & is_probers)
+        if not len(far) + len(back):
             return rows
         shares = np.where(mirrors.is_heard(rows["at"][0]), mirrors.shares[..., ANY_COPY].max(axis=1), 1)
         worst = np.zeros(graph.level.max() + 1)  # the lossiest mirror of each level
         np.maximum.at(worst, graph.level[graph.level >= 0], shares[graph.level >= 0])
+        missing_at = np.minimum(COPY_MARGIN * worst + 1 / COPIES_KEPT, 1)
         for above in (1, 2):
             far = far[(rows["seen_at"][far] < outward[far] - above) & (path["node"][far, outward[far] - above] == NONE)]
-            missing = np.minimum(COPY_MARGIN * worst[outward[far] - above - 1] + 1 / COPIES_KEPT, 1)
+            missing = missing_at[outward[far] - above - 1]
             for at in (outward[far], outward[far] + 1):
                 path["weights"][far, at] *= missing[:, None]
+        home = rows["hops"][back] - 1
+        for level, chance in enumerate(missing_at[:-1].tolist()):
+            is_unnamed = path["node"][back, home - 1 - level] == NONE
+            path["weights"][back[is_unnamed], home[is_unnamed]] *= chance
+        replies = take(rows, back)
+        replies["explained"] = 0
+        explain(known, replies)
+        rows["explained"][back] = replies["explained"]
         return rows
 
     def _allow_for_dead(self, rows: np.ndarray) -> None:
@@ -153,6 +166,14 @@ def best_of(odds: np.ndarray) -> np.ndarray:
 def is_bounded(odds: np.ndarray) -> np.ndarray:
     """For each switch."""
     return best_of(odds).max(axis=(1, 2)) <= -HEALTHY_ODDS
+
+
+def is_disputed(odds: np.ndarray, clean: np.ndarray) -> np.ndarray:
+    """For each switch: whether unmarked probes speak for the promised loss, and marked ones have lost several too.
+    Probes that are sent together meet a burst together, so there are fewer trials than probes; and a fault that the
+    search is slow to prove takes the test again and again. Such a dispute takes twice the odds to settle."""
+    bar = np.minimum((1 - 1 / (FEW - 1)) * -clean[1], 2 * HEALTHY_ODDS)
+    return ((odds[0] > HEALTHY_ODDS / 2) & (odds[1] > -bar)).any(axis=(1, 2))
 
 
 @hot

@@ -5,7 +5,7 @@ from itertools import compress
 
 import numpy as np
 
-from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded
+from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded, is_disputed
 from hopsight.localizer.coverage.notices import Notices
 from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
@@ -154,7 +154,7 @@ class Surveyor:
         beside = [peer for node in unseen for peer in graph.peer[ports_of(graph, node)] if peer < len(fabric)]
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in (  # the last that applies stands
-            (Reason.loss_not_located, np.flatnonzero(unbounded)),
+            (Reason.loss_not_located, np.flatnonzero(unbounded | is_disputed(odds, clean))),
             (
                 Reason.too_few_probes,
                 np.flatnonzero(

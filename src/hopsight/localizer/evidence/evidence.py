@@ -11,7 +11,7 @@ from hopsight.localizer.evidence.known import Known, explain
 from hopsight.localizer.evidence.links import Links, State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, observe, take, weight_of
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
-from hopsight.localizer.evidence.places import add_crossings, build_places
+from hopsight.localizer.evidence.places import LEAVING, add_crossings, build_places
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
 from hopsight.localizer.tuning import FEW, SILENT_S, TEST_RATE
@@ -105,6 +105,15 @@ class Evidence:
         if not self.can_loop[[node, peer]].all():
             return False  # a link to a switch that ends no IP-in-IP only looks shut
         return bool((self.links.table["state"][[port, graph.far_port[port]]] == State.shut).any())
+
+    def only_looks_shut(self, fault: np.void) -> bool:
+        """Whether it is on a link that loopbacks seem to die on, since one end lets none through. Their losses are not
+        weighed, so they cannot show that the fault has ended."""
+        graph, port = self.site.graph, int(fault["port"])
+        if port == NONE or graph.far_port[port] == NONE or self.can_loop[[fault["node"], graph.peer[port]]].all():
+            return False
+        leaving = port if fault["slot"] & 1 == LEAVING else graph.far_port[port]
+        return self.links.table["state"][leaving] in (State.blocked, State.shut)
 
     def _leads_nowhere(self, node: int, now: float) -> bool:
         """All its links downwards are shut, so only loopbacks that turn at it still come."""

@@ -17,6 +17,7 @@ from hopsight.messages import (
     STRAYED,
     TAIL,
     TALLIES,
+    UNCOPIED,
     VOUCHED,
 )
 from hopsight.plan import RUN
@@ -100,7 +101,7 @@ def _note_passed(tallies, passed_at, sent_at, totals, sums, shares):
     """It also starts to fetch what `_add` needs, which in a large fleet is seldom in the core's cache."""
     for tally in tallies:
         node, what = divmod(signed(tally["key"]), TALLIES)
-        if 0 <= node < len(passed_at) and what < DELIVERED:
+        if 0 <= node < len(passed_at) and (what < DELIVERED or what == UNCOPIED):
             passed_at[node] = max(passed_at[node], sent_at)
         expect(totals, signed(tally["key"]))
         expect(sums, (2 * node + (what >= FOR_LARGE)) * 2 * len(RATIOS))

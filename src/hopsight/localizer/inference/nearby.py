@@ -91,8 +91,11 @@ def _pick(known, node, rows):
         )
         if not row["is_deniable"] or worst_link(known.links, row):
             kind = (loss["flags"] & ~SCATTERED) * 8 + (loss["last"] & 1) * 4 + (loss["limit"] < 2 * loss["hops"]) * 2
+            ahead = row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"]
+            # One that was bound for a sound neighbour must not stand for those that a loud one ate unseen.
+            kind = 2 * (kind + (last["node"] == node and ahead == NONE))
             numbers.append(number)
-            is_beside.append(int(node in (last["node"], row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"])))
+            is_beside.append(int(node in (last["node"], ahead)))
             kinds.append(
                 (signed(last["node"]) * 4 + last["way"]) * 32768
                 + 2 * (kind + may_be_at(row, node))

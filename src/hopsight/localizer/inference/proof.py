@@ -102,10 +102,11 @@ def _critical_odds(critical: float, rate: float, events: float) -> float:
 
 def _odds_of_own(weighing: Weighing) -> float:
     """Against background. A small share of each of a known fault's many losses is only an error in that one's rate, and
-    would lift a sound switch's few above it."""
+    would lift a sound switch's few above it. So would a row that stands for many, which may have been unlike it."""
     fault, events = weighing.fault, weighing.rows["loss"]["events"] * weighing.shares
     own = 1 - events[(weighing.rows["explained"] > 0) & (weighing.shares < 0.5)].sum() / events.sum()
-    return odds_against(own * float(fault["rate"]), BACKGROUND, own * float(fault["events"]))
+    most = FEW / 2 * weighing.shares.sum()
+    return odds_against(own * float(fault["rate"]), BACKGROUND, own * min(float(fault["events"]), most))
 
 
 def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
@@ -228,7 +229,7 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
         if events @ ~is_shared > FEW * (events @ is_shared):  # most were dropped inside it, before its egress copy
             return is_located & ~is_shared
-        share, logged = _beside_known_link(evidence, fault, rows["at"][0], now)
+        share, logged = _other_links_in_view(evidence, fault, rows["at"][0], now)
         return is_located & is_far_end_clear(
             known, fault, rows, weighing.hops, share * events * is_shared, logged, is_tor
         )
@@ -262,19 +263,26 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     return is_located & ~(at_prober & is_probers)
 
 
-def _beside_known_link(evidence: Evidence, fault: np.void, since: float, now: float) -> tuple[float, np.ndarray]:
-    """Where the far end has a proved fault on another link, only its remaining links can clear it. This is their share
-    of the probes on its other links, and the losses apart from that link's."""
-    graph, places, logged = evidence.site.graph, evidence.places, evidence.log.since(0)
-    far_port, theirs = int(graph.far_port[fault["port"]]), evidence.known.faults[graph.peer[fault["port"]]]
-    others = [port for port in ports_of(graph, graph.owner[far_port], side_of(graph, far_port)) if port != far_port]
-    if not theirs["rate"] or theirs["port"] not in others or len(others) < 2:
+def _other_links_in_view(evidence: Evidence, fault: np.void, since: float, now: float) -> tuple[float, np.ndarray]:
+    """The far end is not cleared by a link whose losses are put on a proved fault: its own on that link, or a far
+    louder one of the switch there. This is the share of the probes on its other links that the remaining ones have,
+    and the losses apart from those of its own fault."""
+    graph, places, faults = evidence.site.graph, evidence.places, evidence.known.faults
+    far_port, theirs = int(graph.far_port[fault["port"]]), faults[graph.peer[fault["port"]]]
+    others = np.setdiff1d(ports_of(graph, graph.owner[far_port], side_of(graph, far_port)), far_port)
+    logged = evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], since - RECENT_S) :]
+    if (is_hidden := faults["rate"][graph.peer[others]] > max(LOUD, FEW * fault["rate"])).any():
+        left_by = logged["path"]["ports"][np.arange(len(logged)), logged["seen_at"], LEAVING]
+        is_hidden &= np.isin(others if fault["mode"] == EATEN else graph.far_port[others], left_by)
+    if theirs["rate"] and theirs["port"] in others and len(others) > 1:
+        is_hidden, logged = is_hidden | (others == theirs["port"]), rows_elsewhere(places, theirs, logged)
+    if not is_hidden.any():
         return 1.0, logged
     stage = LEAVING if fault["mode"] == EATEN else ENTERING
     is_like = [is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])]
     probed = places.rates(places.of_port[others, 0] + stage, now)[:, is_like, PROBES].sum(axis=1)
-    share = probed[np.array(others) != theirs["port"]].sum() / (probed.sum() + 1)
-    return float(share), rows_elsewhere(places, theirs, logged[np.searchsorted(logged["at"], since - RECENT_S) :])
+    return float(probed[~is_hidden].sum() / (probed.sum() + 1)), logged
 
 
 def _are_replies_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, events: np.ndarray) -> np.ndarray:
@@ -310,6 +318,13 @@ def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, s
 def _fits_a_policer(losses: np.ndarray) -> np.ndarray:
     """One takes only loopbacks, from some probe of their run to its end."""
     return (losses["nic"] < 0) & (losses["flags"] & (SCATTERED | CORRUPTED) == 0)
+
+
+def may_be_policers(evidence: Evidence, rows: np.ndarray) -> np.ndarray:
+    """For each row: whether a known policer may have taken it, at its last copy's switch or at the next."""
+    hops = np.minimum(rows["seen_at"][:, None] + (0, 1), rows["hops"][:, None] - 1)
+    limits = evidence.policers.limits[LOOPBACKS, np.take_along_axis(rows["path"]["node"], hops, axis=1)]
+    return _fits_a_policer(rows["loss"]) & np.isfinite(limits).any(axis=1)
 
 
 def _is_like_a_policer(losses: np.ndarray) -> bool:
@@ -426,7 +441,8 @@ def _is_shut_the_other_way(evidence: Evidence, fault: np.void) -> bool:
 
 def _surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
     """As many rows as can be listed with hardly a chance that two are another's; none if three cannot. Those that a
-    known policer may have taken give way to those that told the fault from it."""
+    known policer may have taken give way to those that told the fault from it. So do those that may be from
+    before the fault began, and those that a known fault may have taken, whose rate is only an estimate."""
     rows, mode, every = weighing.rows, weighing.fault["mode"], np.arange(len(weighing.rows))
     weights, own = rows["path"]["weights"], rows["path"]["weights"][every, weighing.hops, mode]
     doubts = 1 - weighing.shares * own + STRAY_SHAPE / FEW * (weights.sum(axis=(1, 2)) - own)
@@ -439,8 +455,17 @@ def _surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.n
     if (is_fit & is_policed).any():
         is_fit |= is_clear & ~is_like & ~_may_be_hosts(weighing) & (rows["at"] >= rows["at"][is_fit][0])
     doubts += (1 - SURE) * (2 * is_policed + ~is_sure)
-    order = every[is_fit][np.argsort(doubts[is_fit], kind="stable")][: 2 * FEW]
-    return np.sort(order[: max(FEW - 1, int(np.count_nonzero(np.cumsum(doubts[order]) < STRAY_SHAPE / 2)))])
+    listed = max(FEW - 1, int(np.count_nonzero(np.cumsum(np.sort(doubts[is_fit])[: 2 * FEW]) < STRAY_SHAPE / 2)))
+    by_known = rows["explained"] / (rows["explained"] + weighing.fault["rate"])
+    doubts += (1 - SURE) * ((rows["at"] < _likely_onset(rows["at"][is_fit])) / 2 + by_known)
+    return np.sort(every[is_fit][np.argsort(doubts[is_fit], kind="stable")][:listed])
+
+
+def _likely_onset(times: np.ndarray) -> float:
+    """The end of the last lull among the first half of its losses, in which it should have had several more."""
+    later = np.arange(1, len(times) // 2 + 1)
+    is_lull = np.diff(times)[later - 1] * (len(times) - later) > FEW / 2 * (times[-1] - times[later])
+    return float(times[later[is_lull]].max(initial=times[0]))
 
 
 def _dead_ports(evidence: Evidence, node: int) -> list[int]:

@@ -31,7 +31,7 @@ from hopsight.localizer.tuning import (
 from hopsight.messages import LARGE, PINNED, SORTS
 from hopsight.plan import RUN
 from hopsight.topology.fabric import EGRESS_NONE
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of, side_of
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of, side_of, width
 
 # To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn.
 ROUTED, BOUNCED, CROSSING, ZIGZAG = range(4)
@@ -119,7 +119,19 @@ class Streams:
         run = SHORT_RUN if trial.fault["pattern"] in (OUTAGE, FLOWS) else RUN
         rate = max(rate, ENOUGH * run / FEW) * (run if run == SHORT_RUN else 1)
         aim = trial.fault_aim or trial.aim
+        if self._evidence.only_looks_shut(trial.fault):
+            return self._routed_over(int(trial.fault["port"]), rate * RUN / run, aim.cell & ~PINNED)
         return self._aimed(trial.node, aim, rate * (1 + (aim.port != NONE) / 2), run)
+
+    def _routed_over(self, port: int, rate: float, cell: int) -> Stream:
+        """To a rack below the link, and so many that its share of them is about that rate."""
+        graph = self._site.graph
+        node = int(graph.owner[port] if side_of(graph, port) == UPPER else graph.peer[port])
+        rate *= width(graph, node, UPPER)
+        while node < self._site.fabric.first_tor:
+            node = int(self._random.choice(graph.peer[ports_of(graph, node, LOWER)]))
+            rate *= width(graph, node, UPPER)
+        return Stream(ROUTED, node, min(rate, FULL_RATE), cell)
 
     def _for_repeats(self, trial: Trial, now: float) -> list[Stream]:
         """Only unmarked probes are sent again when lost, and a quiet fault takes too few of the baseline's."""

@@ -80,6 +80,7 @@ class Trial:
     share_at_fault: float = 1.0  # of its lead's losses, those that may be at its fault's port or chip
     clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
     is_corrupting: bool = False  # which it may take the switch's own copies to show
+    needs_proof: bool = False  # anew, before it may explain others' losses again: it has been gone for long
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
     probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew
     clean: float = 0.0  # the odds that it has ended
@@ -131,8 +132,10 @@ class Trial:
 
     def is_over(self, now: float) -> bool:
         """Behind a policer the usual odds can take minutes. A loud fault would show at once, so in the end it is
-        enough that the promised loss is ruled out as surely as for `healthy`."""
-        is_overdue = self.clean_s > QUIET_S + 2 * ACTIVE_S and self.fault is not None and self.fault["rate"] > LOUD
+        enough that the promised loss is ruled out as surely as for `healthy`. So it is for congestion, which takes the
+        most probes to rule out, and is only a warning."""
+        is_plain = self.fault is not None and (self.fault["rate"] > LOUD or self.fault["pattern"] == QUEUE)
+        is_overdue = is_plain and self.clean_s > QUIET_S + 2 * ACTIVE_S
         return (
             self.clean_s > QUIET_S
             and self.clean >= (FEW if is_overdue else 3 * CLEAR_ODDS)

@@ -18,7 +18,7 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
-from hopsight.localizer.inference.proof import Proof, Wait, check, odds_against
+from hopsight.localizer.inference.proof import Proof, Wait, check, may_be_policers, odds_against
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing, best_weighing
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
@@ -295,9 +295,12 @@ class Trials(dict[int, Trial]):
         return queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
 
     def _note_recurrence(self, trial: Trial, fault: np.void, weighing: Weighing) -> None:
-        """A port's few probes must not be set against what the whole switch loses to background."""
+        """A port's few probes must not be set against what the whole switch loses to background. Nor is a fault that
+        took a probe here and there going on, when a policer beside it takes whole runs."""
         rows, events = weighing.rows, weighing.rows["loss"]["events"] * weighing.shares
         is_there = may_be_there(self._evidence.places, fault, rows) if is_narrow(fault) else np.ones(len(rows), bool)
+        if weighing.fault["pattern"] == OUTAGE != fault["pattern"] and fault["rate"] < 1 / 2:
+            is_there &= events @ may_be_policers(self._evidence, rows) < (1 - 1 / FEW) * events.sum()
         trial.share_at_fault = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0
         trial.recurred_at = rows["at"][is_there & (weighing.shares > 1 / FEW**2)].max(initial=-math.inf)
 
@@ -334,6 +337,7 @@ class Trials(dict[int, Trial]):
             )
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
+        trial.needs_proof = False
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
             self._drop_bystanders(trial.node)
@@ -457,10 +461,19 @@ class Trials(dict[int, Trial]):
         if is_unseen or self._evidence.is_drained(trial.node, int(trial.fault["port"]), now):
             self._evidence.places.own(trial.node)[:] = 0  # these died on a shut link, or may have been lost unseen
             trial.probed, trial.odds, trial.clean = (0.0, trial.probed[1]), 0.0, 0.0
-        if not self._evidence.can_loop[trial.node] or now - max(trial.probed[1], trial.lost_at) > ACTIVE_S:
+        looks_shut = self._evidence.only_looks_shut(trial.fault)
+        if (
+            looks_shut
+            or not self._evidence.can_loop[trial.node]
+            or now - max(trial.probed[1], trial.lost_at) > ACTIVE_S
+        ):
             trial.fault = np.array([trial.fault])[0]
             trial.fault["sort"] &= ~PINNED  # routed probes must do
         known, before, probed = self._evidence.known, trial.odds, probed_by(self._evidence.places, trial.fault)
+        if looks_shut:
+            looped = np.array([trial.fault])[0]
+            looped["sort"] |= PINNED
+            probed -= probed_by(self._evidence.places, looped)
         if probed > trial.probed[0]:
             trial.clean_s, trial.probed = trial.clean_s + min(now - trial.probed[1], 1), (probed, now)
         sought = self.sought_of(trial.fault)
@@ -473,9 +486,11 @@ class Trials(dict[int, Trial]):
             )  # beyond background
             trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
             trial.was_seen |= is_going_on and not trial.is_explained
-        if trial.is_active(now) != bool(known.faults[trial.node]["rate"]):
-            known.set(trial.node, trial.main_fault if trial.is_active(now) else None)
-            self.changes += trial.is_active(now)
+        # A neighbour's new fault on their link would seem to be this one's return, and be hidden by it.
+        trial.needs_proof |= trial.clean_s > 2 * ACTIVE_S and not trial.is_active(now)
+        if (explains := trial.is_active(now) and not trial.needs_proof) != bool(known.faults[trial.node]["rate"]):
+            known.set(trial.node, trial.main_fault if explains else None)
+            self.changes += explains
         is_lapsed = now - trial.staged_at > 2 * ACTIVE_S or (trial.odds < -CLEAR_ODDS and trial.stage is Stage.proved)
         if trial.stage is Stage.proved and is_lapsed:
             self._screen.clear(trial.node, LOUDER)
