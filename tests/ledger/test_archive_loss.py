@@ -1,5 +1,6 @@
 """Nothing is trimmed that is not in the one shared archive, and what the archive loses is reported as a hole."""
 
+import errno
 import json
 import shutil
 import subprocess
@@ -8,6 +9,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import pyarrow.fs
 import pytest
 
 from hopsight.config import Config
@@ -200,6 +202,25 @@ def test_a_lost_file_from_between_a_backup_and_its_restore_is_told_too(stores, t
     archive_files(stores, 10)
     unlisted[lost].unlink()
     assert stores.command("query", "SELECT count(*) FROM batches").returncode == 3
+
+
+def test_a_file_that_the_file_system_has_damaged_is_a_hole_and_holds_up_no_expiry(stores, monkeypatch):
+    _, files = archive_files(stores, 5, 5, 5)
+
+    def failing(name: str):
+        def call(system, path, *more):
+            if path == str(files[1]):
+                raise OSError(errno.EUCLEAN, "Structure needs cleaning")
+            return getattr(real, name)(path, *more)
+
+        return call
+
+    real = pyarrow.fs.LocalFileSystem()
+    damaged = type("Damaged", (type(real),), {name: failing(name) for name in ("open_input_file", "delete_file")})
+    monkeypatch.setattr(Archive, "_store", (damaged(), str(stores.config.archive.path)))
+    assert hole_after(stores, 5) == (6, 10)
+    Archiver(stores.config, stores.ledger).expire(time.time() + 8 * 86_400)
+    assert list(stores.config.archive.path.rglob("*.parquet")) == [files[1]]
 
 
 def test_an_archiver_that_meets_a_bug_or_hangs_says_so_and_carries_on(start_stores, monkeypatch):

@@ -13,6 +13,7 @@ import contextlib
 import errno
 import functools
 import math
+import os
 import re
 import time
 import uuid
@@ -31,6 +32,7 @@ from hopsight.ledger.etcd import LedgerUnavailable
 from hopsight.records import Seal, epoch_of
 
 SECONDS_PER_DAY = 86_400
+DAMAGE = {errno.EIO, errno.EUCLEAN, errno.EBADMSG}  # of the disk, or of what the file system knows of one file
 _CLOCK = "clock."
 _FILE_TIME = "%Y-%m-%d/%H%M%S"
 _FILE_NAME = re.compile(r"outcomes/(\d{4}-\d\d-\d\d/\d{6})-(\d+)-(\d+)\.parquet$")
@@ -93,6 +95,11 @@ def _as_archive_trouble(method):
     return guarded
 
 
+def _raise_unless_missing(error: OSError) -> None:
+    if not isinstance(error, FileNotFoundError | NotADirectoryError):
+        raise error
+
+
 class Archive:
     """Thread-safe. Its methods raise ArchiveUnavailable."""
 
@@ -142,9 +149,9 @@ class Archive:
             with files.open_input_file(f"{root}/{segment.file}") as file:
                 data = file.read()
         except OSError as error:
-            if not (isinstance(error, FileNotFoundError) or error.errno == errno.EIO):
+            if not (isinstance(error, FileNotFoundError) or error.errno in DAMAGE):
                 raise
-            state = "cannot be read from its disk" if error.errno == errno.EIO else "is missing"
+            state = "cannot be read from its disk" if error.errno in DAMAGE else "is missing"
             raise Hole(segment.first, segment.last, f"{segment.file} {state}") from error
         if not archive_format.is_intact(segment.file, data):
             raise Hole(segment.first, segment.last, f"{segment.file} is damaged")
@@ -152,7 +159,12 @@ class Archive:
 
     @_as_archive_trouble
     def remove(self, segment: Segment) -> None:
-        self._delete(segment.file)
+        """One that the file system has damaged cannot be deleted, and must not keep all later ones too."""
+        try:
+            self._delete(segment.file)
+        except OSError as error:
+            if error.errno not in DAMAGE - {errno.EIO}:
+                raise
 
     @_as_archive_trouble
     def note_clock(self, identity: str, now: float) -> None:
@@ -168,24 +180,28 @@ class Archive:
         return max(self._clocks(identity), default=0) / 1000
 
     def _clocks(self, identity: str) -> list[int]:
-        names = (file.base_name for file in self._list(f"identity/{identity}"))
+        names = (path.name for path in self._list(f"identity/{identity}"))
         return [int(name.removeprefix(_CLOCK)) for name in names if name.startswith(_CLOCK)]
 
     @_as_archive_trouble
     def segments(self) -> list[Segment]:
         """The files that are there, as far as their names describe them."""
-        names = (name.groups() for file in self._list("outcomes") if (name := _FILE_NAME.search(file.path)))
+        names = (name.groups() for path in self._list("outcomes") if (name := _FILE_NAME.search(path.as_posix())))
         return [
             Segment(first=int(first), last=int(last), archived_at=calendar.timegm(time.strptime(moment, _FILE_TIME)))
             for moment, first, last in names
         ]
 
     def _marks(self, identity: str) -> list[int]:
-        return [int(file.base_name) for file in self._list(f"identity/{identity}") if file.base_name.isdigit()]
+        return [int(path.name) for path in self._list(f"identity/{identity}") if path.name.isdigit()]
 
-    def _list(self, folder: str) -> list[pyarrow.fs.FileInfo]:
+    def _list(self, folder: str) -> list[Path]:
         files, root = self._store
-        return files.get_file_info(pyarrow.fs.FileSelector(f"{root}/{folder}", allow_not_found=True, recursive=True))
+        if isinstance(files, pyarrow.fs.LocalFileSystem):  # Arrow looks at each file, and fails if one is damaged
+            walk = os.walk(Path(root, folder), onerror=_raise_unless_missing, followlinks=True)
+            return [Path(parent, name) for parent, _, names in walk for name in names]
+        everything = pyarrow.fs.FileSelector(f"{root}/{folder}", allow_not_found=True, recursive=True)
+        return [Path(file.path) for file in files.get_file_info(everything)]
 
     def _delete(self, name: str) -> None:
         files, root = self._store
