@@ -2,6 +2,7 @@
 
 import errno
 import random
+import shutil
 import socket
 import time
 from contextlib import ExitStack, closing
@@ -15,7 +16,7 @@ from hopsight.ledger import archiver
 from hopsight.ledger.archive import SECONDS_PER_DAY, Archive
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.etcd import MAX_TXN_OPS, Member, get_under, put, rpc
-from hopsight.ledger.store import contents
+from hopsight.ledger.store import advice, contents
 from hopsight.ledger.store.node import find_program
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.transport import CallTimedOut
@@ -36,6 +37,30 @@ def test_stores_on_which_etcd_could_not_start_try_again(stores):
         time.sleep(3)
     stores.await_serving()
     assert stores.feed()[0] == confirmed
+
+
+def test_stores_that_are_short_of_room_are_not_to_be_given_up(start_stores, tmp_path, monkeypatch):
+    """Every disk here counts as short, and on two of them etcd fails, as it would on full ones."""
+    stores, etcd = start_stores(min_free_mb=2**40), tmp_path / "etcd"
+    stores.supervisor.kill()
+    etcd.write_text(f'#!/bin/sh\ncase "$*" in *--name=store-0*) exec {find_program("etcd")} "$@";; esac\n')
+    etcd.chmod(0o755)
+    monkeypatch.setenv("HOPSIGHT_ETCD", str(etcd))
+    stores.supervisor.start(*stores.names)
+    guards = [stores.config.stores[name].guard.reach for name in stores.names[1:]]
+    stores.eventually(lambda: all((report := ask(guard)) and report.damage for guard in guards))
+    told = stores.eventually(lambda: "waiting for store" not in (text := advice.ask_for_advice(stores.config)) and text)
+    assert "of disk is free on" in told and "give-up-store" not in told and "restore" not in told
+
+
+def test_a_guard_outlives_a_disk_that_takes_no_new_copy_and_joins_once_it_does(stores):
+    stores.supervisor.kill("store-2")
+    shutil.rmtree(folder := stores.config.state_dir / "store-2/etcd")
+    folder.symlink_to("nowhere")  # so it cannot be made
+    stores.supervisor.start("store-2")
+    stores.await_complaint("File exists", "store-2")
+    folder.unlink()
+    stores.await_serving()
 
 
 def test_a_store_with_no_room_for_two_copies_rejoins(start_stores, tmp_path, monkeypatch):

@@ -4,6 +4,7 @@ from hopsight.config import Config
 from hopsight.ledger.store import rules
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Reports
+from hopsight.ledger.store.wal import LOG_BYTES
 from hopsight.security import tls
 
 RESTORE = "restore a backup with `hopsight restore-ledger STORE FILE`"
@@ -14,7 +15,18 @@ def ask_for_advice(config: Config) -> str | None:
     context = tls.calling(config.security.tls)
     reports = {name: ask(store.guard.reach, context) for name, store in config.stores.items()}
     states = [report.state for report in rules.heard(reports).values()]
-    return why_waiting(reports) if states and states.count("serving") < rules.majority(reports) else None
+    has_no_quorum = states and states.count("serving") < rules.majority(reports)
+    return what_to_do(reports, config) if has_no_quorum else None
+
+
+def what_to_do(reports: Reports, config: Config) -> str:
+    """A disk on which etcd fails for lack of room passes for a damaged one. The cures for that would lose writes."""
+    needed_mb = max(config.archive.min_free_mb, LOG_BYTES >> 20)
+    short = [name for name, report in rules.heard(reports).items() if report.free_mb < needed_mb]
+    if not short:
+        return why_waiting(reports)
+    room = f"less than {needed_mb} MB of disk is free on {', '.join(short)}"
+    return f"{why_waiting(reports)}; also, {room}" if rules.unheard(reports) else f"no quorum: {room}; first make room"
 
 
 def why_waiting(reports: Reports) -> str:

@@ -10,6 +10,8 @@ import secrets
 import shutil
 import threading
 import time
+from collections.abc import Callable
+from functools import partial
 
 import structlog
 
@@ -141,7 +143,7 @@ class Guard:
         """Whether etcd was left running."""
         self._report = Report(state="starting")
         if self._may_join():  # which spares reading the log
-            return self._join()
+            return self._despite_disk(self._join)
         backup = Copy(self._disks.restored)
         backup_generation, copy = backup.generation, self._report_stopped()
         complain_at, complaint, asked = time.monotonic() + COMPLAIN_AFTER_S, "", set[str]()
@@ -152,18 +154,28 @@ class Guard:
                 self._disks.retire(copy)
                 break
             if decided := rules.round_to_start(reports, self._name):
-                return self._still_stands(decided) and self._start_on(decided, copy)
+                return self._still_stands(decided) and self._despite_disk(partial(self._start_on, decided, copy))
             if any(r.state != "waiting" for r in rules.heard(reports).values()) and self._may_join():
-                return self._join()
+                return self._despite_disk(self._join)
             if any(self._takes_entries(copy, name, reports, asked) for name in rules.logs_to_take(reports, self._name)):
                 break  # to report the longer log, under a new stop
-            if time.monotonic() > complain_at and complaint != (complaint := advice.why_waiting(reports)):
+            if time.monotonic() > complain_at and complaint != (complaint := advice.what_to_do(reports, self._config)):
                 log.warning(complaint)
             if self._wont_start and time.monotonic() > self._try_again_at:
                 self._failed_starts, self._stands_aside = min(self._failed_starts, FAILED_STARTS - 1), False
                 break
             time.sleep(BUSY_POLL_S)
         return False
+
+    def _despite_disk(self, start: Callable[[], bool]) -> bool:
+        """A guard that ended on a full disk could tell nobody of it, and would forget to rest between its joins."""
+        try:
+            return start()
+        except OSError as error:
+            log.error("could not start etcd", reason=str(error))
+            self._failed_starts, self._try_again_at = self._failed_starts + 1, time.monotonic() + TRY_AGAIN_S
+            time.sleep(CALM_POLL_S)
+            return False
 
     def _takes_entries(self, copy: Copy, name: str, reports: Reports, asked: set[str]) -> bool:
         """From a damaged store: whether our log may have changed. `asked` has the stops that have answered already."""
