@@ -5,9 +5,12 @@ import pytest
 
 from hopsight.ledger.codec import decode_coverage, encode_coverage
 from hopsight.localizer.events import SIGNED, Events
+from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, SIDE
 from hopsight.localizer.search.trial import Aim
+from hopsight.messages import LARGE
 from hopsight.plan import Avoided
-from hopsight.topology.graph import DOWN, NONE
+from hopsight.records import AlertEvent
+from hopsight.topology.graph import DOWN, LOWER, NONE, ports_of
 
 GROWN = {"borders": 3}
 
@@ -29,6 +32,30 @@ def test_an_open_alert_is_followed_at_the_same_part(new_bench, switch, how):
     fault, aim = Events(new.evidence).read_signature(new.number[switch], event)
     assert old.number[switch] != new.number[switch]
     assert ([fault[name] for name in SIGNED], aim.port) == ([wanted[name] for name in SIGNED], wanted["port"])
+
+
+@pytest.mark.parametrize(
+    ("switch", "said", "ways", "stage", "slot"),
+    [
+        ("leaf-1-0", {"peer": "tor-1-2"}, 15, LEAVING, BY_PORT),
+        ("tor-1-2", {"peer": "leaf-1-0", "large_packets": True}, 15, LEAVING, BY_PORT),
+        ("tor-1-2", {"peer": "leaf-1-0"}, 15, ENTERING, BY_PORT),
+        ("leaf-1-0", {}, 10, LEAVING, BY_SIDE),
+    ],
+    ids=["a link down", "large packets on a link up", "a link in", "one side"],
+)
+def test_so_is_one_from_before_the_upgrade(bench, switch, said, ways, stage, slot):
+    """Its signature has only whether copies were shown, the ways through the switch, and the stage."""
+    graph, node = bench.evidence.site.graph, bench.number[switch]
+    event = AlertEvent(switch=switch, seq=1, state="firing", kind="loss", at=0, signature=[1, ways, stage], **said)
+    fault, aim = Events(bench.evidence).read_signature(node, event)
+    port = next((at for at in ports_of(graph, node) if graph.peer[at] == bench.number.get(event.peer)), NONE)
+    assert (fault["slot"], fault["port"], aim.port) == (slot + stage, port, port)
+    places = bench.evidence.places
+    assert fault["place"] == (
+        places.of_port[port, 0] + stage if said else places.first[node] + SIDE + 2 * stage + LOWER
+    )
+    assert fault["sort"] == aim.cell & LARGE == event.large_packets
 
 
 def test_the_whole_switch_is_followed_once_the_link_has_left_the_topology(new_bench):

@@ -46,7 +46,7 @@ def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
         "target": fabric.nic_host[nic] if nic >= 0 else None,
         "target_address": str(ipaddress.IPv4Address(int(fabric.nic_address[nic]))) if nic >= 0 else None,
         "source_port": int(probe["port"]),
-        "payload_bytes": int(probe["payload"]),
+        "payload_bytes": int(probe["payload"]) or None,
         "marked": bool(probe["marked"]),
         "route": [fabric.names[switch] for switch in probe["route"][: probe["hops"]].tolist()],
         "hops": [hop for path in kept[kept["index"] == index] for hop in _hops(fabric, path)],

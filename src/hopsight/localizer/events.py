@@ -8,11 +8,13 @@ import numpy as np
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.losses import EATEN, HOST, take
+from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.places import (
+    BY_ALL,
     BY_CHIP,
     BY_PORT,
     BY_SIDE,
+    BY_WAY,
     BY_WHOLE_CHIP,
     ENTERING,
     LEAVING,
@@ -25,12 +27,21 @@ from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S, SILENT_S
-from hopsight.messages import CORRUPTED, LARGE, SCATTERED, SLOW_HOST, WHOLE_RUN
+from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, WHOLE_RUN
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, ports_of, side_of
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
 
 SIGNED = ("place", "slot", "port", "mode", "traffic", "sort", "pattern")  # a signature has these, and then its aim
+# Alerts of the version before have three numbers. The second is a set of ways, which stands for this slot and side.
+OLD_SIGNED = 3
+OLD_WAYS = {
+    1 << BOUNCE | 1 << DOWN: (BY_SIDE + ENTERING, UPPER),
+    1 << UP | 1 << ACROSS: (BY_SIDE + ENTERING, LOWER),
+    1 << BOUNCE | 1 << UP: (BY_SIDE + LEAVING, UPPER),
+    1 << DOWN | 1 << ACROSS: (BY_SIDE + LEAVING, LOWER),
+    1 << ACROSS: (BY_WAY, LOWER),
+}
 WIDEST = {"direction": "any", "traffic_class": None, "large_packets": False}
 
 
@@ -81,8 +92,9 @@ class Events:
         places, fault, aim = self._evidence.places, np.zeros(1, FAULT)[0], Aim(DOWN, 0)
         fault["place"], fault["port"], fault["traffic"] = places.first[node], NONE, ANY
         fault["pattern"] = QUEUE if event.kind == "congestion" else RANDOM
-        if len(event.signature) == len(SIGNED) + 4:
-            *values, way, cell, port, topology = event.signature
+        signature = self._from_old_form(node, event) if len(event.signature) == OLD_SIGNED else event.signature
+        if len(signature) == len(SIGNED) + 4:
+            *values, way, cell, port, topology = signature
             signed = dict(zip(SIGNED, values, strict=True))
             if topology != self._site.fabric.fingerprint:
                 signed["place"], port = self._find_part(node, event, signed["slot"], way)
@@ -94,6 +106,30 @@ class Events:
                 fault["traffic"] = min(fault["traffic"], self._site.classes - 1)
         fault["node"], fault["rate"] = node, event.loss.estimate if event.loss else 1
         return fault, aim
+
+    def _from_old_form(self, node: int, event: AlertEvent) -> list[int]:
+        """That gave whether copies were shown, the ways that were hit, and the stage. The alert names the rest."""
+        (is_shown, ways, stage), site = event.signature, self._site
+        if event.peer:
+            parts = [(BY_PORT + stage, side) for side in (UPPER, LOWER)]
+        elif event.chip is not None:
+            sides = [OLD_WAYS[ways][1]] if ways in OLD_WAYS else [UPPER, LOWER]
+            kinds = (BY_CHIP, BY_WHOLE_CHIP) if ways in OLD_WAYS else (BY_WHOLE_CHIP, BY_CHIP)
+            parts = [(kind + stage, side) for kind in kinds for side in sides]
+        else:
+            parts = [OLD_WAYS[ways]] if ways in OLD_WAYS else []
+        classes, sort = [*site.probing.classes], LARGE * event.large_packets
+        traffic = classes.index(event.traffic_class) if event.traffic_class in classes else ANY
+        mode, pattern = SHOWN if is_shown else EATEN, QUEUE if event.kind == "congestion" else RANDOM
+        for slot, side in [*parts, (BY_ALL, NONE)]:
+            is_routed = side == NONE or (side == LOWER and node >= site.fabric.first_tor)
+            routed_way = DOWN if slot == BY_ALL or slot & 1 == LEAVING else UP
+            way = routed_way if is_routed else BOUNCE if side == UPPER else ACROSS
+            place, port = self._find_part(node, event, slot, way)
+            if place != NONE:
+                break
+        cell, own_port = max(traffic, 0) * SORTS + sort + PINNED * (not is_routed), port if slot >= BY_PORT else NONE
+        return [place, slot, own_port, mode, traffic, sort, pattern, way, cell, port, site.fabric.fingerprint]
 
     def _find_part(self, node: int, event: AlertEvent, slot: int, way: int) -> tuple[int, int]:
         """Its place, and a port of it. Another topology numbers both anew, so they are found by the alert's names."""

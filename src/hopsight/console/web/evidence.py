@@ -29,7 +29,7 @@ def capture_of(firing: AlertEvent, seals: Mapping[int, Seal | None], site: Site)
         probe_id = int(probe.probe_id)
         seal = seals[batch_of(probe_id)]
         plan = seal and Plan.decode(seal.intent.plan)
-        if seal and plan and plan.fits(fabric, site.graph) and _is_in(plan, probe_id):
+        if seal and plan and not plan.is_old and plan.fits(fabric, site.graph) and _is_in(plan, probe_id):
             packet = Writer(site, plan.prober).packet_as_sent(plan, probe_id)
             frames += _frames(probe, packet, describe_probe(fabric, seal, probe_id)["hops"], fabric)
             rebuilt += 1
