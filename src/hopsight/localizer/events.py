@@ -251,10 +251,12 @@ class Events:
         if 2 * np.count_nonzero(proof.rows["loss"]["flags"] & CORRUPTED) > len(proof.rows):
             return "corruption"
         is_reached = evidence.links.is_still_reached(node, now)
+        is_reached |= node in evidence.starved.tors and bool(evidence.mirrors.is_heard(now, node))
         is_reached |= proof.extent.spares_small and silent_since >= proof.lost_at  # small ones passed amid its losses
         if (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY) and not is_reached:
             looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
-            passed_at = max(looped_at + RECENT_S / 2, evidence.mirrors.passed_at[node])
+            routed_at = evidence.mirrors.passed_at[node] + RECENT_S / 2 * (not evidence.can_loop[node])
+            passed_at = max(looped_at + RECENT_S / 2, routed_at)  # each is told of about so long after it was sent
             if fault["rate"] > 0.5 and passed_at < silent_since:
                 return "down"
             if fault["pattern"] == OUTAGE and passed_at < proof.lost_at:

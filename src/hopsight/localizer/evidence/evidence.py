@@ -14,6 +14,8 @@ from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
 from hopsight.localizer.evidence.places import LEAVING, add_crossings, build_places
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
+from hopsight.localizer.evidence.starved import StarvedRacks
+from hopsight.localizer.evidence.uplinks import IdleUplinks
 from hopsight.localizer.tuning import FEW, SILENT_S, TEST_RATE
 from hopsight.messages import SILENT_HOST, UNMARKED
 from hopsight.site import Site
@@ -41,9 +43,12 @@ class Evidence:
         self.unreachable: list[int] = []  # switches whose links from above are all shut
         self.refusing: list[int] = []  # switches that loopbacks reach, and never leave upwards
         self._has_vanished = np.zeros(site.nodes, bool)
-        # For each node: a ToR that has vanished where no loopback could show it. Its hosts' silence is then evidence.
+        # For each node: a ToR that has vanished where no loopback could show it, or that copies loopbacks and nothing
+        # for its hosts. Their silence is then evidence.
         self.is_missed = np.zeros(site.nodes, bool)
         self._short_since = np.full(site.nodes, -np.inf)  # each ToR's first such probe since its last copy
+        self.starved = StarvedRacks(self.mirrors, self.links.reached_at)
+        self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
 
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
         """Returns its rows. Those that may be evidence against a switch are also logged."""
@@ -51,10 +56,11 @@ class Evidence:
         self.mirrors.add(look.tallies, sent_at)
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         shares, sent_by = self.mirrors.shares, sent_at + look.seconds
-        rows = observe(site.graph, site.fabric.egress, shares, shares, look.losses, now, sent_by)
-        if now - sent_by > SPAN_S and (look.losses["nic"] >= 0).any():
+        losses = self._uplinks.name(look.losses, self.can_loop, now)
+        rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by)
+        if now - sent_by > SPAN_S and (losses["nic"] >= 0).any():
             then = self.mirrors.shares_when(sent_at, sent_by, np.unique(rows["path"]["node"]))
-            rows = observe(site.graph, site.fabric.egress, shares, then, look.losses, now, sent_by)
+            rows = observe(site.graph, site.fabric.egress, shares, then, losses, now, sent_by)
         self.links.note_racks(look.tallies, sent_at)
         self.links.add(look.looped, rows, sent_at, self._has_vanished)
         if len(rows):
@@ -70,6 +76,7 @@ class Evidence:
             self.short_of_tor.add(short := take(rows, np.flatnonzero(is_short)))
             tors = short["path"]["node"][np.arange(len(short)), short["loss"]["outward_hops"]]
             self._short_since[tors[self._short_since[tors] < self.mirrors.working_at[tors]]] = now
+            self.starved.add(short, sent_at)
             _count_news(kept, self.news)
         return rows
 
@@ -168,6 +175,8 @@ class Evidence:
         if not self.can_loop[: self.site.fabric.first_tor].all():
             self.can_loop = open_ports(self.site.graph, np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))[1]
         self.is_missed = self._has_vanished & ~self.can_loop & self._has_stayed_away(now)
+        self.starved.review(now)
+        self.is_missed[[*self.starved.tors]] = True
 
     def _has_stayed_away(self, now: float) -> np.ndarray:
         """For each ToR: whether probes have ended just above it ever since its last copy, and for so long that even

@@ -16,7 +16,17 @@ from hopsight.jit import hot, inner, kernel, signed
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.places import AHEAD, LEAVING, RUNS, SIDE, Places
-from hopsight.localizer.tuning import ACTIVE_S, COPY_MARGIN, DEAD_ODDS, DEAD_SHARE, FEW, RECENT_S, SHUT_S, SILENT_S
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    COPY_MARGIN,
+    DEAD_ODDS,
+    DEAD_SHARE,
+    FEW,
+    QUIET_S,
+    RECENT_S,
+    SHUT_S,
+    SILENT_S,
+)
 from hopsight.memory import expect
 from hopsight.messages import (
     CORRUPTED,
@@ -84,15 +94,17 @@ class Links:
         self._ways = site.ways
         # For each ToR: when a marked probe was last sent that its hosts answered, and that got to it; and since when
         # such have got to it without a break.
-        self._replied_at, self._reached_at, self._reached_since = np.full((3, site.nodes), -np.inf)
+        self._replied_at, self.reached_at, self._reached_since = np.full((3, site.nodes), -np.inf)
+        self._routed_at = np.full(site.nodes, -np.inf)  # and when any was last sent to its hosts
+        self._stops: dict[int, list[float]] = {}  # when its loopbacks and replies lately stopped together
 
     def note_racks(self, tallies: np.ndarray, sent_at: float) -> None:
-        _note_racks(tallies, self._replied_at, self._reached_at, self._reached_since, sent_at)
+        _note_racks(tallies, self._replied_at, self.reached_at, self._reached_since, self._routed_at, sent_at)
 
     def has_replied(self, copied_at: np.ndarray) -> np.ndarray:
         """For each node: whether its hosts answered until about its last copy. It is so for one that has no hosts.
         A copy may be seconds late, so what counts is when the last probe was sent that it copied."""
-        since = np.minimum(copied_at, self._reached_at) - SILENT_S / 2
+        since = np.minimum(copied_at, self.reached_at) - SILENT_S / 2
         is_tor = self._site.graph.level[: self._site.nodes] == self._site.fabric.levels - 1
         return ~is_tor | (self._replied_at > since)
 
@@ -132,6 +144,7 @@ class Links:
         is_shut = (is_quiet & (now - links["died_at"] > SILENT_S / 2)) | was_shut
         is_dead = (links["odds"] >= DEAD_ODDS * (1 + was_shut)) | (was_dead & (links["odds"] > 0))
         is_dead |= self._stopped_with_replies(ports, links, is_blocked, has_late_replies, now)
+        is_dead |= self._stop_again_with_replies(ports, links, has_late_replies, now)
         links["state"] = np.select(
             [links["deaths"] == 0, is_dead & (links["deaths"] >= FEW), ~is_blocked, is_shut],
             [State.passing, State.dead, State.doubted, State.shut],
@@ -171,10 +184,31 @@ class Links:
         is_so = is_blocked & (abs(self._replied_at[tors] - died_at) < 2 * SHUT_S)
         is_so &= self._reached_since[tors] < died_at - SILENT_S
         stopped_at = np.maximum(died_at, self._replied_at[tors])
-        is_so &= self._reached_at[tors] > np.maximum(stopped_at + ACTIVE_S, now - SILENT_S)
+        is_so &= self.reached_at[tors] > np.maximum(stopped_at + ACTIVE_S, now - SILENT_S)
         for tor in {*tors[is_so].tolist()}:
             is_so[tors == tor] &= not has_late_replies[tor - self._site.fabric.first_tor]
             is_so[tors == tor] &= np.isin(ports_of(graph, tor, UPPER), upward[is_blocked]).all()
+        return is_so
+
+    def _stop_again_with_replies(
+        self, ports: np.ndarray, links: np.ndarray, has_late_replies: np.ndarray, now: float
+    ) -> np.ndarray:
+        """The same for stops that are too short to outlast a stall. Loopbacks get into a ToR and none leaves it, and
+        just then no host answers. Two causes may begin together once, but they do not keep doing so."""
+        graph, first_tor, is_so = self._site.graph, self._site.fabric.first_tor, np.zeros(len(ports), bool)
+        owners = graph.owner[ports]
+        is_inside = (owners >= first_tor) & (owners < len(self._site.fabric)) & (links["deaths"] >= FEW)
+        is_inside &= (links["shown"] >= FEW / 2) & (abs(self._replied_at[owners] - links["died_at"]) < 2 * SHUT_S)
+        for tor in {*owners[is_inside].tolist()}:
+            own = links[is_own := is_inside & (owners == tor)]
+            began_at = max(own["died_at"].min(), self._replied_at[tor])
+            is_stopped = min(own["shown_at"].max(), self._routed_at[tor]) > began_at + RECENT_S / 2
+            if not is_stopped or len(own) < len(ports_of(graph, tor, UPPER)) or has_late_replies[tor - first_tor]:
+                continue
+            stops = [at for at in self._stops.get(tor, []) if at > now - QUIET_S / 2]
+            if not stops or min(own["passed_at"].max(), self._replied_at[tor]) > stops[-1] + RECENT_S / 2:
+                stops.append(began_at)
+            self._stops[tor], is_so[is_own] = stops, len(stops) >= FEW - 1
         return is_so
 
     def _odds(
@@ -225,7 +259,7 @@ class Links:
         """Whether it is a ToR that has gone on copying routed probes since the links to it died."""
         ports = self.having(State.dead)
         died_at = self.table["died_at"][ports[self._site.graph.peer[ports] == node]]
-        return bool(len(died_at) and self._reached_at[node] > max(died_at.max() + SHUT_S, now - SILENT_S))
+        return bool(len(died_at) and self.reached_at[node] > max(died_at.max() + SHUT_S, now - SILENT_S))
 
     def is_unsettled(self, node: int) -> bool:
         """Whether a link to or from it may yet turn out to be dead."""
@@ -323,9 +357,11 @@ def _sum_up_beside(places, links, ancestors, lost, faults, ports, now):
 
 
 @hot
-def _note_racks(tallies, replied_at, reached_at, reached_since, sent_at):
+def _note_racks(tallies, replied_at, reached_at, reached_since, routed_at, sent_at):
     for tally in tallies:
         node, what = divmod(signed(tally["key"]), TALLIES)
+        if 0 <= node < len(replied_at) and what == ROUTED:
+            routed_at[node] = max(routed_at[node], sent_at)
         if 0 <= node < len(replied_at) and what in (REPLIED, DELIVERED, UNDELIVERED):
             reached_since[node] = reached_since[node] if sent_at < reached_at[node] + 2 * SHUT_S else sent_at
             reached_at[node] = max(reached_at[node], sent_at)

@@ -76,6 +76,11 @@ class Mirrors:
         shares[nodes, :, ANY_COPY] = np.where(worst > theirs + 1 / FEW, worst, theirs)
         return shares
 
+    def copies_since(self, since: float, node: int) -> tuple[float, float]:
+        """Those that were due from it, and those that it missed, of probes sent since then; for SILENT_S at most."""
+        due, missed = self._by_span[self._spans > int(since / SPAN_S), node, ANY_COPY].sum(axis=0).tolist()
+        return due, missed
+
     def hear(self, copies: np.ndarray, now: float) -> None:
         """While no copy came from any switch, none can be said to have stopped its mirror."""
         last_at = self.copied_at.max()

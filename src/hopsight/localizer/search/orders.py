@@ -168,6 +168,8 @@ class Dispatcher:
             port, rate, aim = int(fault["port"]), fault["rate"], trial.fault_aim or trial.aim
             if fault["pattern"] == QUEUE and aim.way == DOWN and node >= self._site.fabric.first_tor:
                 continue  # no loopback meets its queues to the hosts, and only loopbacks test its uplinks in full
+            if node in evidence.starved.tors:
+                continue  # they pass it, and show that it is not dead
             if port != NONE:
                 ports |= {port} if graph.far_port[port] != NONE and rate > LOUD else set()
             elif rate > BACKGROUND * self._levels[graph.level[node]]:

@@ -237,6 +237,7 @@ class Streams:
         for port in np.unique(lower_ends).tolist():
             rate = TEST_RATE * min(1, ENOUGH / len(unsettled)) if port in unsettled else TEST_RATE / ENOUGH * FEW
             streams.append(Stream(BOUNCED, int(graph.owner[port]), rate, SORTS * traffic, SHORT_RUN, port))
+        streams += [Stream(BOUNCED, tor, TEST_RATE, 0, 1) for tor in self._evidence.starved.untested]
         nodes = {*graph.owner[lower_ends[is_unsettled & (links.table["deaths"][links.troubled] >= FEW)]].tolist()}
         rate = WATCH_RATE / max(2, len(nodes) / FEW)
         return streams + [Stream(ROUTED, self._tor_below(node), rate, SORTS * traffic, 1) for node in sorted(nodes)]

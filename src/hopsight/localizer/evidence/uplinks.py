@@ -1,0 +1,61 @@
+"""Which uplink took replies that were lost on their way up, where no copy and no loopback can show it.
+
+Routing spreads replies evenly over a ToR's uplinks. If probes still come down one of them, no reply goes up it, and
+about one uplink's share of the replies is being lost there, then those are the ones that were sent its way.
+"""
+
+import math
+
+import numpy as np
+
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places, add_crossings
+from hopsight.localizer.tuning import ENOUGH, RECENT_S
+from hopsight.messages import CORRUPTED, CROSSING, PINNED, SORTS, UNMARKED, crossing_key
+from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
+
+
+class IdleUplinks:
+    def __init__(self, places: Places, in_view: np.ndarray) -> None:
+        self._places, self._in_view = places, in_view
+        self._lost: dict[tuple[int, int], tuple[float, float]] = {}  # by node and class: runs, fading, and as of when
+
+    def name(self, losses: np.ndarray, can_loop: np.ndarray, now: float) -> np.ndarray:
+        """The same losses, with that uplink's far end as their next hop."""
+        if not len(losses) or can_loop.all():
+            return losses
+        hop = losses["last"].astype(int) >> 1
+        is_reply = (losses["nic"] >= 0) & (hop == losses["outward_hops"])
+        is_reply &= (losses["flags"] & (UNMARKED | CORRUPTED) == 0) & (losses["together"] == losses["arrived"])
+        which = np.flatnonzero(is_reply)
+        nodes, ahead = (losses["path"][which, hop[which] + step] for step in (0, 1))
+        if not (is_open := (ahead == NONE) & (nodes != NONE) & ~can_loop[nodes]).any():
+            return losses
+        losses, which, nodes = losses.copy(), which[is_open], nodes[is_open]
+        for node, traffic in {*zip(nodes.tolist(), losses["traffic"][which].tolist(), strict=True)}:
+            those = which[(nodes == node) & (losses["traffic"][which] == traffic)]
+            lost, at = self._lost.get((node, traffic), (0.0, now))
+            lost = lost * math.exp((at - now) / RECENT_S) + float(losses["runs"][those].sum())
+            self._lost[node, traffic] = lost, now
+            if lost > ENOUGH / 2 and (leaf := self._far_end(node, traffic, lost, now)) != NONE:
+                losses["path"][those, hop[those] + 1] = leaf
+                self._count_at(leaf, traffic, losses[those], now)
+        return losses
+
+    def _count_at(self, leaf: int, traffic: int, losses: np.ndarray, now: float) -> None:
+        """The analyzers could not, and it would seem to lose more than it was sent."""
+        places, crossings = self._places, np.zeros(len(losses), CROSSING)
+        slot, classes = 2 * (len(places.graph.peer) + leaf) + LOWER, places.total.shape[1] // SORTS
+        crossings["key"] = crossing_key(slot, UPPER, SORTS * traffic, classes)
+        crossings["probes"], crossings["runs"] = losses["probes"], losses["runs"]
+        add_crossings(places, crossings, self._in_view, now)
+
+    def _far_end(self, node: int, traffic: int, lost: float, now: float) -> int:
+        places, routed = self._places, slice(SORTS * traffic, SORTS * traffic + PINNED)
+        ports = np.array(ports_of(places.graph, node, UPPER))
+        down, up = (
+            RECENT_S * places.rates(places.of_port[ports, 0] + stage, now)[:, routed, RUNS].sum(axis=1)
+            for stage in (ENTERING, LEAVING)
+        )
+        is_idle = (down > down.max() / 2) & (up < up.max() / ENOUGH)
+        is_its_share = up.max() / 2 < lost < 2 * up.max()
+        return int(places.graph.peer[ports[is_idle][0]]) if is_its_share and np.count_nonzero(is_idle) == 1 else NONE
