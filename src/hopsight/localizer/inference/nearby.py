@@ -15,7 +15,7 @@ from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
 from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, LARGE_FLEET, LOUD, STRAY_SHAPE
 from hopsight.messages import SCATTERED
-from hopsight.topology.graph import NONE
+from hopsight.topology.graph import NONE, width
 
 FEWER_OF_A_KIND = 20, 10, 5, 2, 1
 
@@ -69,6 +69,18 @@ def _widest(places, row, at):
     return signed(places.first[hop["node"]]), signed(layers[0]), signed(layers[1])
 
 
+@inner
+def _may_have_gone_to_dead(known, row):
+    """A whole run, whose next hop no copy showed and may be one that is known to drop nearly all. Such runs would
+    outnumber the switch's own losses, and set the pattern that those are read by."""
+    last, loss = row["path"][row["seen_at"]], row["loss"]
+    if loss["together"] < loss["arrived"] or row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"] != NONE:
+        return False
+    node, side = signed(last["node"]), signed(last["way"]) & 1
+    share = known.beside[node, side]
+    return share > LOUD and share * width(known.places.graph, node, side) > 1 - 1 / FEW
+
+
 @kernel
 def _pick(known, node, rows):
     places, near, numbers, kinds, is_beside = known.places, {signed(NONE)}, [0][:0], [0][:0], [0][:0]
@@ -84,6 +96,8 @@ def _pick(known, node, rows):
             for place in _widest(places, row, at):
                 is_wanted |= place in near
         if not is_wanted or known_rate(known, row, node) > (LOUD if may_be_at(row, node) else most_known):
+            continue
+        if last["node"] == node and _may_have_gone_to_dead(known, row):
             continue
         row["is_deniable"] = may_be_shut_out(known.links, row)
         row["is_on_dead_link"] = (
