@@ -33,10 +33,10 @@ from hopsight.topology.graph import NONE, WAYS, ports_of, side_of
 LOST_PROBES, LOST_EVENTS = range(2)
 
 
-def is_apart(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray, now: float) -> np.ndarray:
+def is_apart(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray, logged: np.ndarray, now: float) -> np.ndarray:
     """Which losses the neighbour that could have had the most could not. Only one is set aside: were all of them, two
     dead spines would clear each other, since every leaf below them loses probes too."""
-    fault, rows, logged = weighing.fault, weighing.rows, evidence.log.since(0)
+    fault, rows = weighing.fault, weighing.rows
     logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
     nodes, rates = rates_beside(evidence.known, int(fault["node"]), rows, logged, now)
     own = fault["rate"] * rows["path"]["weights"][np.arange(len(rows)), weighing.hops, fault["mode"]]

@@ -15,11 +15,11 @@ from enum import Enum
 import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY, is_hit
+from hopsight.localizer.evidence.known import ANY, FAULT, is_hit
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
-from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING, PROBES, SIDE
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES, SIDE
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.controls import (
     is_far_end_clear,
@@ -31,6 +31,7 @@ from hopsight.localizer.inference.controls import (
 )
 from hopsight.localizer.inference.elsewhere import rows_elsewhere
 from hopsight.localizer.inference.extent import Extent, extent_of
+from hopsight.localizer.inference.last_uplink import last_uplink, loses_alike_at_hosts, on_uplink
 from hopsight.localizer.inference.neighbours import is_apart, odds_of_hidden_links, policed_apart
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.rivals import is_on_link
@@ -130,7 +131,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     if _is_like_a_deep_queue(evidence, weighing, now) or _may_still_forward(evidence, int(fault["node"]), now):
         return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing, now)  # the rest may be errors in others' rates
-    is_sure &= is_apart(evidence, weighing, is_sure, now)
+    is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
     is_sure &= rows["at"] > now - ACTIVE_S - SILENT_S * (rate < site.alerting.critical)
@@ -242,7 +243,11 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
     on_one = is_shared & ~unnamed & (fault["port"] == NONE and not is_spread)
-    is_located &= ~on_one | _are_replies_alone(evidence, weighing, own, events * on_one)
+    is_located &= (
+        ~on_one
+        | _are_replies_alone(evidence, weighing, own, events * on_one)
+        | _is_on_both_sides(evidence, weighing, events * on_one)
+    )
     # Some of a prober's own losses lack their last copy by chance, and then seem to be the top switch's alone.
     at_prober, by_chance = beside["node"] >= len(evidence.site.fabric), beside["weights"][:, :HOST].max(axis=1)
     if not is_spread and (alone := at_prober & ~is_shared & (events > 0)).any():
@@ -265,8 +270,8 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
 
 def _other_links_in_view(evidence: Evidence, fault: np.void, since: float, now: float) -> tuple[float, np.ndarray]:
     """The far end is not cleared by a link whose losses are put on a proved fault: its own on that link, or a far
-    louder one of the switch there. This is the share of the probes on its other links that the remaining ones have,
-    and the losses apart from those of its own fault."""
+    louder one of the switch there. Nor is it accused by one other link that plainly loses too. This is the share of
+    the probes on its other links that the remaining ones have, and the losses apart from that link's."""
     graph, places, faults = evidence.site.graph, evidence.places, evidence.known.faults
     far_port, theirs = int(graph.far_port[fault["port"]]), faults[graph.peer[fault["port"]]]
     others = np.setdiff1d(ports_of(graph, graph.owner[far_port], side_of(graph, far_port)), far_port)
@@ -275,14 +280,34 @@ def _other_links_in_view(evidence: Evidence, fault: np.void, since: float, now: 
     if (is_hidden := faults["rate"][graph.peer[others]] > max(LOUD, FEW * fault["rate"])).any():
         left_by = logged["path"]["ports"][np.arange(len(logged)), logged["seen_at"], LEAVING]
         is_hidden &= np.isin(others if fault["mode"] == EATEN else graph.far_port[others], left_by)
+    stage = LEAVING if fault["mode"] == EATEN else ENTERING
+    if not theirs["rate"] and len(others) > 2 and not (is_hidden.any() or graph.chip[others].any()):
+        theirs = _lossiest_link(evidence, others.tolist(), stage, logged)
     if theirs["rate"] and theirs["port"] in others and len(others) > 1:
         is_hidden, logged = is_hidden | (others == theirs["port"]), rows_elsewhere(places, theirs, logged)
     if not is_hidden.any():
         return 1.0, logged
-    stage = LEAVING if fault["mode"] == EATEN else ENTERING
     is_like = [is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])]
     probed = places.rates(places.of_port[others, 0] + stage, now)[:, is_like, PROBES].sum(axis=1)
     return float(probed[~is_hidden].sum() / (probed.sum() + 1)), logged
+
+
+def _for_neighbours(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
+    """The losses by which they are measured. One other bad link does not make a link's far end a loud neighbour."""
+    if is_on_link.py_func(evidence.site.graph, weighing.fault):
+        return _other_links_in_view(evidence, weighing.fault, now - SILENT_S, now)[1]
+    return evidence.log.since(0)
+
+
+def _lossiest_link(evidence: Evidence, ports: list[int], stage: int, logged: np.ndarray) -> np.void:
+    """Of those ports of one switch, as a fault; with no rate unless it has lost many."""
+    fault, path = np.zeros(1, FAULT)[0], logged["path"]
+    is_there = path["weights"][..., SHOWN if stage == LEAVING else EATEN] > 0.5
+    lost = [logged["loss"]["events"] @ (is_there & (path["ports"][..., stage] == port)).any(axis=1) for port in ports]
+    port = ports[int(np.argmax(lost))]
+    fault["node"], fault["port"], fault["slot"] = evidence.site.graph.owner[port], port, BY_PORT + stage
+    fault["place"], fault["rate"] = evidence.places.of_port[port, 0] + stage, max(lost) > ENOUGH / FEW
+    return fault
 
 
 def _are_replies_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, events: np.ndarray) -> np.ndarray:
@@ -297,6 +322,20 @@ def _are_replies_alone(evidence: Evidence, weighing: Weighing, own: np.ndarray, 
     hop, since, logged = own[are_so][-1], rows["at"][are_so][0], evidence.log.since(0)
     shares = evidence.mirrors.shares
     return are_so & is_link_clear(evidence.known, shares, fault, hop, events[are_so].sum(), logged, since)
+
+
+def _is_on_both_sides(evidence: Evidence, weighing: Weighing, events: np.ndarray) -> bool:
+    """Whether those losses, on a ToR's last uplink, go with as many at its hosts, and its leaf loses on no other."""
+    known, fault, rows, hops = evidence.known, weighing.fault, weighing.rows, weighing.hops
+    if (
+        not events.any()
+        or (port := last_uplink(known, fault)) == NONE
+        or not loses_alike_at_hosts(known, fault, rows, hops)
+    ):
+        return False
+    return bool(
+        is_far_end_clear(known, on_uplink(known, fault, port), rows, hops, events, evidence.log.since(0), False)
+    )
 
 
 def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, step: int) -> bool:

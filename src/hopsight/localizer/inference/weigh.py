@@ -9,6 +9,7 @@ from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
 from hopsight.localizer.evidence.places import (
+    BY_ALL,
     BY_CHIP,
     BY_PORT,
     ENTERING,
@@ -21,6 +22,7 @@ from hopsight.localizer.evidence.places import (
 )
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
+from hopsight.localizer.inference.last_uplink import last_uplink, loses_alike_at_hosts, on_uplink, on_way
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS, is_on_link, list_rivals, probed_at
 from hopsight.localizer.inference.work import MOST_ROWS, PER_ENTRY, PER_ROW, PER_WEIGHING, allowance
@@ -87,6 +89,10 @@ def best_weighing(
         weighing = found if found and found.margin > RIVAL_ODDS else weighing
     if not (first and weighing) or weighing.margin >= RIVAL_ODDS or is_congestion or work[0] <= 0:
         return weighing
+    if part := _telling_part(known, first):
+        found = weigh(known, part[0], rows, work)
+        if found and found.margin > RIVAL_ODDS:
+            return first._replace(margin=found.margin)
     if link := _worst_link(known, weighing):
         found = weigh(known, link[0], rows, work)
         return found if found and found.margin > RIVAL_ODDS else weighing
@@ -109,6 +115,17 @@ def _place_of_damage(known: Known, weighing: Weighing) -> list[np.void]:
     damaged, node = take(rows, np.flatnonzero(is_damaged)), int(fault["node"])
     [narrow] = best_fault(known.places, node, damaged, _floors(known, node, damaged), False)
     return [narrow] * bool(narrow["slot"] >= BY_CHIP and narrow["place"] != fault["place"] and narrow["odds"] > 0)
+
+
+def _telling_part(known: Known, weighing: Weighing) -> list[np.void]:
+    """Of a fault of a ToR with one working uplink, the part that may prove it alone. That is the link, if the hosts
+    seem to lose just as much. Or else it is the way to the hosts, whose losses the link's may far outnumber."""
+    fault = weighing.fault
+    if (port := last_uplink(known, fault)) == NONE:
+        return []
+    if loses_alike_at_hosts(known, fault, weighing.rows, weighing.hops):
+        return [on_uplink(known, fault, port)]
+    return [on_way(known, fault, DOWN)] * bool(fault["slot"] == BY_ALL)
 
 
 def _only_link(known: Known, weighing: Weighing) -> list[np.void]:

@@ -1,0 +1,50 @@
+"""A ToR with one working uplink. That link could have lost all that the ToR loses on its way up, and without egress
+copies its hosts could have lost the rest. But two causes would hardly lose just the same share.
+"""
+
+import numpy as np
+
+from hopsight.localizer.evidence.known import Known
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import HOST, SHOWN
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WAY, LEAVING, WAY
+from hopsight.localizer.inference.fit import probed_by
+from hopsight.localizer.inference.patterns import RANDOM
+from hopsight.localizer.tuning import ENOUGH, KNOWN_MARGIN
+from hopsight.messages import SLOW_HOST, TAIL, WHOLE_RUN
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, ports_of
+
+
+def last_uplink(known: Known, fault: np.void) -> int:
+    """Its port, for a fault of such a ToR that is on no one port; or NONE."""
+    graph, node = known.places.graph, int(fault["node"])
+    if fault["slot"] >= BY_CHIP or fault["mode"] != SHOWN or graph.level[node] < graph.level.max():
+        return NONE
+    ports = [port for port in ports_of(graph, node, UPPER) if known.links["state"][port] < State.shut]
+    return ports[0] if len(ports) == 1 else NONE
+
+
+def on_way(known: Known, fault: np.void, way: int) -> np.void:
+    """The part of a fault that is on that way through its switch."""
+    part = np.array([fault])[0]
+    part["slot"], part["place"] = BY_WAY, known.places.first[fault["node"]] + WAY + way
+    return part
+
+
+def on_uplink(known: Known, fault: np.void, port: int) -> np.void:
+    part = np.array([fault])[0]
+    part["slot"], part["port"], part["place"] = BY_PORT + LEAVING, port, known.places.of_port[port, 0] + LEAVING
+    return part
+
+
+def loses_alike_at_hosts(known: Known, fault: np.void, rows: np.ndarray, hops: np.ndarray) -> bool:
+    """Whether prompt hosts seem to drop at random, and just as much as is lost of the loopbacks that turn at it."""
+    own, losses, rates = rows["path"][np.arange(len(rows)), hops], rows["loss"], []
+    is_at_hosts = (own["way"] == DOWN) & (own["weights"][:, HOST] > 0.5) & (losses["flags"] < SLOW_HOST)
+    for way, is_there in ((DOWN, is_at_hosts), (BOUNCE, own["way"] == BOUNCE)):
+        is_there = is_there & (own["weights"][:, SHOWN] > 0.5)
+        is_amid_run = losses["flags"] & (TAIL | WHOLE_RUN) == 0  # as neither a policer nor a stall leaves it
+        if fault["pattern"] != RANDOM or losses["events"] @ (is_there & is_amid_run) < ENOUGH / 2:
+            return False
+        rates.append(losses["probes"] @ is_there / max(probed_by(known.places, on_way(known, fault, way)), 1))
+    return bool(max(rates) < KNOWN_MARGIN * min(rates))
