@@ -1,14 +1,20 @@
 # N26: A leaf's quiet loss on its way up is not alerted beside a dead spine
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_total_loss.py::test_a_leafs_loss_on_its_way_up_is_named_beside_a_dead_spine`
-- **Known issue:** Beside a dead spine, quiet loss on a leaf's uplinks may not be alerted until the spine is drained.
+- **Test:** `tests/lab/sim/test_total_loss.py::test_so_it_is_where_the_leaf_has_several_uplinks_left`; what is left: `tests/lab/sim/test_total_loss.py::test_a_leafs_loss_on_its_way_up_is_named_beside_a_dead_spine`
+- **Known issue:** While one of a leaf's two spines is dead, quiet loss on its way up is not alerted, since it cannot be told from its last link's; the leaf reads `partial`.
 
 **How it showed.** 0.3% on the way up from a leaf, one of whose two spines was dead, was not alerted. Its margin stayed below 0.
 
-**Cause.** The replies that the dead spine takes were last copied by the same leaf. They are known to be the spine's, but still count when
-the losses are scaled down to 40 (`weigh._mix`), so that the leaf's own 147 weigh as 3.
+**Cause.** The replies that the dead spine takes were last copied by the same leaf. They far outnumbered its own losses when all were scaled
+down to 40, and made its loss look like a black hole.
 
-**Left to try.** Leave them out of that scale. That also magnifies any error in the dead switch's rate, which is how sound switches
-were paged before, so it needs a sweep of `beside-loud`. None was run.
+**Fix.** Whole runs that may have gone to a neighbour that is known to drop nearly all are no longer weighed in the switch's trial
+(`nearby._may_have_gone_to_dead`). They could never be listed against it. With three spines, 0.1% is paged within 0.7 s.
+Without the fix two seeds of three had no alert in 5 s. With four spines it was alerted before too.
+
+**With one uplink left, no alert can be both given and sure to be true.** Take a leaf without egress copies, and one dead spine of two.
+In A the leaf loses 0.1% of all that goes up. In B it is sound, and the other spine eats 0.1% of what enters from it. Whatever goes to the dead spine
+dies in both. Whatever goes to the other is lost as often in both, with the same last copy. So an alert for the whole leaf pages a sound switch in B,
+and one for the link puts a whole switch's fault on one link in A, which `alerts_precise` forbids. The leaf reads `partial`.

@@ -3,9 +3,15 @@
 - **State:** open
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_total_loss.py::test_a_pods_only_leaf_that_drops_all_going_down_is_named_without_ip_in_ip`
-- **Known issue:** Where no switch ends IP-in-IP, a leaf that drops everything for all of its racks is not alerted if they have no other leaf.
+- **Known issue:** A leaf that drops everything for all of its racks may not be alerted if they have no other leaf: it looks as if all its ToRs had died.
 
 **How it showed.** No switch ends IP-in-IP, and a pod's only leaf drops all that goes down. No marked loss was logged.
 
-**Cause.** Every host below it is silent, and a probe to a silent host is evidence against no switch. [N20](N20.md) lifts that only for a ToR.
-No fix was tried.
+**No probe can tell, unless the leaf makes egress copies.** In A the leaf drops all that goes down. In B it is sound, and all of its ToRs die
+together, as when they share their power. In both, every packet for that pod is copied as it enters the leaf and never again, and nothing comes up.
+A must page the leaf, and B must not. The leaf stops reading healthy within 5 s. With IP-in-IP the same holds, and the margin mostly stays near 3.
+
+**Left to do.** With egress copies at the leaf the two differ, but a probe to a silent host is still evidence against no leaf. The lab's leaves make none.
+
+**Also seen.** If that pod is one prober's whole share, it hears no reply, takes itself for cut off, and leaves about a seventh of those probes undecided.
+Its few probes to other racks are sent only while it is deaf, and would have to go on, closer together than its send window.

@@ -26,4 +26,13 @@ def test_a_tor_without_it_that_drops_all_on_one_uplink_is_alerted() -> None:
     loss = {"at": 5, "kind": "loss", "switch": "tor-0-1", "peer": "leaf-0-0", "rate": 1, "stage": "egress"}
     fabric = FABRIC | {"leaves_per_pod": 2, "spines_per_plane": 2}
     fields = {"duration": 15, "fabric": fabric, "cluster": {"analyzers": 1}, "events": [GEAR[0], loss]}
-    assert Simulation(Scenario.model_validate(fields)).run().firing
+    record = Simulation(Scenario.model_validate(fields)).run()
+    assert record.firing
+    assert not findings_of(record).problems
+
+
+def test_a_dead_spine_is_alerted_where_no_switch_has_it() -> None:
+    events = [GEAR[0] | {"switch": "*"}, {"at": 3, "kind": "switch_down", "switch": "spine-0-0"}]
+    fabric = FABRIC | {"leaves_per_pod": 2, "spines_per_plane": 2}
+    fields = {"duration": 13, "fabric": fabric, "cluster": {"analyzers": 1}, "events": events}
+    assert [alert.switch for alert in Simulation(Scenario.model_validate(fields)).run().firing] == ["spine-0-0"]

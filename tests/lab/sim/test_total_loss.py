@@ -81,6 +81,12 @@ def test_a_leafs_loss_on_its_way_up_is_named_beside_a_dead_spine() -> None:
     assert_is_alerted(run(dead, OUT | {"switch": "leaf-0-0", "direction": "up", "rate": 0.001}, pods=2, spine_chips=1))
 
 
+def test_so_it_is_where_the_leaf_has_several_uplinks_left() -> None:
+    dead = {"at": 0, "kind": "switch_down", "switch": "spine-0-0"}
+    loss = OUT | {"switch": "leaf-0-0", "direction": "up", "rate": 0.001}
+    assert_is_alerted(run(dead, loss, pods=2, spine_chips=1, spines_per_plane=3))
+
+
 def test_a_pods_only_leaf_that_drops_all_going_down_is_named_without_ip_in_ip() -> None:
     no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
     assert_is_alerted(run(no_ip_in_ip, OUT | {"switch": "leaf-0-0", "direction": "down"}, pods=2, leaves_per_pod=1))
