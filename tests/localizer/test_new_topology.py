@@ -1,5 +1,7 @@
 """What a localizer takes over from one that had another topology, in which every switch has another number."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -65,6 +67,20 @@ def test_the_whole_switch_is_followed_once_the_link_has_left_the_topology(new_be
     event = Events(old.evidence).of(old.verdict("leaf-1-0"), Aim(DOWN, 0), old.now)
     fault, _ = Events(new.evidence).read_signature(node := new.number["leaf-1-0"], event)
     assert (event.peer, fault["port"], fault["place"]) == ("tor-1-3", NONE, new.evidence.places.first[node])
+
+
+def test_its_end_then_says_so_and_a_link_whose_far_end_was_renamed_is_found_by_its_interface(bench, request):
+    names = bench.evidence.site.fabric.port_name
+    request.addfinalizer(partial(names.__setitem__, slice(None), list(names)))  # all benches share the fabric
+    names[:] = [f"Ethernet{port}" for port in range(len(names))]
+    bench.drop("leaf-1-0", 0.05, ahead="tor-1-3")
+    bench.probe(bench.to_hosts("leaf-1-*"), rate=48_000)
+    events, proof, node = Events(bench.evidence), bench.verdict("leaf-1-0"), bench.number["leaf-1-0"]
+    event = events.of(proof, Aim(DOWN, 0), bench.now)
+    renamed = event.model_copy(update={"peer": "old-name", "signature": [*event.signature[:-1], 0]})
+    assert events.read_signature(node, renamed)[0]["port"] == proof.fault["port"]
+    assert events.why_unproved(node, event) is events.why_unproved(node, renamed) is None
+    assert "no longer has" in events.why_unproved(node, renamed.model_copy(update={"interface": None}))
 
 
 @pytest.mark.parametrize("dies", ["long before", "during the change"])

@@ -138,12 +138,25 @@ class Events:
         if slot < BY_CHIP:
             return int(places.first[node]) + (slot * (WAY + way) if slot < BY_SIDE else SIDE + 2 * stage + side), NONE
         if kind == BY_PORT:
-            ports = [at for at in ports_of(site.graph, node, side) if site.name_of(site.graph.peer[at]) == event.peer]
-            ports.sort(key=lambda at: self._interface(node, at) != event.interface)  # a host may have two NICs there
+            ports = [at for at in self._ports_named(node, event) if at in ports_of(site.graph, node, side)]
         else:
             ports = [at for at in ports_of(site.graph, node, side) if site.graph.chip[at] == event.chip]
         place = int(places.of_port[ports[0], (kind == BY_CHIP) + 2 * (kind == BY_WHOLE_CHIP)]) if ports else NONE
         return (NONE, NONE) if place == NONE else (place + stage, ports[0])
+
+    def _ports_named(self, node: int, event: AlertEvent) -> list[int]:
+        """Those to its peer, the likeliest first; or, if that has been renamed, the one with its interface."""
+        site, ports = self._site, ports_of(self._site.graph, node)
+        to_peer = [at for at in ports if site.name_of(site.graph.peer[at]) == event.peer]
+        to_peer.sort(key=lambda at: self._interface(node, at) != event.interface)  # a host may have two NICs there
+        return to_peer or [at for at in ports if site.fabric.port_name[int(site.listed[at])] == event.interface]
+
+    def why_unproved(self, node: int, event: AlertEvent) -> str | None:
+        """For an alert that ends though its link was not probed."""
+        is_gone = event.peer and not self._ports_named(node, event)
+        return (
+            f"the topology no longer has its link to {event.peer}, and its other links are clean" if is_gone else None
+        )
 
     def chip_of(self, proof: Proof) -> int | None:
         """The line chip that fits best, if one does; however narrowly."""

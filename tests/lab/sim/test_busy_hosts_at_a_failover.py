@@ -22,3 +22,13 @@ def test_nor_when_the_stores_have_had_no_quorum(seed: int, for_s: int) -> None:
     pauses = [{"at": 4, "for": for_s, "kind": "pause", "process": store} for store in ("store-1", "store-2")]
     record = Simulation(Scenario.model_validate(fields | {"events": pauses})).run()
     assert not [text for reading in record.coverage for text in reading.caveats if "not answering" in text]
+
+
+def test_nor_when_the_budget_lets_it_be_probed_only_every_few_seconds_but_one_that_is_silent_is() -> None:
+    fields = {"seed": 4, "duration": 20, "fabric": FABRIC, "cluster": {"analyzers": 1}, "probe_budget": 3}
+    down = {"at": 1, "kind": "host_down", "rack": "tor-1-1"}
+    off, noise = {"at": 1, "kind": "host_off", "rack": "tor-0-0"}, NOISE | {"busy_hosts": 0.03}
+    record = Simulation(Scenario.model_validate(fields | {"noise": noise, "events": [down, off]})).run()
+    silent = {switch for reading in record.coverage for kind, switch in reading.notices if kind == "hosts_silent"}
+    assert silent == {"tor-1-1"}
+    assert any(("hosts_off", "tor-0-0") in reading.notices for reading in record.coverage if reading.seen_at <= 11)

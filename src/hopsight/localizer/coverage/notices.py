@@ -216,15 +216,17 @@ class Notices:
             delivered, undelivered = evidence.mirrors.tallies[tor, DELIVERED : UNDELIVERED + 1].tolist()
             if delivered + undelivered < len(own) or now - self._cut_at[tor] < SILENT_S:
                 continue  # its hosts have had no chance to answer
+            is_sure = evidence.baselines.is_past_a_stall(np.array(own))
             if fabric.egress[tor] == EGRESS_NONE:
-                yield "hosts_silent", tor, f"{self._hosts_of(np.array(own))}: {OFF_OR_SILENT}"
+                if is_sure.any():
+                    yield "hosts_silent", tor, f"{self._hosts_of(np.array(own)[is_sure])}: {OFF_OR_SILENT}"
                 continue
             # A ToR makes no egress copy for a port that is down.
             is_off = evidence.links.table["passed_at"][self._site.graph.nic_port[own]] < now - ACTIVE_S
             if is_off.any() and now - self._lossy_at[tor] < ACTIVE_S:
                 continue  # nor does a mirror that is losing most of its copies
             # One that has just come on is called silent no sooner than any other, since it may only be stalled.
-            is_reached = ~is_off & (self._off_at[own] < now - 2 * SILENT_S)
+            is_reached = is_sure & ~is_off & (self._off_at[own] < now - 2 * SILENT_S)
             is_off &= undelivered > 2 * np.count_nonzero(is_off)
             self._off_at[np.array(own)[is_off]] = now
             for kind, which, text in (("hosts_off", is_off, OFF), ("hosts_silent", is_reached, NOT_ANSWERING)):

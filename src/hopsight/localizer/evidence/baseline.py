@@ -27,6 +27,15 @@ def _are_listed(nics: slice, listed: np.ndarray) -> np.ndarray:
     return is_listed
 
 
+def _longer_than_a_stall_s(site: Site) -> np.ndarray:
+    """For each NIC: how long after its last reply it has missed two probes that no one stall can have met. Under a
+    tight budget it gets only a run of the census every few seconds. A turn through a rack starts anywhere."""
+    rates, sizes = site.rates, np.diff(site.fabric.rack_start)
+    census_s = site.classes * rates.census_run / (rates.census - rates.large_census)
+    apart_s = np.minimum(census_s, 2 * sizes / (site.classes * (rates.large + rates.small) + 1e-9)) + 1e-9
+    return np.repeat((LONGEST_STALL_S // apart_s + 2) * apart_s, sizes)
+
+
 class Baselines:
     def __init__(self, site: Site, now: float) -> None:
         self._site, self.multipath, self._reviewed_at = site, Multipath(site.fabric), now
@@ -40,6 +49,8 @@ class Baselines:
         self._unheard_s = np.zeros(len(site.fabric.nic_switch))  # for each NIC, for how long it was probed in vain
         self._unheard_at = np.full(len(self._unheard_s), np.inf)  # and when that began
         self._broken_at = np.full(len(self._unheard_s), -np.inf)  # the last gap before it had been long enough
+        self._listed_s = np.zeros(len(self._unheard_s))  # and for how long its rack was probed meanwhile
+        self._least_s = _longer_than_a_stall_s(site)
         self._reported_at = np.full(site.nodes, -np.inf)  # when a prober last told of probing each ToR's hosts
         self.late_reply_at = np.full(site.nodes, -np.inf)  # for each ToR, when a prober last told of one
         self.is_probed = np.zeros(site.nodes, bool)
@@ -83,6 +94,7 @@ class Baselines:
         unheard_s[~_are_listed(nics, baseline.unheard_nics)] = 0
         began_at = np.where(unheard_s > 0, np.minimum(self._unheard_at[nics], since), np.inf)
         is_silent = _are_listed(nics, baseline.silent_nics)
+        self._listed_s[nics] = (self._listed_s[nics] + baseline.seconds * is_probing) * (unheard_s > 0)
         unheard_s[is_silent], self._unheard_at[nics] = np.inf, np.where(is_silent, -np.inf, began_at)
         self._unheard_s[nics] = unheard_s
         if is_probing:
@@ -159,3 +171,8 @@ class Baselines:
         enough_s = np.where(self._broken_at[nics] > began_at, BROKEN_SILENCE_S, LONGEST_STALL_S)
         enough_s[self._broken_at[nics] == began_at] += UNHEARD_S  # just after a gap, a NIC is listed at its first miss
         return nics[(reported_at - began_at > enough_s) & (now - reported_at < SILENT_S)]
+
+    def is_past_a_stall(self, nics: np.ndarray) -> np.ndarray:
+        """For silent NICs. One that is seldom probed may have missed only one run."""
+        least_s = self._least_s[nics]
+        return (least_s < LONGEST_STALL_S + UNHEARD_S) | (self._listed_s[nics] > least_s)
