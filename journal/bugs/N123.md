@@ -2,8 +2,8 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_hidden_faults.py::test_the_fault_is_found[two ToRs on the one sound leaf]`; what is left: `tests/lab/sim/test_claims.py::test_it_is_told_once_and_truly[and no wait for the other link, nor for what lost copies leave at the far end]`
-- **Known issue:** While a leaf loses a little, as little loss on a ToR below it may be alerted a few seconds late, or as loss on the ToR's other link only.
+- **Test:** `tests/lab/sim/test_hidden_faults.py::test_the_fault_is_found[two ToRs on the one sound leaf]`, `tests/lab/sim/test_side_by_side.py::test_a_tors_loss_is_put_on_all_of_it_in_time_though_one_of_its_leaves_loses_as_much`; what is left: `tests/lab/sim/test_claims.py::test_it_is_told_once_and_truly[and no wait for the other link, nor for what lost copies leave at the far end]`
+- **Known issue:** While a leaf loses a little, the alert for as little loss on a ToR below it may name only the ToR's other link for its first six seconds or so.
 
 **How it showed.** In both tests a ToR has two leaves, and one leaf's fault explains what is lost on that side. In the first, neither of two ToRs that drop replies was
 alerted. In the second a ToR eats 0.1% from both leaves: of six seeds, one is alerted after 3.8 s and one names only the link to the sound leaf.
@@ -21,3 +21,12 @@ on their way to a leaf that has an eighth of them or less keep rows of their own
 **Attempt that failed.** To prove the one link, and then widen it by the control of [N25](N25.md). That named the ToR within 3.4 s in ten seeds of ten. But it also paged a sound ToR,
 in one run of four, when the first link's fault was its leaf's: the other leaf lost only on the way down, and was compared by probes that crossed it. With like compared to like no
 alert of ten such runs was widened, but five of six faulty ToRs were still on one link when the test ends. It is kept only for far ends that send no copies.
+
+**Fix of the second.** The link in view is proved by itself, and alerted (`weigh._link_in_view`). Then loopbacks go over the hidden link and over its leaf's other links, all by the same way through the leaf. If the hidden
+link loses as much more as the proved one loses, by the odds that any rival needs, the alert names the whole ToR. The two seeds that were late or stayed on one link are now paged after 1.0 and 1.2 s, and widened after 6.4 and 7.0 s, which
+the promises allow. The new test failed without it. No alert was widened in the twelve runs of [N248](N248.md)'s test, where the ToR is sound.
+
+**Cost.** Up to 96,000 more marked probes a second, for at most 10 s, for a bad link whose switch has only lossy neighbours beside it.
+
+**What is left.** The old test wants the whole ToR named after 3.5 s. Until then its case differs from N248's only in that one link loses 0.2% and not 0.1%. Each loss there is worth odds of about 0.05, so it takes some 170, and a small fabric's
+allowance of marked probes yields about 70 a second. The four seeds that pass do so since the ToR is proved before its leaf has lost much.

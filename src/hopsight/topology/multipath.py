@@ -8,7 +8,7 @@ from hopsight.topology.fabric import Fabric
 
 class Multipath:
     def __init__(self, fabric: Fabric) -> None:
-        self._switches, self._first_tor = len(fabric), fabric.first_tor
+        self._switches, self._first_tor, self._levels = len(fabric), fabric.first_tor, fabric.levels
         links = [(upper, lower, 1 / len(above)) for lower, above in enumerate(fabric.above) for upper in above]
         upper, lower, share = (np.array(column) for column in zip(*links, strict=True))
         order = np.argsort(-fabric.level[upper], kind="stable")  # from the bottom
@@ -20,6 +20,13 @@ class Multipath:
         rate[self._first_tor :] = by_rack
         _pass_up(*self._links, rate)
         return rate
+
+    def arriving(self, dropped: np.ndarray) -> np.ndarray:
+        """The share of those that get to each switch, if each one above the racks drops that share of them."""
+        (upper, lower, share), lost = self._links, np.zeros(self._switches)
+        for _ in range(self._levels - 1):
+            lost[:] = np.bincount(lower, share * (1 - (1 - lost[upper]) * (1 - dropped[upper])), self._switches)
+        return 1 - lost
 
 
 @hot

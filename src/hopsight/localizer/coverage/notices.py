@@ -19,11 +19,11 @@ from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Trial
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, KNOWN_MARGIN, QUIET_SHARE, SHUT_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, KNOWN_MARGIN, LOUD, QUIET_SHARE, SHUT_S, SILENT_S
 from hopsight.messages import DELIVERED, SCATTERED, SLOW_HOST, UNDELIVERED, UNMARKED, WHOLE_RUN
 from hopsight.records import CUT_OFF, Reason
 from hopsight.topology.fabric import EGRESS_NONE
-from hopsight.topology.graph import DOWN, NONE, ports_of
+from hopsight.topology.graph import DOWN, NONE, UPPER, ports_of
 
 Found = Iterator[tuple[str, int, str]]  # the kind, node and text of each
 OFF, NOT_ANSWERING = "off, so those ports are not tested", "reached, and not answering"
@@ -37,11 +37,12 @@ class Notices:
         self._faded_at, self._refused_at = -math.inf, np.full(self._site.nodes, -np.inf)
         # Fading: the loopbacks that each prober lost to each border and back, from amid their runs as no policer would.
         self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
+        self._at_top = np.zeros((self._bounced.shape[1], 2))  # from and until when each border seemed to lose theirs
         self._lossy_at = np.full(self._site.nodes, -np.inf)  # when its mirror last lost most of its copies
         self._loud_at = self._lossy_at.copy()  # when it was last known to lose most of its probes
         self._unreached_at = self._lossy_at.copy()  # when no loopback could get to it
         self._cut_at = self._lossy_at.copy()  # when it was last that, or unheard
-        self._alone_at = self._lossy_at.copy()  # when it last lost probes as the only prober
+        self._alone_at = self._lossy_at.copy()  # when it last lost probes with no sound prober beside it
         self._unseen: dict[int, tuple[float, float]] = {}  # since when one with no mirror has lost probes, and until
         self._off_at = np.full(len(self._site.graph.nic_port), -np.inf)  # when each NIC was last called off
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
@@ -94,6 +95,7 @@ class Notices:
         for node in evidence.refusing:
             own = evidence.links.table[self._links_of(node)]
             is_shown = node < len(self._site.fabric) and own["shown_at"].max() > now - ACTIVE_S and not is_mute[node]
+            is_shown = is_shown and evidence.mirrors.is_heard(now, node)
             if is_shown and max(own["passed_at"].max(), own["dead_at"].max() + SILENT_S) < now - SILENT_S:
                 yield "decap_limited", node, "it does not end IP-in-IP, so its east-west traffic is untested"
 
@@ -141,7 +143,10 @@ class Notices:
                     yield "unobserved_loss", node, "probes are being lost here, but no mirror shows by which switch"
             elif is_stuck and trial.rival == NONE and trial.aim.side != NONE and trial.lead is not None:
                 is_random = trial.lead["pattern"] == RANDOM
-                if is_random and trial.lead["events"] > ENOUGH / 2:
+                is_told = (
+                    fabric.level[node] == 0 and now - self._alone_at[len(fabric) :].min() < ACTIVE_S
+                )  # of the probers
+                if is_random and trial.lead["events"] > ENOUGH / 2 and not is_told:
                     yield (
                         "ambiguous_loss",
                         node,
@@ -162,6 +167,10 @@ class Notices:
         """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers
         do, by way of several borders. A prober's trial has all of them bounce the same probes."""
         has_peers = len(baselines := self._evidence.baselines.fresh(now)) == len(self._bounced) > 1
+        if self._do_all_top_switches_lose(now):
+            self._alone_at[
+                [len(self._site.fabric) + self._site.fabric.prober_names.index(name) for name in baselines]
+            ] = now
         for node, lost in enumerate(self._bounced, len(self._site.fabric)):
             excess = np.sort(lost - (FEW - 1) * (self._bounced.sum(axis=0) - lost) / max(len(self._bounced) - 1, 1))
             if (trial := self._trials.get(node)) and self._is_alone_in_losing(trial, lost, now):
@@ -175,6 +184,23 @@ class Notices:
                 yield "prober_loss", node, "its own NIC or machine loses probes"
             elif now - self._alone_at[node] < ACTIVE_S:  # its trial comes and goes, and the notice should not
                 yield "prober_loss", node, "probes are lost alike on all its links, likely by its own NIC or machine"
+
+    def _do_all_top_switches_lose(self, now: float) -> bool:
+        """Much, on their links to the probers, and none of them can be told from the probers."""
+        for top in range(len(self._at_top)):
+            trial = self._trials.get(top)
+            if (
+                trial
+                and trial.fault is None
+                and trial.lead is not None
+                and trial.lead["rate"] > LOUD
+                and trial.is_doubted
+                and trial.aim.side == UPPER
+            ):
+                since, until = self._at_top[top]
+                self._at_top[top] = since if now - until < SILENT_S else now, now
+        since, until = self._at_top.T
+        return bool(len(since) > 1 and (until - since > SILENT_S / 2).all() and (now - until < SILENT_S / 2).all())
 
     def _is_alone_in_losing(self, trial: Trial, bounced: np.ndarray, now: float) -> bool:
         """With no other prober to clear the borders, its only rival is that all of them lose alike on their links to

@@ -3,23 +3,23 @@
 import numpy as np
 
 from hopsight import messages
-from hopsight.jit import hot, kernel
+from hopsight.jit import hot, inner, kernel
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.flows import Flows
 from hopsight.localizer.evidence.history import History
-from hopsight.localizer.evidence.known import Known, explain
+from hopsight.localizer.evidence.known import ANY, Known, explain
 from hopsight.localizer.evidence.links import Links, State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, observe, take, weight_of
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
-from hopsight.localizer.evidence.places import LEAVING, add_crossings, build_places
+from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, SIDE, WAY, add_crossings, build_places
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
 from hopsight.localizer.evidence.starved import StarvedRacks
 from hopsight.localizer.evidence.uplinks import IdleUplinks
 from hopsight.localizer.tuning import FEW, SILENT_S, TEST_RATE
-from hopsight.messages import SILENT_HOST, UNMARKED
+from hopsight.messages import LARGE, SILENT_HOST, UNMARKED
 from hopsight.site import Site
-from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
+from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, ports_of
 from hopsight.topology.routes import open_ports
 
 ROWS_KEPT = 1 << 15
@@ -49,6 +49,7 @@ class Evidence:
         self._short_since = np.full(site.nodes, -np.inf)  # each ToR's first such probe since its last copy
         self.starved = StarvedRacks(self.mirrors, self.links.reached_at)
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
+        self.avoided_at = np.full(site.nodes, -np.inf)  # when routing was last seen to go round each node
 
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
         """Returns its rows. Those that may be evidence against a switch are also logged."""
@@ -162,10 +163,12 @@ class Evidence:
             levels, minlength=self.site.fabric.levels
         ).clip(1)
         self.baselines.passing = float(np.prod(1 - self.dying) ** 2)
+        self.links.note_dead(self._taken_on_way_down())
         self._has_vanished = self._vanished(now)
         faults = self.known.faults
         eaten = faults["rate"] * ((faults["mode"] == EATEN) & (faults["port"] == NONE))
         self.links.review(self.mirrors.tallies, self.baselines.has_late_replies(), eaten, now)
+        self.avoided_at[self.links.avoided()] = now
         self.unreachable = self.links.cut_off(LOWER)
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
         self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)
@@ -178,6 +181,13 @@ class Evidence:
         self.starved.review(now)
         self.is_missed[[*self.starved.tors]] = True
 
+    def _taken_on_way_down(self) -> np.ndarray:
+        """For each switch above the racks: about what share of all the probes on their way down it is known to drop."""
+        faults = self.known.faults[: self.site.fabric.first_tor]
+        place = faults["place"] - self.places.first[: len(faults)]
+        is_on_way = (place == ALL) | (place == WAY + DOWN) | (place == SIDE + 2 * ENTERING + UPPER)
+        return (faults["rate"] * (is_on_way & (faults["traffic"] == ANY) & (faults["sort"] & LARGE == 0))).round(1)
+
     def _has_stayed_away(self, now: float) -> np.ndarray:
         """For each ToR: whether probes have ended just above it ever since its last copy, and for so long that even
         stalled hosts or a lagging mirror would have shown one. If routing went round it at first, it was switched off,
@@ -185,6 +195,17 @@ class Evidence:
         working_at = self.mirrors.working_at
         is_at_once = (working_at <= self._short_since) & (self._short_since < working_at + SILENT_S)
         return is_at_once & (working_at < now - 2 * SILENT_S) & (self.baselines.late_reply_at < now - SILENT_S)
+
+
+@inner
+def _has_no_way_up(links, row):
+    """A loopback that was to leave the next switch by a blocked uplink. If that switch has no other, replies die beyond
+    it too, so the link into it reads as dead as soon as its mirror stops."""
+    ahead = row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]
+    if row["loss"]["nic"] >= 0 or ahead["way"] != UP or ahead["ports"][LEAVING] == NONE:
+        return False
+    state = links[ahead["ports"][LEAVING]]["state"]
+    return State.blocked.value <= state <= State.shut.value
 
 
 @kernel
@@ -195,6 +216,7 @@ def _may_be_evidence(links, is_missed, rows):
         is_at_missed = row["seen_at"] + 1 == at_tor and is_missed[row["path"][at_tor]["node"]]
         left_out = UNMARKED if is_at_missed else UNMARKED | SILENT_HOST
         is_kept[number] = not row["loss"]["flags"] & left_out and worst_link(links, row) != State.shut
+        is_kept[number] &= not _has_no_way_up(links, row)
         is_kept[number] &= row["beyond"] < 1 or row["path"][row["seen_at"]]["weights"][HOST] > 0
     return np.flatnonzero(is_kept)
 

@@ -92,6 +92,8 @@ class Links:
         self._fresh: set[int] = set()
         self.tries = np.zeros(len(self.table), np.int32)  # the reviews that found new deaths, since one last passed
         self._ways = site.ways
+        # The share of the routed probes for each switch that get past the dead ones above it.
+        self._dead, self._arriving = np.zeros(site.fabric.first_tor), np.ones(len(site.fabric))
         # For each ToR: when a marked probe was last sent that its hosts answered, and that got to it; and since when
         # such have got to it without a break.
         self._replied_at, self.reached_at, self._reached_since = np.full((3, site.nodes), -np.inf)
@@ -124,6 +126,11 @@ class Links:
     def having(self, *states: State) -> np.ndarray:
         wanted = sum(1 << state for state in states)  # np.isin takes ten times as long, for every trial in every pass
         return self.troubled[wanted >> self.table["state"][self.troubled].astype(int) & 1 != 0]
+
+    def note_dead(self, shares: np.ndarray) -> None:
+        """For each switch above the racks: the share of probes that it takes, if it is known to be dead."""
+        if not np.array_equal(shares, self._dead):
+            self._dead, self._arriving = shares, self._multipath.arriving(shares)
 
     def review(self, tallies: np.ndarray, has_late_replies: np.ndarray, faults: np.ndarray, now: float) -> None:
         """It clears the columns of `tallies` that it reads. `has_late_replies` is for each rack. `faults` is for each
@@ -222,7 +229,9 @@ class Links:
         side = (ports >= graph.sides[2 * owner + 1]).astype(int)
         lower, racks = np.where(side == LOWER, graph.peer[ports], owner), tallies[fabric.first_tor : len(fabric)]
         down, up = (self._multipath.spread(racks[:, what])[lower] for what in (ROUTED, REPLIED))
-        expected = np.where(side == LOWER, down, up) / ways
+        # One that hardly any get to must still come to read as shut, or it would hold up its neighbours' alerts.
+        arriving = np.where(owner < len(fabric), self._arriving.take(owner, mode="clip"), 1).clip(1 / FEW)
+        expected = np.where(side == LOWER, down * arriving, up) / ways
         is_pinned = np.arange(SORTS * self._site.classes) & PINNED > 0
         looped = RECENT_S * places.rates(places.first[owner] + SIDE + 2 * LEAVING + side, now)[:, is_pinned, RUNS].sum(
             1
@@ -268,6 +277,14 @@ class Links:
             (self.table["deaths"][ports] >= FEW) & (self.table["passed_at"][ports] < self._reviewed_at - RECENT_S / 2)
         ]
         return bool((graph.owner[ports] == node).any() or (graph.peer[ports] == node).any())
+
+    def avoided(self) -> np.ndarray:
+        """The switches for which routing goes round nearly all the links from above."""
+        graph, links = self._site.graph, self.table[self.troubled]
+        is_avoided = (links["odds"] < -DEAD_ODDS / 2) & (links["state"] != State.dead) | (links["state"] == State.shut)
+        is_down = self.troubled >= graph.sides[2 * graph.owner[self.troubled] + 1]
+        nodes, counts = np.unique(graph.peer[self.troubled[is_avoided & is_down]], return_counts=True)
+        return nodes[counts > (1 - 1 / FEW) * (graph.sides[2 * nodes + 1] - graph.sides[2 * nodes])]
 
     def cut_off(self, side: int) -> list[int]:
         """The switches that no loopback can reach from above (LOWER), or that none can leave upwards (UPPER), though no

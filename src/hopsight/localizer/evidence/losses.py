@@ -4,7 +4,7 @@ import numpy as np
 
 from hopsight import messages
 from hopsight.jit import inner, kernel, signed
-from hopsight.localizer.evidence.mirrors import chance_missing
+from hopsight.localizer.evidence.mirrors import ANY_COPY, chance_missing
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, SLOTS, place_of
 from hopsight.localizer.tuning import FEW
 from hopsight.messages import CORRUPTED, DEAD_FLOW, LARGE, SILENT_HOST, SLOW_HOST, TAIL, UNMARKED, cell_of
@@ -124,8 +124,15 @@ def _weigh_hops(egress, shares, shares_then, row):
 
 
 @inner
-def _fill_in_path(graph, loss):
-    """A hop that no copy showed is known all the same if only one switch joins the hops on either side of it."""
+def has_many_left(loss):
+    """Of its run, which went on by the same way."""
+    return loss["arrived"] > signed(loss["together"]) + 2 * FEW
+
+
+@inner
+def _fill_in_path(graph, shares, loss):
+    """A hop that no copy showed is known all the same if only one switch joins the hops on either side of it. But
+    if that one's mirror works and has no copy of the rest of a long run, they went by a switch that is not listed."""
     path = loss["path"]
     for h in range(1, loss["hops"] - 1):
         lower, upper = (path[h + 1], path[h - 1]) if h < loss["outward_hops"] else (path[h - 1], path[h + 1])
@@ -135,7 +142,8 @@ def _fill_in_path(graph, loss):
         for port in range(graph.sides[2 * lower + UPPER], graph.sides[2 * lower + UPPER + 1]):
             if port_towards(graph, graph.peer[port], UPPER, upper) != NONE:
                 ways, between = ways + 1, graph.peer[port]
-        path[h] = between if ways == 1 else NONE
+        is_passed_by = h == (loss["last"] >> 1) + 1 and has_many_left(loss) and shares[between, 0, ANY_COPY] < 1 / FEW
+        path[h] = between if ways == 1 and not is_passed_by else NONE
 
 
 @inner
@@ -177,7 +185,7 @@ def observe(graph, egress, shares, shares_then, losses, at, sent_by):
         hops, outward, nic = signed(loss["hops"]), signed(loss["outward_hops"]), signed(loss["nic"])
         prober = len(egress) + signed(loss["prober"])
         row["at"], row["sent_by"], row["hops"], row["seen_at"] = at, sent_by, hops + 2, (loss["last"] >> 1) + 1
-        _fill_in_path(graph, loss)
+        _fill_in_path(graph, shares, loss)
         for h in range(-1, hops + 1):
             hop, node = row["path"][h + 1], signed(loss["path"][h]) if 0 <= h < hops else prober
             way = way_of_hop(graph, loss["path"], outward, hops, h)

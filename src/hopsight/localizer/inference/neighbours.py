@@ -16,19 +16,23 @@ from hopsight.localizer.evidence.links import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, NEAR_HOPS, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
 from hopsight.localizer.evidence.places import (
     BY_ALL,
+    BY_CHIP,
     BY_PORT,
     BY_SIDE,
     BY_WAY,
     ENTERING,
     LEAVING,
     PROBES,
+    SIDE,
     note_recent,
 )
+from hopsight.localizer.inference.fit import probed_by
+from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, RECENT_S, RIVAL_ODDS, SILENT_S, SURE
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS, TAIL
-from hopsight.topology.graph import NONE, WAYS, ports_of, side_of
+from hopsight.topology.graph import NONE, UPPER, WAYS, Graph, ports_of, side_of
 
 LOST_PROBES, LOST_EVENTS = range(2)
 
@@ -45,10 +49,34 @@ def is_apart(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray, logged
     return ~(is_theirs & (nodes == events.argmax() - 1)).any(axis=1)
 
 
+def do_top_switches_lose_alike(evidence: Evidence, fault: np.void, now: float) -> bool:
+    """For a loud fault on a top switch's links to the probers: whether no other top switch has been shown to fare
+    better or worse on its own. Then the probers themselves would lose just the same probes."""
+    places, logged, node = evidence.places, evidence.log.since(0), int(fault["node"])
+    tops = np.flatnonzero(evidence.site.fabric.level == 0)
+    is_other = evidence.mirrors.is_heard(now)[tops] & evidence.can_loop[tops] & (tops != node)
+    is_other &= evidence.known.faults["rate"][tops] == 0
+    if fault["rate"] < LOUD or not is_other.any():
+        return False
+    logged, is_in = logged[np.searchsorted(logged["at"], now - SILENT_S) :], fault["mode"] == EATEN
+    hops = logged["path"][np.arange(len(logged)), 1 if is_in else logged["hops"] - 2]
+    is_like = np.array([cell & PINNED != 0 and is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])])
+    is_there = (logged["seen_at"] == (0 if is_in else logged["hops"] - 2)) & is_like[hops["cell"]]
+    lately = logged["loss"]["probes"] * np.exp((logged["at"] - now) / RECENT_S)
+    lost = np.bincount(hops["node"][is_there], lately[is_there], len(tops))[tops]
+    sides = places.first[tops] + SIDE + 2 * (ENTERING if is_in else LEAVING) + UPPER
+    probed = np.maximum(RECENT_S * places.rates(sides, now)[:, is_like, PROBES].sum(axis=1), lost)
+    shares = lost / probed.clip(1)
+    own = shares[tops == node].sum()
+    is_unlike = np.maximum(shares, own) > (FEW - 1) * np.minimum(shares, own)
+    return not (is_other & is_unlike & (fault["rate"] * probed > FEW)).any()
+
+
 def odds_of_hidden_links(evidence: Evidence, weighing: Weighing, now: float) -> float:
-    """For a fault on one link, where each other link of that side leads to a switch that sends no copies. What those
-    links lose cannot count against this switch. These are the odds that each loses more than its far end's other links
-    do, by about as much as the one link: 0 while that is not known, and less if it is not so."""
+    """For a fault on one link, where each other link of that side leads to a switch that sends no copies, or that
+    loses about as much itself. What those links lose cannot count against this switch. These are the odds that each
+    loses more than its far end's other links do, by about as much as the one link: 0 while that is not known, and less
+    if it is not so."""
     graph, places, fault, links = evidence.site.graph, evidence.places, weighing.fault, evidence.links.table
     if not (others := hidden_links(evidence, fault, now)):
         return -math.inf
@@ -56,7 +84,10 @@ def odds_of_hidden_links(evidence: Evidence, weighing: Weighing, now: float) -> 
     logged = logged[np.searchsorted(logged["at"], now - 2 * ACTIVE_S) :]
     is_like = [cell & PINNED != 0 and is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])]
     for port in others:
-        here, expected, there, lately = beside_far_end(graph, links, fault, port, logged, now)
+        here, expected, there, lately = beside_far_end(graph, links, fault, port, logged, now, 0.0)
+        if evidence.mirrors.is_heard(now, graph.peer[port]):
+            odds = min(odds, _odds_of_excess(evidence, fault, port, here, logged, now))
+            continue
         far_end = places.of_port[[graph.far_port[port]], 0] + (LEAVING if fault["mode"] == EATEN else ENTERING)
         times = lately / max(RECENT_S * places.rates(far_end, now)[0, is_like, PROBES].sum(), 1) / fault["rate"]
         if here < FEW or not 1 / FEW < times < 2 * FEW:
@@ -65,6 +96,28 @@ def odds_of_hidden_links(evidence: Evidence, weighing: Weighing, now: float) -> 
         ratio = here * math.log(seen / share) + there * math.log((1 - seen) / (1 - share))
         odds = min(odds, ratio if 1 / FEW < times * (1 - there / (expected + 1e-6)) < FEW else 0.0)
     return odds
+
+
+def _odds_of_excess(
+    evidence: Evidence, fault: np.void, port: int, lost: float, logged: np.ndarray, now: float
+) -> float:
+    """That the link loses as much as the fault does on top of its far end's known loss, against that loss alone."""
+    places, other = evidence.places, np.array([fault])[0]
+    other["place"] = places.of_port[port, 0] + (fault["slot"] & 1)
+    if probed_by(places, other) * fault["rate"] > 2 * FEW + FEW * lost:
+        return -math.inf
+    here, expected, there, _ = beside_far_end(places.graph, evidence.links.table, fault, port, logged, now, SURE)
+    if here < 2 * FEW:
+        return 0.0
+    times = 1 + fault["rate"] / evidence.known.faults["rate"][places.graph.peer[port]]
+    share = here / (here + expected)
+    odds = here * math.log(times) - (here + there) * math.log(1 + (times - 1) * share)
+    return -math.inf if odds < -RIVAL_ODDS else max(odds, 0.0)
+
+
+def has_twins(graph: Graph, port: int) -> bool:
+    """Whether its switch has other links on that side."""
+    return len(ports_of(graph, graph.owner[port], side_of.py_func(graph, port))) > 1
 
 
 def hidden_links(evidence: Evidence, fault: np.void, now: float) -> list[int]:
@@ -76,14 +129,19 @@ def hidden_links(evidence: Evidence, fault: np.void, now: float) -> list[int]:
     peers = graph.peer[ports]
     if (peers >= len(evidence.site.fabric)).any() or (evidence.links.table["state"][ports] >= State.blocked).any():
         return []
-    return ports if (now - evidence.mirrors.copied_at[peers] >= SILENT_S).all() else []
+    theirs = evidence.known.faults[peers]
+    is_lossy = (theirs["rate"] > 0) & (theirs["rate"] < min(LOUD, FEW * fault["rate"])) & (theirs["slot"] < BY_CHIP)
+    is_lossy &= (theirs["pattern"] == RANDOM) & (fault["pattern"] == RANDOM) & evidence.can_loop[peers]
+    is_lossy &= np.array([has_twins(graph, end) for end in graph.far_port[ports]], bool)
+    return ports if (is_lossy | (now - evidence.mirrors.copied_at[peers] >= SILENT_S)).all() else []
 
 
 @kernel
-def beside_far_end(graph, links, fault, port, logged, now):
+def beside_far_end(graph, links, fault, port, logged, now, least_share):
     """Of loopbacks that the fault would hit: the losses on the link at that port; the fewest that as bad a far end
     would have had on its other links; those that it had; and the link's lost probes, fading. A fault may be of one
-    way through the far end, so the first three are of that way alone by which the link loses most."""
+    way through the far end, so the first three are of that way alone by which the link loses most. A link's
+    probes are not counted by way, so they are of the moments in which that way had `least_share` of its side's."""
     far_port, lately, (here, expected, there) = graph.far_port[port], 0.0, np.zeros((3, WAYS))
     stage, mode = (LEAVING, SHOWN) if fault["mode"] == EATEN else (ENTERING, EATEN)
     for row in logged:
@@ -92,6 +150,8 @@ def beside_far_end(graph, links, fault, port, logged, now):
             if hop["node"] != graph.owner[far_port] or hop["weights"][mode] < 0.5 or not is_hit(fault, hop["cell"]):
                 continue
             counts, way = row["probed"][at - row["seen_at"], :, 1, PROBES], hop["way"]
+            if counts[BY_WAY] < least_share * counts[BY_SIDE + stage]:
+                continue
             own = max(counts[BY_PORT + stage], 1.0)
             if hop["ports"][stage] == far_port:
                 here[way] += events

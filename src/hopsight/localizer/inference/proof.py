@@ -32,9 +32,16 @@ from hopsight.localizer.inference.controls import (
 from hopsight.localizer.inference.elsewhere import rows_elsewhere
 from hopsight.localizer.inference.extent import Extent, extent_of
 from hopsight.localizer.inference.last_uplink import last_uplink, loses_alike_at_hosts, on_uplink
-from hopsight.localizer.inference.neighbours import is_apart, odds_of_hidden_links, policed_apart
-from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
+from hopsight.localizer.inference.neighbours import (
+    do_top_switches_lose_alike,
+    has_twins,
+    is_apart,
+    odds_of_hidden_links,
+    policed_apart,
+)
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM, unit_of
 from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.inference.unlisted import may_have_gone_elsewhere
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import (
     ACTIVE_S,
@@ -58,7 +65,7 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.messages import CORRUPTED, PINNED, SCATTERED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.topology.fabric import EGRESS_NONE
-from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, UPPER, ports_of, side_of
+from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, ports_of, side_of
 
 
 class Wait(Enum):
@@ -131,6 +138,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     if _is_like_a_deep_queue(evidence, weighing, now) or _may_still_forward(evidence, int(fault["node"]), now):
         return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing, now)  # the rest may be errors in others' rates
+    is_sure &= ~_died_while_off(evidence, weighing)
     is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
@@ -242,6 +250,10 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     is_spread = by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW)
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
+        is_spread &= _are_far_ends_probed(evidence, weighing, events * (is_shared & ~unnamed), step)
+    at_prober, own_events = beside["node"] >= len(evidence.site.fabric), rows["loss"]["events"] * weighing.shares
+    if is_spread and own_events @ at_prober > own_events.sum() / 2:
+        is_spread = not do_top_switches_lose_alike(evidence, fault, now)
     on_one = is_shared & ~unnamed & (fault["port"] == NONE and not is_spread)
     is_located &= (
         ~on_one
@@ -249,7 +261,7 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
         | _is_on_both_sides(evidence, weighing, events * on_one)
     )
     # Some of a prober's own losses lack their last copy by chance, and then seem to be the top switch's alone.
-    at_prober, by_chance = beside["node"] >= len(evidence.site.fabric), beside["weights"][:, :HOST].max(axis=1)
+    by_chance = beside["weights"][:, :HOST].max(axis=1)
     if not is_spread and (alone := at_prober & ~is_shared & (events > 0)).any():
         lost, missing = events[alone].sum(), by_chance[alone].mean()
         echoes = rows["loss"]["events"][at_prober & is_shared].sum() * missing / (1 - missing)
@@ -262,8 +274,12 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
         peers = peers[peers < len(evidence.site.fabric)]
         shares = evidence.mirrors.shares_with_gaps(since - RECENT_S, peers[known.beside[peers, side] > LOUD / FEW])
         is_located[those] &= is_side_clear(known, shares, fault, hop, events[those].sum(), logged, since)
+    for side in {*(own["way"][beside["node"] == NONE] & 1).tolist()} if step > 0 else ():
+        those = np.flatnonzero((beside["node"] == NONE) & (own["way"] & 1 == side))  # some only lack an egress copy
+        is_located[those] &= not may_have_gone_elsewhere(
+            evidence, take(rows, those), own[those[-1]], fault["rate"], now
+        )
     # If most of them may be one prober's own, so may the rest, with a copy missing.
-    at_prober, own_events = beside["node"] >= len(evidence.site.fabric), rows["loss"]["events"] * weighing.shares
     is_probers = not is_spread and own_events[at_prober & is_shared].sum() > own_events[at_prober & ~is_shared].sum()
     return is_located & ~(at_prober & is_probers)
 
@@ -336,6 +352,29 @@ def _is_on_both_sides(evidence: Evidence, weighing: Weighing, events: np.ndarray
     return bool(
         is_far_end_clear(known, on_uplink(known, fault, port), rows, hops, events, evidence.log.since(0), False)
     )
+
+
+def _are_far_ends_probed(evidence: Evidence, weighing: Weighing, events: np.ndarray, step: int) -> bool:
+    """Quiet loss on two links may be one link's fault, and a fault of the other's far end that has not yet shown on
+    its other links. So each far end must have had its chance there. The baseline soon gives it that anyway."""
+    graph, fault, rows = evidence.site.graph, weighing.fault, weighing.rows
+    stage, those = ENTERING if step > 0 else LEAVING, np.flatnonzero(events)
+    far = np.minimum(weighing.hops + step, rows["hops"] - 1)[those]
+    hops = rows["path"][those, far]
+    if fault["rate"] > LOUD or len({*hops["node"].tolist()}) != 2 or np.ptp(rows["at"][those]) > SILENT_S / 2:
+        return True
+    counts = rows["probed"][
+        those, (far - rows["seen_at"][those]).clip(0), :, :, unit_of.py_func(fault["pattern"], True)
+    ]
+    own, side = counts[:, BY_PORT + stage].sum(axis=1), counts[:, BY_SIDE + stage, 1]
+    expected = events[those] * (side - counts[:, BY_PORT + stage, 1]).clip(0) / own.clip(1)
+    for peer in {*hops["node"].tolist()}:
+        is_theirs = hops["node"] == peer
+        port = hops["ports"][is_theirs, stage].max()
+        can_tell = peer < len(evidence.site.fabric) and port != NONE and evidence.can_loop[peer]
+        if can_tell and has_twins(graph, port) and expected[is_theirs].sum() < RIVAL_ODDS:
+            return False
+    return True
 
 
 def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, step: int) -> bool:
@@ -454,13 +493,20 @@ def _is_an_outage(evidence: Evidence, weighing: Weighing) -> bool:
 def _is_switched_off(evidence: Evidence, fault: np.void) -> bool:
     """Routing goes round nearly all the links from above to the switch, or to the far end of its link. Those carry
     many routed probes. Each of its other links carries few, and beside a loud fault some seem dead by chance."""
+    return bool(np.isin(_ends_of(evidence, fault), evidence.links.avoided()).any())
+
+
+def _ends_of(evidence: Evidence, fault: np.void) -> list[int]:
     graph = evidence.site.graph
-    for end in [int(fault["node"])] + [int(graph.peer[fault["port"]])] * bool(is_on_link.py_func(graph, fault)):
-        links = evidence.links.table[graph.far_port[ports_of(graph, end, UPPER)]]
-        is_avoided = (links["odds"] < -DEAD_ODDS / 2) & (links["state"] != State.dead)
-        if (is_avoided | (links["state"] == State.shut)).sum() > (1 - 1 / FEW) * len(links):
-            return True
-    return False
+    return [int(fault["node"])] + [int(graph.peer[fault["port"]])] * bool(is_on_link.py_func(graph, fault))
+
+
+def _died_while_off(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """The loopbacks that died on their way to a switch while routing went round it. Some of its links may have read as
+    dead then, and once it is back nothing else says that it was off."""
+    rows, is_over = weighing.rows, not _is_on_dead_links(evidence, weighing)
+    was_off = rows["sent_by"] < evidence.avoided_at[_ends_of(evidence, weighing.fault)].max()
+    return np.asarray(was_off & is_over & (rows["loss"]["nic"] < 0) & (rows["explained"] >= 1))
 
 
 def _is_shut_the_other_way(evidence: Evidence, fault: np.void) -> bool:

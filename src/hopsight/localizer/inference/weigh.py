@@ -96,6 +96,9 @@ def best_weighing(
     if link := _worst_link(known, weighing):
         found = weigh(known, link[0], rows, work)
         return found if found and found.margin > RIVAL_ODDS else weighing
+    link = _link_in_view(known, weighing) or _link_in_view(known, first)
+    if link and (found := weigh(known, link[0], rows, work)) and found.margin > RIVAL_ODDS:
+        return found
     # A lone link's far end takes all its losses, and then the later tries fit only scraps. The link is the better lead
     # even before it is proved, or the trial would be cleared without the probes that could prove it.
     link = _only_link(known, first) or _only_link(known, weighing)
@@ -174,6 +177,27 @@ def _worst_link(known: Known, weighing: Weighing) -> list[np.void]:
     return [fault] * bool(
         fault["rate"] > FEW * max(weighing.fault["rate"], elsewhere) > 0 and weighing.fault["events"] > FEW
     )
+
+
+def _link_in_view(known: Known, weighing: Weighing) -> list[np.void]:
+    """The one link of a side that no known fault hides: each other leads to a switch that loses about as much, or that
+    is cut off from above. No weighing can then tell the whole switch from that link, but the link can be proved."""
+    fault, graph, rows = np.array([weighing.fault])[0], known.places.graph, weighing.rows
+    stage = LEAVING if fault["mode"] == SHOWN else ENTERING
+    ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops, stage]
+    port = ports[weighing.shares.argmax()]
+    if fault["slot"] >= BY_CHIP or fault["events"] < 2 * FEW or port == NONE or graph.far_port[port] == NONE:
+        return []
+    side = np.array(ports_of(graph, int(fault["node"]), side_of(graph, port)))
+    theirs = known.faults[graph.peer[side]]
+    is_hidden = (theirs["rate"] > 0) & (theirs["rate"] < min(LOUD, FEW * fault["rate"])) & (theirs["slot"] < BY_CHIP)
+    is_hidden |= known.beside[graph.peer[side], UPPER] > 1 - 1 / FEW
+    if len(side) < 2 or len(in_view := side[~is_hidden]) != 1 or _is_to_prober(graph, port := in_view[0]):
+        return []
+    fault["slot"], fault["port"], fault["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage
+    fault["pattern"] = RANDOM
+    fault["rate"] = min(rows["loss"]["probes"][ports == port].sum() / max(probed_by(known.places, fault), 1), 1)
+    return [fault] * bool(fault["rate"])
 
 
 def _is_on_every_link(known: Known, fault: np.void, hops: np.ndarray) -> bool:

@@ -56,10 +56,13 @@ class Streams:
         if trial.stage is Stage.followed:
             return [self._following(trial, now), *self._for_repeats(trial, now)]
         lead, aim, rate = trial.lead, trial.aim, self._rate(trial, now)
+        # A proved link may be being compared with hidden ones. A whole switch's controls would spoil that.
+        link = trial.fault if trial.fault is not None and hidden_links(self._evidence, trial.fault, now) else None
+        aim = controlled = (link is not None and trial.fault_aim) or aim
         is_whole = lead is not None and lead["events"] > 0.5 and lead["pattern"] in (OUTAGE, FLOWS)
         is_whole &= lead is not None and (lead["pattern"] == OUTAGE or not aim.cell & PINNED)
         short = 1 if is_whole else FOCUS if trial.stage is Stage.lingering else 0 if trial.is_promising else 1 - FOCUS
-        if lead is not None and lead["events"] > ENOUGH / 2 and trial.wait is Wait.rival:
+        if lead is not None and lead["events"] > ENOUGH / 2 and trial.wait is Wait.rival and link is None:
             aim = Aim(aim.way, aim.cell, NONE, aim.side)  # more by that port would only outweigh the controls
         if self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:  # its large copies do not arrive
             aim = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side)
@@ -75,8 +78,10 @@ class Streams:
             other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
             streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)
         if trial.is_promising and not self._is_everyday(trial) and (trial.fault is None or trial.wait is Wait.rival):
-            streams += self._controls(trial, rate / 2, run)
-        if trial.is_promising and lead is not None:
+            streams += self._controls(trial, controlled, rate / 2, run)
+        if link is not None:
+            streams += self._for_hidden_links(link, aim, rate / 2, run, now)
+        elif trial.is_promising and lead is not None:
             streams += self._for_hidden_links(lead, aim, rate / 2, run, now)
         if trial.fault is not None and not trial.is_active(now):  # a new suspicion must not keep an old alert open
             streams.append(self._following(trial, now))
@@ -88,6 +93,7 @@ class Streams:
             return []
         graph, port = self._site.graph, self._random.choice(ports)
         far_port = int(graph.far_port[port])
+        rate *= FEW if self._evidence.mirrors.is_heard(now, graph.peer[port]) else 1  # two losses must be told apart
         others = [each for each in ports_of(graph, graph.peer[port], side_of(graph, far_port)) if each != far_port]
         links = [port, self._random.choice(others)] if others else []
         lower_ends = [each if side_of(graph, each) == UPPER else int(graph.far_port[each]) for each in links]
@@ -173,9 +179,9 @@ class Streams:
         aims = [aim] if aim.port == NONE else [aim, Aim(aim.way, aim.cell)]
         return [self._aimed(node, each, rate / len(aims), run) for each in aims if rate]
 
-    def _controls(self, trial: Trial, rate: float, run: int) -> list[Stream]:
+    def _controls(self, trial: Trial, aim: Aim, rate: float, run: int) -> list[Stream]:
         """Probes that cross its rivals and not the suspect."""
-        graph, node, aim, switches = self._site.graph, trial.node, trial.aim, len(self._site.fabric)
+        graph, node, switches = self._site.graph, trial.node, len(self._site.fabric)
         if node >= switches:
             return []
         streams, rival = [], trial.rival

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Container
 from dataclasses import replace
 
 import numpy as np
@@ -16,7 +17,7 @@ from hopsight.localizer.inference.controls import lost_at_hosts
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, rows_elsewhere, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.nearby import samples_near
-from hopsight.localizer.inference.neighbours import could_lose
+from hopsight.localizer.inference.neighbours import could_lose, hidden_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, Wait, check, may_be_policers, odds_against
 from hopsight.localizer.inference.rivals import is_on_link
@@ -71,6 +72,7 @@ class Trials(dict[int, Trial]):
         self._behind_at = -math.inf
         self.area_of, self.is_crowded = _areas(evidence), len(self._site.fabric) > LARGE_FLEET
         self.changes = 0  # of what is known
+        self.in_maintenance: Container[str] = ()
 
     def advance(self, now: float, is_review: bool) -> None:
         """Once a pass has run out of work, the next begins with those that have the best claim."""
@@ -250,10 +252,12 @@ class Trials(dict[int, Trial]):
 
     def _is_left_to_far_end(self, trial: Trial, second: np.void, now: float) -> bool:
         """A switch has one alert. To move it from a link that still loses to another would clear the first. So the
-        second's far end has a while to name that one."""
+        second's far end has a while to name that one. One in maintenance keeps it for as long as that lasts."""
         evidence, graph, first = self._evidence, self._site.graph, trial.fault
         if first is None or first["port"] == second["port"]:
             return False
+        if is_on_link.py_func(graph, second) and self._site.name_of(graph.peer[second["port"]]) in self.in_maintenance:
+            return True
         if not (is_on_link.py_func(graph, first) and is_on_link.py_func(graph, second)):
             return False
         peer, logged = int(graph.peer[second["port"]]), evidence.log.since(0)
@@ -346,6 +350,7 @@ class Trials(dict[int, Trial]):
         self._evidence.known.set(trial.node, trial.main_fault)
         if is_new:
             self._evidence.flows.count_afresh(trial.node, now)
+            self._reopen_links_beside(trial.node, now)
         self._screen.tables.suspected[trial.node], self.changes = 0, self.changes + 1
         is_settled = is_sure and is_precise and may_rest
         trial.move(Stage.followed if is_settled and not is_news else Stage.proved, now)
@@ -362,6 +367,15 @@ class Trials(dict[int, Trial]):
                 self.doubted_at[peer] = min(self.doubted_at[peer], now - ACTIVE_S + RECENT_S)
             if peer in self:
                 self[peer].weighed = 0
+
+    def _reopen_links_beside(self, node: int, now: float) -> None:
+        """Its fault may have hidden half of a neighbour's, which was then put on that one's other link."""
+        graph = self._site.graph
+        for peer in graph.peer[ports_of(graph, node)].tolist():
+            if not (trial := self.get(peer)) or trial.fault is None or not trial.is_active(now):
+                continue
+            if node in graph.peer[hidden_links(self._evidence, trial.fault, now)]:
+                trial.move(Stage.proved, now)
 
     def _drop_bystanders(self, node: int) -> None:
         for other in self._screen.forget_loud(node).tolist():

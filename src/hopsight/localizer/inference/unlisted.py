@@ -1,0 +1,47 @@
+"""A switch that the topology lacks still carries routed probes, but no loopback visits it and its copies are not read.
+What it loses is last seen at a neighbour whose listed links all pass their loopbacks, and so seems that one's own.
+"""
+
+import numpy as np
+
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.losses import has_many_left
+from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.places import PROBES, WAY
+from hopsight.localizer.tuning import FEW, LOUD, RECENT_S, SILENT_S
+from hopsight.messages import PINNED
+from hopsight.topology.graph import LOWER, is_above, ports_of
+
+
+def may_have_gone_elsewhere(evidence: Evidence, rows: np.ndarray, hop: np.void, rate: float, now: float) -> bool:
+    """For routed losses whose last copy is from that hop, and whose next hop no copy showed."""
+    graph, node, side = evidence.site.graph, int(hop["node"]), int(hop["way"]) & 1
+    peers = graph.peer[ports_of(graph, node, side)]
+    if not len(peers) or peers.max() >= len(evidence.site.fabric):
+        return False
+    tors = np.unique(rows["path"]["node"][np.arange(len(rows)), rows["loss"]["outward_hops"]]) if side == LOWER else ()
+    if not all(is_above.py_func(graph, evidence.links.ancestors, node, tor) for tor in tors):
+        return True  # no listed way leads from it to that rack
+    # The rest of a long run shows where it went, if the mirror there works.
+    is_copied = (evidence.mirrors.shares[peers, 0, ANY_COPY] < 1 / FEW) & evidence.mirrors.is_heard(now)[peers]
+    if is_copied.all() and has_many_left.py_func(rows["loss"]).any():
+        return True
+    return rate > LOUD and _do_all_lose_alike(evidence, hop, graph.peer[ports_of(graph, peers[0], 1 - side)], now)
+
+
+def _do_all_lose_alike(evidence: Evidence, hop: np.void, nodes: np.ndarray, now: float) -> bool:
+    """Those that lead to the same switches as the hop's own. Whole runs leave no other sign."""
+    places, logged, nodes = evidence.places, evidence.log.since(0), np.unique(nodes)
+    logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
+    last, ahead = (
+        logged["path"][np.arange(len(logged)), np.minimum(logged["seen_at"] + step, logged["hops"] - 1)]
+        for step in (0, 1)
+    )
+    is_like = (last["way"] == hop["way"]) & (ahead["node"] < 0) & (logged["loss"]["nic"] >= 0)
+    lately = logged["loss"]["probes"] * np.exp((logged["at"] - now) / RECENT_S)
+    lost = np.bincount(last["node"][is_like], lately[is_like], evidence.site.nodes)[nodes]
+    is_routed = np.arange(places.total.shape[1]) & PINNED == 0
+    probed = RECENT_S * places.rates(places.first[nodes] + WAY + hop["way"], now)[:, is_routed, PROBES].sum(axis=1)
+    shares, is_own = lost / probed.clip(1), nodes == hop["node"]
+    is_told = ~is_own & (probed * shares[is_own].sum() > 1)
+    return bool(is_told.any() and (FEW**2 * shares[is_told] > shares[is_own].sum()).all())

@@ -1,0 +1,62 @@
+"""Two causes at once, of which one was put on the wrong switch or the wrong part."""
+
+from hopsight.lab.drill.record import Record
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.findings import findings_of
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+DEATHS = {"at": 1, "kind": "switch_down", "switch": "spine-0-0"}, {"at": 2, "kind": "switch_down", "switch": "tor-0-1"}
+
+
+def run(duration: float, *events: dict, seed: int = 1, **fabric: object) -> Record:
+    fields = {"seed": seed, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
+    return Simulation(Scenario.model_validate(fields | {"duration": duration, "events": events})).run()
+
+
+def peers_named(record: Record, switch: str) -> list[str | None]:
+    return [alert.peer for alert in record.claims if alert.switch == switch]
+
+
+def test_a_dead_tor_below_a_dead_spine_is_not_put_on_one_link() -> None:
+    """Few routed probes get to its link from the leaf below that spine, so few die there."""
+    assert set(peers_named(run(5, *DEATHS), "tor-0-1")) == {None}
+
+
+def test_it_is_paged_too_if_that_was_the_leafs_only_spine() -> None:
+    assert peers_named(run(5, *DEATHS, spines_per_plane=1), "tor-0-1")
+
+
+def test_and_not_for_one_link_then_either() -> None:
+    assert peers_named(run(5, *DEATHS, spines_per_plane=1), "tor-0-1")[-1] is None
+
+
+def test_an_open_alert_does_not_move_to_a_link_whose_far_end_is_in_maintenance() -> None:
+    events = [
+        {"at": 0, "for": 5, "kind": "loss", "switch": "tor-0-1", "rate": 0.003},
+        {"at": 3, "kind": "maintenance", "switch": "leaf-0-0"},
+        {"at": 6, "kind": "loss", "switch": "leaf-0-0", "rate": 0.05, "peer": "tor-0-1", "eats_mirror": True},
+    ]
+    assert set(peers_named(run(11, *events), "tor-0-1")) == {None}
+
+
+def test_no_top_switch_is_named_when_every_prober_loses_nearly_all() -> None:
+    loss = {"at": 1, "kind": "prober_loss", "rate": 0.99, "direction": "down"}
+    record = run(8, loss | {"prober": "prober-0"}, loss | {"prober": "prober-1"})
+    assert not record.alerts
+    assert {("prober_loss", "prober-0"), ("prober_loss", "prober-1")} <= record.coverage[8].notices
+
+
+def test_a_tors_loss_is_put_on_all_of_it_in_time_though_one_of_its_leaves_loses_as_much() -> None:
+    loss = {"kind": "loss", "rate": 0.001, "direction": "down"}
+    tor, leaf = {"at": 0.5, "switch": "tor-1-1", "eats_mirror": True}, {"at": 0.6, "switch": "leaf-1-1"}
+    for seed in (2, 3):  # in which it is first put on the link to its other leaf
+        assert not findings_of(run(14, loss | tor, loss | leaf | {"stage": "egress"}, seed=seed)).problems
+
+
+def test_a_switch_that_was_off_beside_its_dead_twin_is_not_named_when_it_is_back() -> None:
+    off, dies = ({"at": 2.5, "kind": kind} for kind in ("switch_off", "switch_down"))
+    fabric = {"tors_per_pod": 4, "leaves_per_pod": 3, "spines_per_plane": 3, "hosts_per_tor": 12, "spine_chips": 2}
+    record = run(7, off | {"switch": "spine-0-0"}, dies | {"switch": "spine-0-1"}, **fabric)
+    assert not peers_named(record, "spine-0-0")

@@ -1,0 +1,38 @@
+"""The topology file lags the fabric: a switch carries traffic, and hopsight has not been told of it."""
+
+import pytest
+
+from hopsight.lab.network.clos import topology_of
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim import simulation
+from hopsight.topology.schema import TopologyFile
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 3, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 300]}
+
+
+def named(unlisted: str, fault: dict, monkeypatch: pytest.MonkeyPatch) -> set[str]:
+    def as_told(scenario: Scenario) -> TopologyFile:
+        told = topology_of(scenario)
+        told.switches = [switch for switch in told.switches if switch.name != unlisted]
+        for switch in told.switches:
+            switch.ports = [peer for peer in switch.ports if peer != unlisted]
+            switch.chips = switch.chips[: len(switch.ports)]
+        return told
+
+    monkeypatch.setattr(simulation, "topology_as_told", as_told)
+    mistakes = [{"kind": "hosts_swapped", "name": "host-0-0-0", "other": "host-0-0-1"}]  # so that it is asked for
+    fields = {"seed": 1, "duration": 7, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    scenario = Scenario.model_validate(fields | {"topology_mistakes": mistakes, "events": [fault | {"at": 1}]})
+    return {alert.switch for alert in simulation.Simulation(scenario).run().firing}
+
+
+@pytest.mark.parametrize("fault", [{"kind": "loss", "rate": 0.01}, {"kind": "switch_down"}], ids=["lossy", "dead"])
+@pytest.mark.parametrize("unlisted", ["leaf-1-1", "spine-1-1"])
+def test_its_neighbours_are_not_named_for_what_it_loses(unlisted: str, fault: dict, monkeypatch) -> None:
+    assert not named(unlisted, fault | {"switch": unlisted}, monkeypatch)
+
+
+def test_one_that_loses_replies_itself_is(monkeypatch: pytest.MonkeyPatch) -> None:
+    fault = {"kind": "loss", "switch": "tor-1-1", "rate": 0.01, "direction": "up"}
+    assert named("leaf-1-1", fault, monkeypatch) == {"tor-1-1"}
