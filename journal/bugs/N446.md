@@ -13,3 +13,5 @@ each time after making the others change their leader.
 **Fix.** While there is no quorum and a disk is short, the advice is to make room first. Such an error is logged and counts as a failed start. Both tests were seen to fail without the fix.
 
 **Cost.** If a disk is short and another is damaged, the cure for that is named only once there is room.
+
+**A bug in the first fix.** Three failed joins in a row, before the log had ever been read, ended the guard all the same. The second test now waits for more than three.

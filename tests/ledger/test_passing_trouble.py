@@ -17,6 +17,7 @@ from hopsight.ledger.archive import SECONDS_PER_DAY, Archive
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.etcd import MAX_TXN_OPS, Member, get_under, put, rpc
 from hopsight.ledger.store import advice, contents
+from hopsight.ledger.store.guard import FAILED_STARTS
 from hopsight.ledger.store.node import find_program
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.transport import CallTimedOut
@@ -58,7 +59,8 @@ def test_a_guard_outlives_a_disk_that_takes_no_new_copy_and_joins_once_it_does(s
     shutil.rmtree(folder := stores.config.state_dir / "store-2/etcd")
     folder.symlink_to("nowhere")  # so it cannot be made
     stores.supervisor.start("store-2")
-    stores.await_complaint("File exists", "store-2")
+    log = stores.config_file.parent / "logs/store-2.log"
+    stores.eventually(lambda: log.read_text().count("File exists") > FAILED_STARTS + 2)
     folder.unlink()
     stores.await_serving()
 

@@ -1,7 +1,17 @@
 """Making what was written to a disk survive a loss of power."""
 
+import errno
+import mmap
 import os
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+
+UNREADABLE = errno.EIO, errno.EUCLEAN, errno.EBADMSG  # the disk or its file system has lost what was there
+CHUNK_BYTES = 1 << 20
+CHECK_S, HUNG_S = 2.0, 10.0
 
 
 def sync(path: Path) -> None:
@@ -11,3 +21,42 @@ def sync(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+@contextmanager
+def mapped(path: Path) -> Iterator[mmap.mmap]:
+    """It is read through first. A bad sector then raises OSError, where the mapping would kill the process."""
+    with path.open("rb") as file:
+        offset, size = 0, os.fstat(file.fileno()).st_size
+        while offset < size:
+            try:
+                offset = os.lseek(file.fileno(), offset, os.SEEK_DATA)
+            except OSError as error:
+                if error.errno == errno.ENXIO:  # the rest was never written
+                    break
+                raise
+            os.pread(file.fileno(), CHUNK_BYTES, offset)
+            offset += CHUNK_BYTES
+        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+            yield data
+
+
+class Pulse:
+    """Writes a byte to a file now and then, from a thread, until the process ends. An error is an answer too."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._asked_at = path, float("inf")
+        threading.Thread(target=self._run, name="disk", daemon=True).start()
+
+    @property
+    def has_stopped(self) -> bool:
+        return time.monotonic() - self._asked_at > HUNG_S
+
+    def _run(self) -> None:
+        while True:
+            time.sleep(CHECK_S)
+            self._asked_at = time.monotonic()
+            with suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
+                file.write(b"\0")
+                os.fdatasync(file)
+            self._asked_at = float("inf")

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from aetcd.rpc import kv_pb2
 
+from hopsight.ledger.disk import mapped
 from hopsight.ledger.etcd import Message
 
 _PAGE = struct.Struct("<8xHH4x")  # kind, elements
@@ -33,7 +34,7 @@ def entries(path: Path) -> Iterator[Message]:
 def changes(path: Path) -> Iterator[tuple[int, Message, bool]]:
     """In order: each one's revision, its entry, and whether it deleted that key. Raises Unreadable."""
     try:
-        with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+        with mapped(path) as data:
             size = _META.unpack_from(data)[0]
             _, root, _ = max((_META.unpack_from(data, at) for at in (0, size)), key=lambda meta: meta[2])
             bucket = dict(_pairs(data, root * size, size))[b"key"]

@@ -8,6 +8,7 @@
 What we know of a copy is in the names of empty files, where no flipped bit can change it.
 """
 
+import secrets
 import shutil
 import time
 from dataclasses import dataclass
@@ -212,9 +213,8 @@ class Disks:
         sync(self.folder)
 
     def _delete(self, path: Path) -> None:
-        """Half a copy would pass for a damaged one, so it is renamed first."""
-        trash = self.folder / "trash"
-        shutil.rmtree(trash, ignore_errors=True)
+        """Half a copy would pass for a damaged one, so it is renamed first. What cannot be deleted stays."""
         if path.exists():
-            self._move(path, trash)
-            shutil.rmtree(trash)
+            self._move(path, self.folder / f"trash-{secrets.token_hex(4)}")
+        for trash in self.folder.glob("trash*"):
+            shutil.rmtree(trash, ignore_errors=True)

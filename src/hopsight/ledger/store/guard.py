@@ -18,6 +18,7 @@ import structlog
 from hopsight.config import Config
 from hopsight.inputs import blaming
 from hopsight.ledger import keys
+from hopsight.ledger.disk import HUNG_S, Pulse
 from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
 from hopsight.ledger.rollback import note_loss, note_recovery
 from hopsight.ledger.store import advice, checksums, comparison, contents, gone, rescue, rules, stutter, upkeep
@@ -26,7 +27,7 @@ from hopsight.ledger.store.node import Node, peer_url
 from hopsight.ledger.store.quorum import Others
 from hopsight.ledger.store.reports import Questions, ask, put_question, serve_reports
 from hopsight.ledger.store.rules import Report, Reports, Round
-from hopsight.ledger.store.wal import LOG_BYTES, Entry, LogEnd
+from hopsight.ledger.store.wal import LOG_BYTES, Entry, Log, LogEnd
 from hopsight.ledger.transport import CallFailed
 from hopsight.security import tls
 
@@ -59,6 +60,7 @@ class Guard:
         self._committed, self._joins, self._join_at, self._patience_s = (0, 0), 0, 0.0, NO_ANSWER_S
         self._sound_term: int | None = None  # see `begin_new_term`
         self._copies_in_term: int | None = None  # that one, while its new copy is in doubt
+        self._pulse, self._told_of_hang = Pulse(self._disks.folder / "pulse"), False
         self._found_gone = gone.when_given_up(self._disks.folder)
         self._forget_damage()
 
@@ -66,7 +68,7 @@ class Guard:
         address = str(self._config.stores[self._name].guard.listen)
         questions: Questions = {"entries": self._give_entries, "checksums": self._give_checksums}
         with blaming(f"stores.{self._name}.guard"):
-            serve_reports(address, tls.answering(self._config.security.tls), self._current_report, questions)
+            serve_reports(address, tls.answering(self._config.security.tls), self._report_for_others, questions)
         own = Member(self._config.stores[self._name].client.local, self._node.member.tls)
         threading.Thread(target=stutter.watch, args=(own, self._others.members), name="stutter", daemon=True).start()
         while True:
@@ -84,6 +86,7 @@ class Guard:
     def _forget_damage(self) -> None:
         self._failed_starts, self._try_again_at, self._differs_from = 0, math.inf, set[str]()
         self._made_for, self._stands_aside = list[str](), False
+        self._log_before_failures: Log | None = None
 
     @property
     def _wont_start(self) -> bool:
@@ -103,6 +106,13 @@ class Guard:
             now["is_uncompared"] = self._in_use.database_id != self._comparisons.trusted_database
         return self._report.model_copy(update=now)
 
+    def _report_for_others(self) -> Report | None:
+        """A store whose disk hangs can neither serve nor stop. Silent, it reads as down, and can be given up."""
+        was_told, self._told_of_hang = self._told_of_hang, (hangs := self._pulse.has_stopped)
+        if hangs and not was_told:
+            log.error(f"the disk has left a write unanswered for {HUNG_S:g} s", folder=str(self._disks.folder))
+        return None if hangs else self._current_report()
+
     def _update_report(self, **fields: object) -> None:
         self._report = self._report.model_copy(update=fields)
 
@@ -118,8 +128,10 @@ class Guard:
         copy = self._disks.newest()
         if copy.path == self._disks.restored:
             self._forget_damage()
-        if not self._failed_starts:  # a start that fails adds to the log, but nothing that a client wrote
-            self._end_before_failures = copy.log.end
+        if not (self._failed_starts and self._log_before_failures):
+            self._log_before_failures = copy.log  # a start that fails adds to it, but nothing that a client wrote
+        if copy.log.is_unread:
+            self._try_again_at = time.monotonic() + TRY_AGAIN_S
         if not copy.is_unserved:
             self._committed = max(self._committed, (copy.generation, copy.log.committed))
         wont_start = self._wont_start
@@ -127,7 +139,7 @@ class Guard:
             state="waiting",
             stop=secrets.token_hex(8),
             generation=copy.generation,
-            log_end=self._end_before_failures if wont_start else copy.log.end,
+            log_end=self._log_before_failures.end if wont_start else copy.log.end,
             damage=copy.log.damage or (f"etcd does not work on {copy.path}" if wont_start else None),
             unserved=copy.is_unserved,
             served_at=copy.served_at,
@@ -161,7 +173,7 @@ class Guard:
                 break  # to report the longer log, under a new stop
             if time.monotonic() > complain_at and complaint != (complaint := advice.what_to_do(reports, self._config)):
                 log.warning(complaint)
-            if self._wont_start and time.monotonic() > self._try_again_at:
+            if (self._wont_start or copy.log.is_unread) and time.monotonic() > self._try_again_at:
                 self._failed_starts, self._stands_aside = min(self._failed_starts, FAILED_STARTS - 1), False
                 break
             time.sleep(BUSY_POLL_S)

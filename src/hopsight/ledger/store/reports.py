@@ -26,15 +26,19 @@ MAX_REPORT_BYTES = 16_384
 Questions = Mapping[str, Callable[..., object]]
 
 
-def serve_reports(address: str, tls: ssl.SSLContext | None, report: Callable[[], Report], questions: Questions) -> None:
-    """From a thread, until the process ends."""
+def serve_reports(
+    address: str, tls: ssl.SSLContext | None, report: Callable[[], Report | None], questions: Questions
+) -> None:
+    """From a thread, until the process ends. Without a report, nothing is answered."""
 
     class Answer(socketserver.BaseRequestHandler):
         def handle(self) -> None:
             self.request.settimeout(ANSWER_S)
             self.request.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             with tls.wrap_socket(self.request, server_side=True) if tls else self.request as connection:
-                connection.sendall(report().model_dump_json().encode() + b"\n")
+                if not (told := report()):
+                    return
+                connection.sendall(told.model_dump_json().encode() + b"\n")
                 connection.settimeout(QUESTION_S)
                 with connection.makefile("rb") as file:
                     line = file.readline(MAX_REPORT_BYTES)

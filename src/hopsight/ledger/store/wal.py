@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import google_crc32c
 
-from hopsight.ledger.disk import sync
+from hopsight.ledger.disk import UNREADABLE, mapped, sync
 
 LogEnd = tuple[int, int]  # (term, index) of the last entry: Raft's own order of which log is newer
 FOUNDING_TERM = 1  # its entries only list the members
@@ -39,6 +39,7 @@ class Log:
     end: LogEnd | None  # None if it holds nothing
     damage: str | None  # where, if anywhere. `end` is then that of the records which can still be read
     committed: int = 0  # an index that it knows to be
+    is_unread: bool = False  # the damage is an error from the disk, which may pass
 
 
 NO_LOG = Log(None, None)
@@ -51,16 +52,16 @@ class Entry(NamedTuple):
 
 
 def read_log(data_dir: Path) -> Log:
-    files, end, damage, committed = _files(data_dir), (0, 0), None, 0
+    files, end, damage, committed, is_unread = _files(data_dir), (0, 0), None, 0, False
     if not files and any(data_dir.glob("member/snap/*")):
         damage = f"{data_dir} has a database but no log"
     for path in reversed(files):  # etcd itself refuses to start on damage in any but the last
         file = _LogFile(path)
-        end, damage = max(end, file.end), damage or file.damage
+        end, damage, is_unread = max(end, file.end), damage or file.damage, is_unread or file.is_unread
         committed = max([committed, *file.numbers(_STATE)[2:]])
         if _ENTRY in file.last:
             break
-    return Log(end if any(end) else None, damage, 0 if damage else min(committed, end[1]))
+    return Log(end if any(end) else None, damage, 0 if damage else min(committed, end[1]), is_unread)
 
 
 def last_entries(data_dir: Path) -> list[Entry]:
@@ -105,10 +106,16 @@ class _LogFile:
         self.last: dict[int, tuple[bytes, ...]] = {}  # the numbers in the last record of each type, still encoded
         self.length = self.checksum = 0  # at the end of the last sound record
         self.damage: str | None = None
-        if path.stat().st_size:
-            with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
-                self._read(path, data)
-        if _METADATA not in self.last:
+        self.is_unread = False
+        try:
+            if path.stat().st_size:
+                with mapped(path) as data:
+                    self._read(path, data)
+        except OSError as error:
+            if error.errno not in UNREADABLE:
+                raise
+            self.damage, self.is_unread = f"{path} cannot be read: {error.strerror}", True
+        if _METADATA not in self.last and not self.is_unread:
             self.damage = f"{path} has no header"
 
     @property
