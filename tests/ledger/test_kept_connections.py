@@ -26,7 +26,8 @@ def store() -> Iterator[tuple[Member, list[str]]]:
     callers = []
 
     def answer(request: bytes, context: grpc.ServicerContext) -> bytes:
-        callers.append(context.peer())
+        if caller := context.peer():  # a call that has been given up already has none
+            callers.append(caller)
         key = rpc.RangeRequest.FromString(request).key
         if key == b"refuse":
             context.abort(grpc.StatusCode.UNAVAILABLE, "etcdserver: no leader")
