@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from hopsight.liveness import Liveness
 from hopsight.messages import ANALYZER, PROBER
 from hopsight.records import Coverage, Publication
 from hopsight.split import Split
@@ -26,7 +27,7 @@ def stands_aside(ours: str, theirs: str, analyzers: str = "abc", until_s: float 
 
 @pytest.mark.parametrize(
     ("smaller", "larger", "analyzers"),
-    [("ap", "bcq", "abc"), ("ap", "bq", "ab"), ("ab", "cp", "abcd"), ("bc", "ap", "abc")],
+    [("ap", "bcq", "abc"), ("ap", "bq", "ab"), ("ab", "cp", "abcd"), ("bc", "ap", "abc"), ("cpq", "abpq", "abc")],
 )
 def test_exactly_one_group_goes_on(smaller: str, larger: str, analyzers: str) -> None:
     assert all(stands_aside(smaller, larger, analyzers)[4:])
@@ -41,3 +42,17 @@ def test_the_smaller_goes_on_when_the_other_has_stopped_or_has_no_prober() -> No
 
 def test_a_view_that_names_one_of_its_own_is_not_another_groups() -> None:
     assert not any(stands_aside("ap", "abcpq"))
+
+
+def test_a_prober_that_reaches_both_groups_passes_over_the_analyzer_that_stands_aside() -> None:
+    prober, analyzer = Liveness("prober/p"), Liveness("analyzer/c")
+    prober.meet(analyzer.label)
+    analyzer.meet(prober.label)
+    prober.ledger.answered_at, live = 0, []
+    for now, is_outnumbered in ((0.1, False), (0.3, True), (0.5, False)):
+        analyzer.ledger.is_outnumbered = is_outnumbered
+        analyzer.believes(prober.header_for(analyzer.label, now), now)
+        prober.believes(analyzer.header_for(prober.label, now), now)
+        prober.beat(now, lambda _: None)
+        live.append(prober.live(ANALYZER))
+    assert live == [["c"], [], ["c"]]

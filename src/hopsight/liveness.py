@@ -7,7 +7,7 @@ need only cope with messages that are lost or up to STALE_S late. And it tells h
 clock reading, against that of the quickest of its recent messages.
 
 A prober or a localizer is of no use without the ledger, so a node that can reach the ledger does not count one that
-says it cannot.
+says it cannot. Nor one that stands aside for a larger group.
 """
 
 import math
@@ -38,6 +38,7 @@ class LedgerContact:
 
     answered_at: float = -math.inf
     failed_at: float = -math.inf
+    is_outnumbered: bool = False  # the ledger shows another group at work: see split.py
 
     def stranded(self, now: float) -> bool:
         return self.failed_at > self.answered_at and now - self.answered_at > STRANDED_S
@@ -76,7 +77,7 @@ class Liveness:
         peer, self._sent = self._peers[label], self._sent + 1
         peer.written_at = now
         stranded = self.ledger.stranded(now) and not self.label.startswith(ANALYZER)  # its batches have a standby
-        return Header(self.label, now, peer.stamp, self._sent, stranded)
+        return Header(self.label, now, peer.stamp, self._sent, stranded or self.ledger.is_outnumbered)
 
     def note_sent(self, label: str, accepted: bool) -> None:
         peer = self._peers[label]

@@ -101,7 +101,8 @@ class Node:
 
     def stands_aside(self) -> bool:
         """Whether the cluster is at work without this node, which would only do it harm."""
-        return self.mailbox.is_astray or self._split.is_outnumbered(time.monotonic())
+        self.mailbox.ledger.is_outnumbered = self._split.is_outnumbered(time.monotonic())
+        return self.mailbox.is_astray or self.mailbox.ledger.is_outnumbered
 
     def clerk(self) -> ThreadClerk:
         self._clerks.append(ThreadClerk(self._ledger, self._wake, self.mailbox.ledger))

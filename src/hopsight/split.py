@@ -42,9 +42,10 @@ class Split:
                 self._theirs, self._seen_at = set(view.nodes), self._now
 
     def _outranks_us(self, nodes: Collection[str]) -> bool:
-        ours = [*self._post.live(ANALYZER), *self._post.live(PROBER)]
-        theirs = self._rank(nodes)
-        return theirs[0] and not any(name in nodes for name in ours) and theirs > self._rank(ours)
+        """The probers may reach both groups."""
+        analyzers, theirs = self._post.live(ANALYZER), self._rank(nodes)
+        ours = self._rank([*analyzers, *self._post.live(PROBER)])
+        return theirs[0] and not any(name in nodes for name in analyzers) and theirs > ours
 
     def _rank(self, nodes: Collection[str]) -> tuple[bool, int, int, list[str]]:
         analyzers = sorted(name for name in self._config.analyzers if name in nodes)

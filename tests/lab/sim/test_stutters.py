@@ -47,3 +47,11 @@ def test_faults_beside_a_prober_that_loses_probes_are_alerted_in_time_under_poli
     )
     for seed in range(1, 5):  # now and then they are found by luck
         assert_in_time(*events, seed=seed, erspan=1, mirror_egress=False)
+
+
+def test_sound_switches_read_healthy_while_just_two_analyzers_are_cut_off_from_each_other() -> None:
+    cut = {"at": 1, "kind": "cut", "process": "analyzer-2", "peers": "analyzer-0"}
+    fields = {"seed": 1, "duration": 16, "fabric": FABRIC | {"pods": 3, "tors_per_pod": 4}, "events": [cut]}
+    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 3}})).run()
+    unwatched = [len(reading.partial | reading.unobserved) for reading in record.coverage if reading.seen_at > 6]
+    assert max(unwatched) <= 0.2 * len(record.layout.switches)
