@@ -12,6 +12,7 @@ from hopsight.liveness import HEARTBEAT_S, LIVE_S
 from hopsight.mailbox import Mailbox
 from hopsight.messages import ANALYZER, PROBER
 from hopsight.runtime import Node
+from hopsight.wire.spool import Spool, with_room
 from hopsight.wire.tap import ONLY_GRE, Tap
 from hopsight.wire.trains import TrainReceiver
 
@@ -22,11 +23,11 @@ TRAINS_AT_ONCE = 16  # they are still in the core's own cache when they are pars
 ECHOES_AT_ONCE, HEALTH_BUFFER_BYTES, ECHO_BYTES = 2048, 2 << 20, 64
 
 
-def open_capture(config: Config, name: str) -> Tap | TrainReceiver:
+def open_capture(config: Config, name: str) -> Tap | TrainReceiver | Spool:
     own = config.analyzers[name]
     if not own.interface:
         with blaming(f"analyzers.{name}.capture"):
-            return TrainReceiver(str(own.capture), BUFFER_BYTES, TRAINS_AT_ONCE)
+            return with_room(str(own.capture), BUFFER_BYTES, TRAINS_AT_ONCE)
     with blaming(f"analyzers.{name}.interface"):
         group = config.probing.port + socket.if_nametoindex(own.interface)  # the same for all that share the interface
         return Tap(own.interface, ONLY_GRE, group, BUFFER_BYTES)

@@ -164,8 +164,9 @@ def _read_back(received, messages, control, clock, trains):
 
 
 class TrainReceiver:
-    def __init__(self, address: str, buffer_bytes: int = 128 << 20, slots: int = 64) -> None:
+    def __init__(self, address: str, buffer_bytes: int = 128 << 20, slots: int = 64, shares_port: bool = False) -> None:
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, shares_port)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, buffer_bytes)
         with contextlib.suppress(PermissionError):  # without privilege, net.core.rmem_max is the limit
             self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, buffer_bytes)
