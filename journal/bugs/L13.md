@@ -1,9 +1,9 @@
 # L13: Quiet loss is missed beside a prober that loses probes
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_stutters.py::test_faults_beside_a_prober_that_loses_probes_are_alerted_in_time_under_policed_mirrors`
-- **Known issue:** While a `prober_loss` notice is up, quiet loss can be alerted late or never, in a large fleet or behind policed mirrors; stop that prober.
+- **Known issue:** While a `prober_loss` notice is up, quiet loss can be alerted late or never, in a large fleet; stop that prober.
 
 **How it showed.** In a simulated audit, 5 of 8 misses were beside a prober that lost 0.2%. With one that lost 1.1% and every mirror
 policed (`production:700004`), a spine that lost 0.1% and a border that lost 0.9% were never alerted. With 48 ToRs and no policer, four
@@ -16,3 +16,7 @@ Behind policed mirrors both switches became suspects, and then waited for `rival
 second to the top switches. It did so within a second in the test, but the border was still late in all four seeds, since its own mirror is overrun.
 Three working days had no fewer misses, so it was not kept. Nor did it help to hold all trials within that border's limit, or to suppose its fault from
 only the losses that it did copy.
+
+**Fix.** Behind policed mirrors the cause was [N460](N460.md): the lossy prober explained the border's uncopied losses as well. The test was an expected failure until then.
+
+**What is left.** The large fleet was not looked at again, and no small case shows it.

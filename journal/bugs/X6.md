@@ -1,9 +1,8 @@
 # X6: A fault that is due a page stays a warning
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_crowding.py::test_quiet_suspicions_wait_while_a_fault_needs_the_copies_of_a_policed_neighbour`; what is left: `tests/localizer/test_rise_to_critical.py::test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses`
-- **Known issue:** Behind policed or lossy mirrors, loss of about 0.1% can read as half of that, and stay a `warning` for more than 10 s.
+- **Test:** `tests/localizer/test_crowding.py::test_quiet_suspicions_wait_while_a_fault_needs_the_copies_of_a_policed_neighbour`, `tests/localizer/test_rise_to_critical.py::test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses`
 
 **How it showed.** In `production:700004`, `:700013` and `real-gear:700005`, faults of 0.1% fired as warnings at 0.04% to 0.05%, and
 rose late or not before they ended. `production:700017` no longer reads healthy wrongly, and did not before this fix either.
@@ -17,6 +16,6 @@ first 15 s of `production:700004`, that fault was late 3 times, against 11 befor
 
 **Cost.** Warnings for quiet loss wait meanwhile.
 
-**What is left.** The count of probes does not allow for the copies that the hop before misses:
-`tests/localizer/test_rise_to_critical.py::test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses`.
-That needs a second count for each place, and an error in it could page for loss that never should. It was not tried.
+**Second fix.** The count of probes did not allow for the copies that the hop before misses. The losses that [N460](N460.md) sets aside now measure that share, but for no
+more than the mirror was seen to miss, and less what the count already allows for. So the rate is raised only if both agree:
+`tests/localizer/test_uncopied.py::test_loss_that_never_pages_does_not_read_higher_below_such_a_mirror`. The second test above was an expected failure until then.

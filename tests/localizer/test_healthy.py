@@ -8,6 +8,7 @@ import pytest
 from hopsight.localizer.coverage.healthy import SHARPNESS, is_bounded
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import HEALTHY_ODDS, QUIET_SHARE, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.messages import LARGE
@@ -286,3 +287,15 @@ def test_a_fault_that_is_proved_takes_back_the_losses_that_came_after_the_first_
     bench.evidence.known.set(bench.number[SPINE], whole_switch(bench, SPINE, 1))
     bench.watch.bounds.revise()
     assert is_cleared(bench, TOR)
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_what_a_policer_takes_when_it_is_first_met_counts_against_no_spine_but_hides_no_fault(bench, is_faulty: bool):
+    timeline, routes = Timeline(bench), bench.loopbacks(SPINE, TOR)
+    own = (2 * bench.site.rates.needed * PROMISED * is_faulty, routes)
+    timeline.run(7, SPINE, lost=own)
+    timeline.run(0.5, SPINE, lost=(100, routes))
+    bench.evidence.policers.met_at[LOOPBACKS, bench.number[TOR]] = bench.now
+    timeline.run(2, SPINE, lost=own)
+    assert is_cleared(bench, SPINE) != is_faulty
+    assert not is_cleared(bench, LEAF) and not is_cleared(bench, TOR)

@@ -4,6 +4,7 @@ import pytest
 
 from hopsight.lab.drill.record import Record
 from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.campaigns import draw_scenario
 from hopsight.lab.sim.findings import findings_of
 from hopsight.lab.sim.simulation import Simulation
 
@@ -41,3 +42,9 @@ def test_the_promised_loss_is_alerted_in_time(policer: dict, fault: dict) -> Non
 
 def test_a_sound_fabric_with_policers_reads_healthy() -> None:
     assert not findings_of(run([DECAP, MIRRORS], 16)).problems
+
+
+def test_loud_loss_at_a_top_switch_is_alerted_though_its_mirror_is_overrun() -> None:
+    scenario = draw_scenario("beside-loud", 4100062)
+    [timing] = findings_of(Simulation(scenario).run()).timings
+    assert not timing.late

@@ -16,6 +16,7 @@ from hopsight.localizer.evidence.known import explain
 from hopsight.localizer.evidence.losses import HOST, is_placed, take, weight_of
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import RUNS
+from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.tuning import (
     COPIES_KEPT,
     COPY_MARGIN,
@@ -50,6 +51,8 @@ class LossBounds:
         self._gains, self._probes = np.zeros((2, PERIODS, 2, site.nodes, WAYS, site.classes), np.float32)
         self._rows: dict[int, list[np.ndarray]] = {}  # the latest, which a fault that is proved later may explain
         self._kept = 0
+        # For each period in which a policer of IP-in-IP was first met: the gains that it may have caused further up.
+        self._policed: dict[int, np.ndarray] = {}
 
     def add_losses(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
         rows = rows if is_steady.all() else take(rows, np.flatnonzero(is_steady))
@@ -127,17 +130,43 @@ class LossBounds:
         to_hosts = marked[tors, DOWN, :, 0, :, RUNS] * self._evidence.baselines.telling[:, None, None]
         probes[1, tors, DOWN] += to_hosts[..., LARGE]
         probes[1, tors, UP] += np.minimum(marked[tors, UP, :, 0, 0, RUNS], to_hosts.sum(axis=-1))
+        self._note_policers(now)
         for period in range(self._period + 1, min(int(now / RECENT_S), self._period + PERIODS) + 1):
             self._gains[period % PERIODS] = self._probes[period % PERIODS] = 0
         self._period = int(now / RECENT_S)
         self._rows = {period: parts for period, parts in self._rows.items() if period > self._period - REVISED}
         self._kept = sum(len(rows) for parts in self._rows.values() for rows in parts)
 
+    def _note_policers(self, now: float) -> None:
+        """Until its limit is known it takes the baseline's loopbacks too, and each counts against its whole route. A
+        trial of its neighbour overruns it, but none of a switch further up."""
+        fabric, met_at = self._evidence.site.fabric, self._evidence.policers.met_at[LOOPBACKS]
+        self._policed = {at: gains for at, gains in self._policed.items() if at > int(now / RECENT_S) - PERIODS}
+        if now - met_at.max() > SILENT_S / 2:
+            return
+        met = np.flatnonzero(now - met_at < SILENT_S)
+        above = int(np.searchsorted(fabric.level, fabric.level[met].min() - 1))
+        for period in range(self._period - FEW + 1, self._period + 1):
+            gains = np.zeros_like(self._gains[0])
+            for rows in self._rows.get(period, ()):
+                looped = np.flatnonzero((rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED > 0))
+                is_on_route = np.arange(rows["path"].shape[1]) < rows["hops"][looped, None]
+                is_through = (np.isin(rows["path"]["node"][looped], met) & is_on_route).any(axis=1)
+                _add_gains(take(rows, looped[is_through]), *self._rates, 1.0, gains)
+            self._policed[period] = gains[0, :above].copy()
+
     def odds(self) -> tuple[np.ndarray, np.ndarray]:
         """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been
         lost."""
         clean = (self._rates[1] - self._rates[0]) * self._probes.sum(axis=0)
-        odds, clean = self._by_test(np.stack([clean + self._gains.sum(axis=0), clean]))
+        by_way = clean + self._gains.sum(axis=0)
+        odds, clean = self._by_test(np.stack([by_way, clean]))
+        if self._policed:  # a second test, without those losses and with no credit for any probe of their periods
+            for period, policed in self._policed.items():
+                where = period % PERIODS, 0, slice(len(policed))
+                credit = (self._rates[1] - self._rates[0]) * self._probes[where]
+                by_way[where[1:]] -= credit + np.minimum(policed, self._gains[where])
+            odds[0] = np.minimum(odds[0], self._by_test(by_way[0]) + math.log(2))
         return odds, clean
 
     def outlook(self) -> np.ndarray:

@@ -28,10 +28,11 @@ class Known(NamedTuple):
     links: np.ndarray  # links.LINK
     faults: np.ndarray  # FAULT, for each node; its rate is 0 if it has none
     beside: np.ndarray  # for each node and side, the mean rate of its neighbours' faults
+    missing: np.ndarray  # `Mirrors.shares`
 
     @classmethod
-    def of(cls, site: Site, places: Places, links: np.ndarray) -> "Known":
-        return cls(places, links, np.zeros(site.nodes, FAULT), np.zeros((site.nodes, 2)))
+    def of(cls, site: Site, places: Places, links: np.ndarray, missing: np.ndarray) -> "Known":
+        return cls(places, links, np.zeros(site.nodes, FAULT), np.zeros((site.nodes, 2)), missing)
 
     def set(self, node: int, fault: np.void | None) -> None:
         before, graph = float(self.faults[node]["rate"]), self.places.graph

@@ -61,7 +61,8 @@ class Policers:
         self._least = np.array(LEAST_LIMITS, float)[:, None].repeat(site.nodes, axis=1)
         self._least[REPLIES, site.fabric.first_tor : len(site.fabric)] *= np.diff(site.fabric.rack_start)
         self._copies: dict[str, np.ndarray] = {}  # in each analyzer's last report
-        self._met_at = np.full(site.nodes, -np.inf)  # when its mirror's policer was first met
+        self.met_at = np.full((3, site.nodes), -np.inf)  # when each policer was first met
+        self._kept_up_at = np.full(site.nodes, now)  # when its mirror last missed few copies
 
     def add(self, rows: np.ndarray) -> None:
         _count(self._lost, self._mirrors.shares, rows)
@@ -88,16 +89,22 @@ class Policers:
         due, missed = (tallies[:, what] + tallies[:, FOR_LARGE + what] for what in (DUE, MISSED))
         tallies[:, [DUE, MISSED, FOR_LARGE + DUE, FOR_LARGE + MISSED]] = 0
         self.limits[now - self.policed_at > LIMIT_S] = np.inf
-        lost[COPIES, now - self._met_at < 2 * RECENT_S, TAILS] = 0  # these were sent before its limit was known
+        lost[COPIES, now - self.met_at[COPIES] < 2 * RECENT_S, TAILS] = 0  # these were sent before its limit was known
         is_policing = (lost[..., TAILS] > FEW - 1 + 2 * lost[..., OTHERS]) & (now - self.policed_at > RECENT_S)
         is_policing[:, len(self._site.fabric) :] = False  # a run that left no copy was not policed by its prober
-        self._met_at[is_policing[COPIES] & np.isinf(self.limits[COPIES])] = now
+        self.met_at[is_policing & np.isinf(self.limits)] = now
         if is_policing.any() or np.isfinite(self.limits).any():
             self._adjust(is_policing, seconds, now)
             lost[is_policing, TAILS] = 0
         # It is first met long before the analyzers next report their copies, and is overrun until new orders are sent.
-        copied, is_new = (due - missed) / max(seconds, RECENT_S / FEW), now - self._met_at < RECENT_S
+        copied, is_new = (due - missed) / max(seconds, RECENT_S / FEW), now - self.met_at[COPIES] < RECENT_S
         self.limits[COPIES, is_new] = np.maximum(self.limits[COPIES], LIMIT_SHARE * copied)[is_new]
+        # One that has been overrun for the whole of those reports passes its limit, whatever it may once have passed.
+        self._kept_up_at[missed <= due / FEW] = now
+        if len(full := np.flatnonzero(np.isfinite(self.limits[COPIES]) & (now - self._kept_up_at > 2 * HEALTH_S))):
+            self._most[COPIES, full] = self._passing(full, now)[COPIES]
+            passing = np.maximum(self._most[COPIES, full], self._least[COPIES, full])
+            self.limits[COPIES, full] = np.minimum(self.limits[COPIES, full], passing)
         lost *= math.exp(-seconds / SILENT_S)
         tallies[:, LOOPED] *= math.exp(-seconds / RECENT_S)
 

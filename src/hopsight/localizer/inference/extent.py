@@ -12,7 +12,7 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import FEW, NARROW_COST, PRECISE_ODDS, RIVAL_ODDS, SURE
-from hopsight.messages import LARGE, PINNED, SCATTERED, SORTS
+from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, WAYS
 
 SPARED_ODDS = PRECISE_ODDS + NARROW_COST
@@ -35,7 +35,7 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     hops, times = rows["path"][np.arange(len(rows)), weighing.hops], rows["at"][is_sure]
     began, counts = evidence.history.between(int(fault["node"]), times.min(), times.max())
     own, meanwhile = np.zeros((2, WAYS, places.total.shape[1]))
-    np.add.at(own, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_sure)
+    np.add.at(own, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_sure * _is_on_one_way(weighing, hops))
     np.add.at(meanwhile, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_sure * (rows["at"] > began))
     besides, events = _lost_besides(weighing, evidence.log.since(0), began)
     np.add.at(meanwhile, (besides["way"], besides["cell"]), events)
@@ -62,6 +62,14 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
         bool(fault["port"] == NONE or rows["loss"]["events"] @ (is_sure & ~_turned_back(rows)) >= FEW / 2),
         _less_hosts(_at_its_worst(places, weighing, hops["cell"] & LARGE != 0), weighing, hops),
     )
+
+
+def _is_on_one_way(weighing: Weighing, hops: np.ndarray) -> np.ndarray:
+    """A loopback may pass a switch three times. Where copies are missing, one may have been damaged on any of them."""
+    path, flags = weighing.rows["path"], weighing.rows["loss"]["flags"]
+    is_other = (path["node"] == hops["node"][:, None]) & (path["way"] != hops["way"][:, None])
+    is_other &= path["weights"][..., weighing.fault["mode"]] > 0.5
+    return np.asarray(~is_other.any(axis=1) | (flags & CORRUPTED == 0))
 
 
 def _turned_back(rows: np.ndarray) -> np.ndarray:

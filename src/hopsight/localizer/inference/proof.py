@@ -20,7 +20,7 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES, SIDE
-from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.controls import (
     is_far_end_clear,
     is_link_clear,
@@ -129,6 +129,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW
     ):
         return Wait.losses
+    if is_congestion and evidence.mirrors.shares[fault["node"], :, ANY_COPY].max() > 1 / 2:
+        return Wait.rival  # few of its losses are placed, so those of a loud fault seem to cluster
     is_dead = _is_on_dead_links(evidence, weighing)
     # There are dozens of hosts' ports to each switch, and each has a queue and a host of its own to be taken for a
     # fault.
@@ -163,6 +165,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.losses  # one burst, or a link in the moment of being shut
     if wait := _doubt_about_link(evidence, weighing, now):
         return wait
+    if np.isfinite(evidence.policers.limits[COPIES]).any():  # then many runs lack their last copies
+        rate *= weighing.unseen
     critical_odds = -math.inf if is_congestion else _critical_odds(site.alerting.critical, rate, events)
     is_covered = _is_covered(evidence, int(fault["node"]), now)
     return Proof(

@@ -25,6 +25,7 @@ from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, siz
 from hopsight.localizer.inference.last_uplink import last_uplink, loses_alike_at_hosts, on_uplink, on_way
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS, is_on_link, list_rivals, probed_at
+from hopsight.localizer.inference.uncopied import copied_rows, set_aside, share_of_unseen
 from hopsight.localizer.inference.work import MOST_ROWS, PER_ENTRY, PER_ROW, PER_WEIGHING, allowance
 from hopsight.localizer.tuning import (
     BACKGROUND,
@@ -58,6 +59,7 @@ class Weighing(NamedTuple):
     shares: np.ndarray  # the chance that each is its own
     others: np.ndarray  # each one's rate by other causes, on the fault's own scale
     is_queueing: bool  # whether its switch's full queues are part of either explanation
+    unseen: float  # its rate would be this many times higher, were no loud fault far ahead supposed for missing copies
 
 
 def best_weighing(
@@ -84,6 +86,8 @@ def best_weighing(
         if found.fault["events"] > 0.75 * supposed["events"] or work[0] <= 0:
             break
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
+    if weighing and weighing.margin < RIVAL_ODDS and not is_congestion and work[0] > 0:
+        weighing = _if_copies_were_missed(known, weighing, rows, work) or weighing
     if weighing and not is_congestion and work[0] > 0 and (damaging := _place_of_damage(known, weighing)):
         found = weigh(known, damaging[0], rows, work)
         weighing = found if found and found.margin > RIVAL_ODDS else weighing
@@ -106,6 +110,17 @@ def best_weighing(
     if found and (found.margin > RIVAL_ODDS or found.fault["events"] > weighing.fault["events"]):
         return found
     return weighing
+
+
+def _if_copies_were_missed(known: Known, weighing: Weighing, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
+    """A switch whose mirror misses most copies seems to eat them, and nothing can prove that. The losses that it did
+    copy may."""
+    node = int(weighing.fault["node"])
+    if weighing.fault["mode"] != EATEN or not len(copied := copied_rows(known, node, rows)):
+        return None
+    [shown] = best_fault(known.places, node, copied, _floors(known, node, copied), False)
+    found = weigh(known, shown, rows, work) if shown["odds"] > 0 and shown["mode"] == SHOWN else None
+    return found if found and found.margin > weighing.margin and found.fault["events"] > FEW / 2 else None
 
 
 def _place_of_damage(known: Known, weighing: Weighing) -> list[np.void]:
@@ -217,7 +232,7 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray, work: np.ndarray | 
     work -= PER_WEIGHING + PER_ROW * len(rows)
     most_margin = np.inf if len(rows) < MOST_ROWS else 0.0
     numbers = np.flatnonzero((rows["loss"]["nic"] < 0) | (fault["sort"] < PINNED))
-    rows = take(rows, numbers) if len(numbers) < len(rows) else rows
+    rows, in_view = set_aside(known, fault, take(rows, numbers) if len(numbers) < len(rows) else rows)
     hops, chances = _read_runs(known.places, fault, rows)
     if not len(own := np.flatnonzero(hops != NONE)):
         return None
@@ -239,6 +254,7 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray, work: np.ndarray | 
         margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
     own_rates = with_it[0] * mixture.chances[: len(own)]
     shares = own_rates / rates[own]
+    fault["probed"] *= in_view
     _count_own(fault, rows, own, shares)
     others = (rates[own] - own_rates).clip(1e-12) / chances[own, fault["pattern"]]
     rival = causes[(without - with_it)[1:].argmax()] if len(causes) else {"node": NONE, "key": 0}
@@ -256,6 +272,7 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray, work: np.ndarray | 
         shares,
         others,
         bool((with_it + without)[1:][(causes["node"] == fault["node"]) & (causes["key"] % KINDS == FULL_QUEUE)].any()),
+        share_of_unseen(fault, take(rows, own), own_rates, rates[own], chances[own]),
     )
 
 

@@ -47,7 +47,7 @@ class Dispatcher:
         }
         for node, trial in self._trials.items():
             urgent.get(node, by_stage[trial.stage]).extend(streams.of_trial(trial, now))
-        self._room.reset([node for node in urgent if self._trials[node].is_promising])
+        self._room.reset([node for node in urgent if self._needs_its_mirror(self._trials[node], now)])
         self._rows, self._left = list[tuple](), site.rates.marked
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
@@ -68,6 +68,14 @@ class Dispatcher:
         limited = tuple(zip(racks.tolist(), caps[racks].tolist(), strict=True))
         boosts = join([self.boosts(), self._repeats(now)])
         return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=boosts)
+
+    def _needs_its_mirror(self, trial: Trial, now: float) -> bool:
+        """Every probe crosses a top switch, so to keep within its limit holds back every other trial. That is done only
+        for loud loss, which is soon proved once the runs that it spoils are copied whole."""
+        if trial.lead is None or not trial.is_promising or self._site.graph.level[trial.node] > 0:
+            return trial.is_promising
+        is_loud = trial.lead["rate"] > LOUD / FEW and not trial.is_congested
+        return bool(is_loud and trial.fault is None and now - trial.promising_since < ACTIVE_S)
 
     def _needs_neighbours_copies(self, trial: Trial, now: float) -> bool:
         """A probe that is dropped with its copy counts only if the hop before copied it. Where that mirror is policed,

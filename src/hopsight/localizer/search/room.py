@@ -27,7 +27,8 @@ class Room:
         self._known_loads: dict[tuple[int, int], tuple[np.ndarray, np.ndarray]] = {}  # since the last reset
 
     def reset(self, suspects: list[int]) -> None:
-        """A mirror's limit matters only at a suspect, or next to one; elsewhere missing copies cost nothing."""
+        """A mirror's limit matters only at one of those, or next to a stream's own switch; elsewhere missing copies
+        cost little."""
         graph, self._left = self._graph, self._evidence.policers.limits.copy()
         self._left[LOOPBACKS] -= self._evidence.baselines.looped
         self._left[COPIES] *= LIMIT_SHARE / self._copies
@@ -69,8 +70,9 @@ class Room:
             visits = np.where(used > 0, visits * ~is_out * every / used.clip(1e-9), visits)
             nodes, visits = nodes[visits > 0], visits[visits > 0]
         nodes, visits, size = nodes[self._is_limited[nodes]], visits[self._is_limited[nodes]], len(self._is_limited)
-        is_near = abs(self._graph.level[nodes] - self._graph.level[node]) <= (kind != ROUTED)
-        matters = is_near | (self._is_suspect[nodes] & (self._graph.level[nodes] > 0))
+        levels = self._graph.level
+        is_near = (abs(levels[nodes] - levels[node]) <= (kind != ROUTED)) & (levels[node] >= 0)
+        matters = is_near | self._is_suspect[nodes]
         slots, loads = [COPIES * size + nodes[matters]], [visits[matters]]
         slots.append(np.array([REPLIES * size + node]) if kind == ROUTED else LOOPBACKS * size + nodes)
         loads.append(np.ones(1) if kind == ROUTED else visits)
@@ -80,6 +82,9 @@ class Room:
     def _count_visits(self, kind: int, node: int) -> tuple[np.ndarray, np.ndarray]:
         """The switches that a probe of that kind may cross, and how often it does on average."""
         graph, visits = self._graph, Counter({each: 2 * share for each, share in self._above(node).items()})
+        if graph.level[node] < 0:  # a prober
+            tops = graph.peer[ports_of(graph, node, LOWER)].tolist()
+            visits.update(dict.fromkeys(tops, 1 / len(tops)))
         visits[node] += {ROUTED: 2, CROSSING: 3}.get(kind, 1)
         if kind == CROSSING:
             below = graph.peer[ports_of(graph, node, LOWER)].tolist()

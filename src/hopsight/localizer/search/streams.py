@@ -1,5 +1,6 @@
 """The marked probes that each trial, each switch to watch and each troubled link calls for."""
 
+from dataclasses import replace
 from random import Random
 from typing import NamedTuple
 
@@ -9,7 +10,8 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.evidence.places import BY_WAY
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
 from hopsight.localizer.inference.proof import Wait
@@ -31,7 +33,7 @@ from hopsight.localizer.tuning import (
 from hopsight.messages import LARGE, PINNED, SORTS
 from hopsight.plan import RUN
 from hopsight.topology.fabric import EGRESS_NONE
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of, side_of, width
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
 
 # To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn.
 ROUTED, BOUNCED, CROSSING, ZIGZAG = range(4)
@@ -64,20 +66,26 @@ class Streams:
         short = 1 if is_whole else FOCUS if trial.stage is Stage.lingering else 0 if trial.is_promising else 1 - FOCUS
         if lead is not None and lead["events"] > ENOUGH / 2 and trial.wait is Wait.rival and link is None:
             aim = Aim(aim.way, aim.cell, NONE, aim.side)  # more by that port would only outweigh the controls
+        is_large = aim.cell & LARGE
+        if self._is_policed(trial.node):  # a policer counts packets, and what drops small ones drops large ones too
+            aim = Aim(aim.way, aim.cell | LARGE, aim.port, aim.side)
         if self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:  # its large copies do not arrive
-            aim = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side)
+            aim, is_large = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side), 0
         streams = self._through(trial.node, aim, (1 - short) * rate, RUN) + self._through(
             trial.node, aim, short * rate, SHORT_RUN
         )
         run = SHORT_RUN if is_whole else RUN
+        if self._may_be_at_top(trial):
+            streams += self._through(trial.node, Aim(BOUNCE, aim.cell | PINNED), rate, run)
         if trial.stage is not Stage.quiet or not trial.is_promising:  # other probes show whether it spares them
-            cell = self._random.randrange(self._site.classes) * SORTS + (not aim.cell & LARGE)
+            cell = self._random.randrange(self._site.classes) * SORTS + (not is_large)
             if trial.is_promising and lead is not None and lead["traffic"] == cell // SORTS:
                 cell = (cell // SORTS + 1) % self._site.classes * SORTS + LARGE  # is it really in that class alone?
             other = Aim(BOUNCE if aim.way != BOUNCE and self._is_tor(trial.node) else ACROSS, cell)
             other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
             streams += self._through(trial.node, other, (1 - FOCUS) * rate, run)
         if trial.is_promising and not self._is_everyday(trial) and (trial.fault is None or trial.wait is Wait.rival):
+            controlled = replace(controlled, cell=aim.cell) if self._is_policed(trial.node) else controlled
             streams += self._controls(trial, controlled, rate / 2, run)
         if link is not None:
             streams += self._for_hidden_links(link, aim, rate / 2, run, now)
@@ -99,6 +107,16 @@ class Streams:
         lower_ends = [each if side_of(graph, each) == UPPER else int(graph.far_port[each]) for each in links]
         aims = [(int(graph.owner[end]), Aim(BOUNCE, aim.cell | PINNED, end)) for end in lower_ends]
         return [self._aimed(node, each, rate / 2, run) for node, each in aims]
+
+    def _is_policed(self, node: int) -> bool:
+        return bool(self._evidence.policers.limits[COPIES, node] < 2 * FULL_RATE)
+
+    def _may_be_at_top(self, trial: Trial) -> bool:
+        """Loss on one way through a switch may be at its ports towards the probers. Loopbacks that turn there show
+        that with a third of the copies."""
+        if trial.lead is None or not trial.is_promising or not self._is_policed(trial.node):
+            return False
+        return trial.lead["slot"] == BY_WAY and trial.aim.way in (DOWN, UP) and self._can_loop(trial.node)
 
     def _is_everyday(self, trial: Trial) -> bool:
         """A large fleet always has full queues, which need only enough probes to show a fault beside them."""
@@ -201,10 +219,15 @@ class Streams:
             streams.append(self._aimed(rival, Aim(BOUNCE, aim.cell | PINNED), rate, run))
         if aim.side != NONE and aim.port == NONE:
             lower = node if aim.side == UPPER else int(self._random.choice(graph.peer[ports_of(graph, node, LOWER)]))
-            if lower < switches and self._can_loop(lower):
+            if self._is_policed(node) and (beside := self._round(node, lower, aim.cell, rate, run)):
+                streams += beside
+            elif lower < switches and self._can_loop(lower):
                 streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))
             if not aim.cell & PINNED and lower == node and self._can_loop(node):
                 streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
+        is_at_hosts = self._is_tor(node) and rival == node and aim.way == DOWN and trial.wait is Wait.rival
+        if is_at_hosts and self._is_policed(node) and self._can_loop(node):  # no host can have lost a loopback
+            streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
         if self._evidence.is_missed[node]:  # no loopback can show that its leaves still reach their other ToRs
             leaf = int(self._random.choice(graph.peer[ports_of(graph, node, UPPER)]))
             streams.append(Stream(ROUTED, self._tor_below(leaf), rate, aim.cell, run))
@@ -215,6 +238,20 @@ class Streams:
         elif run == SHORT_RUN and aim.way == BOUNCE:
             streams.append(Stream(ROUTED, node, rate, aim.cell, run))
         return streams
+
+    def _round(self, node: int, lower: int, cell: int, rate: float, run: int) -> list[Stream]:
+        """A zigzag passes the suspect too, and takes the few copies that it may make. These go to another switch below
+        one of its upper neighbours, or to its `lower` one by another way."""
+        graph, switches = self._site.graph, len(self._site.fabric)
+        if lower >= switches or graph.level[lower] == 0:
+            return []
+        ports = [*ports_of(graph, lower, UPPER)]
+        if lower == node:
+            ports = graph.far_port[ports_of(graph, graph.peer[self._random.choice(ports)], LOWER)].tolist()
+        ports = [port for port in ports if node not in (graph.owner[port], graph.peer[port])]
+        ports = [port for port in ports if self._can_loop(graph.owner[port]) and self._can_loop(graph.peer[port])]
+        ports = self._random.sample(ports, min(len(ports), 2))
+        return [Stream(BOUNCED, int(graph.owner[port]), rate / len(ports), cell, run, port) for port in ports]
 
     def _tor_below(self, node: int) -> int:
         while node < self._site.fabric.first_tor:

@@ -13,6 +13,7 @@ from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
+from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.controls import lost_at_hosts
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, rows_elsewhere, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
@@ -30,10 +31,12 @@ from hopsight.localizer.tuning import (
     ACTIVE_S,
     BACKGROUND,
     CLEAR_ODDS,
+    COPY_MARGIN,
     ENOUGH,
     FEW,
     FULL_RATE,
     LARGE_FLEET,
+    LIMIT_SHARE,
     LOUD,
     PRECISE_ODDS,
     QUEUE_DROPS,
@@ -388,6 +391,11 @@ class Trials(dict[int, Trial]):
         node, tier, seconds = trial.node, QUIETER if trial.stage is Stage.quiet else LOUDER, now - trial.began_at
         if trial.stage is Stage.suspect and not trial.is_promising:
             self._follow_screen(trial, now)
+        if self._has_overrun_mirror(trial, now):
+            lead = trial.lead
+            self.count_afresh(trial, now)
+            trial.lead = lead
+            return
         is_top = trial.aim.way == BOUNCE and node < self._site.fabric.first_tor
         counts = self._evidence.places.own(node)[SIDE + UPPER if is_top else WAY + trial.aim.way]
         cells = counts[trial.aim.cell // 4 * 4 :][:4][trial.aim.cell & LARGE :: 1 + (trial.aim.cell & LARGE)]
@@ -439,6 +447,14 @@ class Trials(dict[int, Trial]):
 
     def _crossed(self, node: int) -> float:
         return float(self._evidence.places.own(node)[ALL, :, PROBES].sum())
+
+    def _has_overrun_mirror(self, trial: Trial, now: float) -> bool:
+        """Its count is of far more probes than can have been copied, as when a policer is first met. Those would clear
+        it, or make its loss read too low to page."""
+        limit = self._evidence.policers.limits[COPIES, trial.node]
+        if math.isinf(limit) or (trial.lead is not None and trial.lead["events"] > 2 * FEW):
+            return False
+        return bool(self._crossed(trial.node) > COPY_MARGIN * limit / LIMIT_SHARE * (now - trial.began_at + RECENT_S))
 
     def _has_stopped(self, trial: Trial) -> bool:
         """Its losses were a burst, as when a policer is first met. Those can prove nothing now, and they would keep it

@@ -1,0 +1,98 @@
+"""The losses that a supposed fault would have had while a mirror made no copy of them.
+
+A fault may claim only losses that lie next to their last copy, but its rivals may claim any. Where a mirror misses many
+copies, a rival would so win by the rest of the fault's own losses. Whether a probe is copied has nothing to do with
+whether it is lost, so the probes that were copied are a fair sample, and the others are set aside.
+"""
+
+import numpy as np
+
+from hopsight.jit import inner, kernel, signed
+from hopsight.localizer.evidence.known import Known, acts_at, is_hit
+from hopsight.localizer.evidence.losses import EATEN, HOST, near_hops, take
+from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
+from hopsight.localizer.evidence.places import BY_CHIP, place_of
+from hopsight.localizer.inference.fit import hop_hit
+from hopsight.localizer.inference.patterns import ANY_FAULT, QUEUE, RANDOM
+from hopsight.localizer.tuning import COPY_MARGIN, FEW, LOUD
+from hopsight.messages import LARGE, SLOW_HOST, TAIL, WHOLE_RUN
+from hopsight.topology.graph import NONE, port_towards, ports_of
+
+
+def set_aside(known: Known, fault: np.void, rows: np.ndarray) -> tuple[np.ndarray, float]:
+    """The rows, with those losses scaled down, by no more than the mirror's misses account for. Also the share of the
+    fault's counted probes whose loss it could have claimed."""
+    node, graph = int(fault["node"]), known.places.graph
+    peers = graph.peer[ports_of(graph, node)]
+    if fault["pattern"] == QUEUE:  # how its losses cluster tells it from a fault, and that needs a true count
+        return rows, 1.0
+    if known.missing[[node, *peers[peers < len(known.missing)]], :, ANY_COPY].max() <= 1 / FEW:
+        return rows, 1.0
+    is_uncopied, claimed, missing, own_missing = sort_out(known, fault, rows)
+    if missing <= 1 / FEW or not (uncopied := rows["loss"]["probes"][is_uncopied].sum()):
+        return rows, 1.0
+    rows, expected = take(rows, np.arange(len(rows))), claimed * missing / (1 + 1 / FEW**2 - missing)
+    for field in ("probes", "runs", "events"):
+        rows["loss"][field][is_uncopied] *= max(1 - COPY_MARGIN**2 * expected / uncopied, 0)
+    # The count already allows for a policer at its own mirror.
+    in_view = claimed / (claimed + min(uncopied, expected)) / max(1 - own_missing, 1 / FEW**2)
+    return rows, min(in_view, 1.0) if fault["mode"] == EATEN else 1.0
+
+
+def copied_rows(known: Known, node: int, rows: np.ndarray) -> np.ndarray:
+    """Those whose last copy is from that switch, if its mirror misses many."""
+    if known.missing[node, :, ANY_COPY].max() <= 1 / FEW:
+        return rows[:0]
+    return take(rows, np.flatnonzero(rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]] == node))
+
+
+def share_of_unseen(
+    fault: np.void, rows: np.ndarray, own_rates: np.ndarray, rates: np.ndarray, chances: np.ndarray
+) -> float:
+    """For `Weighing.unseen`. A loss whose next copies may all be missing is not counted against a switch, since one far
+    ahead may be dead. But its probe was counted, so once the switch is proved its rate reads too low. A fault far ahead
+    that is louder than LOUD is soon known, and then explains its losses itself."""
+    losses, beyond = rows["loss"], rows["beyond"]
+    if fault["pattern"] != RANDOM or not own_rates.any():
+        return 1.0
+    is_lone = (losses["flags"] & (TAIL | WHOLE_RUN | SLOW_HOST) == 0) & (losses["together"] == 1)
+    supposed = is_lone * beyond * np.where(beyond > LOUD, 1, chances[:, ANY_FAULT])
+    fairly = own_rates / np.maximum(rates - (1 - LOUD) * supposed, own_rates + 1e-12)
+    return float(min(fairly @ losses["probes"] / (own_rates / rates @ losses["probes"] + 1e-9), FEW / 2))
+
+
+@inner
+def _may_be_its_hop(places, fault, behind, hop):
+    """For one that no copy showed."""
+    node, graph = signed(fault["node"]), places.graph
+    if behind["node"] == NONE or port_towards(graph, signed(behind["node"]), behind["way"] & 1, node) == NONE:
+        return False
+    return is_hit(fault, hop["cell"]) and (
+        fault["slot"] >= BY_CHIP or place_of(places, node, signed(hop["way"]), NONE, fault["slot"]) == fault["place"]
+    )
+
+
+@kernel
+def sort_out(known, fault, rows):
+    """Which rows those are; the probes that it may claim; and for these, the share of copies that are missed at the
+    mirror that places them, and by a policer at its own."""
+    is_uncopied, claimed, missing, own_missing = np.zeros(len(rows), np.bool_), 1e-9, 0.0, 0.0
+    for number, row in enumerate(rows):
+        path, probes, hit = row["path"], row["loss"]["probes"], hop_hit(known.places, fault, row)
+        if hit != NONE:
+            if path[hit]["weights"][fault["mode"]] >= 0.5 and row["seen_at"] > 0:
+                size, claimed = path[hit]["cell"] & LARGE, claimed + probes
+                missing += probes * known.missing[path[row["seen_at"]]["node"], size, ANY_COPY]
+                own = known.missing[fault["node"], size]
+                own_missing += probes * max(own[ANY_COPY] - own[LONE_COPY], 0.0)
+            continue
+        may_be_its = may_be_hosts = False
+        for at in near_hops(row):
+            hop = path[at]
+            may_be_hosts |= hop["weights"][HOST] > 0.5
+            if hop["weights"][fault["mode"]] >= 0.5 and hop["node"] != NONE:
+                may_be_its |= acts_at(known.places, fault, hop)
+            elif hop["weights"][fault["mode"]] >= 0.5 and fault["mode"] != EATEN and at > row["seen_at"]:
+                may_be_its |= _may_be_its_hop(known.places, fault, path[at - 1], hop)
+        is_uncopied[number] = may_be_its and not may_be_hosts and not row["is_deniable"]
+    return is_uncopied, claimed, missing / claimed, own_missing / claimed
