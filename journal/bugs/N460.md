@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_uncopied.py::test_a_switch_is_named_by_the_losses_that_were_copied`, `tests/lab/sim/test_policed_fabrics.py::test_loud_loss_at_a_top_switch_is_alerted_though_its_mirror_is_overrun`
+- **Test:** `tests/localizer/test_uncopied.py::test_a_switch_is_named_by_the_losses_that_were_copied`, `tests/lab/sim/test_policed_fabrics.py::test_loud_loss_is_alerted_as_such_though_its_switchs_mirror_is_overrun`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `beside-loud:4100062` a border lost 11%, and in `production:4500091` one lost 1.4%. Every mirror was policed, and neither was ever alerted.

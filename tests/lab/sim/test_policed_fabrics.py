@@ -44,7 +44,15 @@ def test_a_sound_fabric_with_policers_reads_healthy() -> None:
     assert not findings_of(run([DECAP, MIRRORS], 16)).problems
 
 
-def test_loud_loss_at_a_top_switch_is_alerted_though_its_mirror_is_overrun() -> None:
-    scenario = draw_scenario("beside-loud", 4100062)
-    [timing] = findings_of(Simulation(scenario).run()).timings
-    assert not timing.late
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(4100062, id="by other trials"),
+        pytest.param(4100074, id="by the repeats of its losses"),
+        pytest.param(4100048, id="by those of loopbacks"),
+        pytest.param(4100079, id="and its losses seem to cluster"),
+    ],
+)
+def test_loud_loss_is_alerted_as_such_though_its_switchs_mirror_is_overrun(seed: int) -> None:
+    findings = findings_of(Simulation(draw_scenario("beside-loud", seed)).run())
+    assert not findings.false_alerts and not findings.timings[0].late

@@ -147,13 +147,15 @@ class LossBounds:
         met = np.flatnonzero(now - met_at < SILENT_S)
         above = int(np.searchsorted(fabric.level, fabric.level[met].min() - 1))
         for period in range(self._period - FEW + 1, self._period + 1):
-            gains = np.zeros_like(self._gains[0])
+            gains, lost = np.zeros_like(self._gains[0]), 0
             for rows in self._rows.get(period, ()):
                 looped = np.flatnonzero((rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED > 0))
                 is_on_route = np.arange(rows["path"].shape[1]) < rows["hops"][looped, None]
                 is_through = (np.isin(rows["path"]["node"][looped], met) & is_on_route).any(axis=1)
                 _add_gains(take(rows, looped[is_through]), *self._rates, 1.0, gains)
-            self._policed[period] = gains[0, :above].copy()
+                lost += np.count_nonzero(is_through)
+            if lost >= FEW:
+                self._policed[period] = gains[0, :above].copy()
 
     def odds(self) -> tuple[np.ndarray, np.ndarray]:
         """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been

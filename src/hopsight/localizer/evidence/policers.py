@@ -11,7 +11,7 @@ import numpy as np
 from hopsight.jit import hot
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.losses import HOST
-from hopsight.localizer.evidence.mirrors import LONE_COPY, RUN_END, Mirrors
+from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY, RUN_END, Mirrors
 from hopsight.localizer.evidence.places import PROBES, WAY, Places
 from hopsight.localizer.tuning import (
     FEW,
@@ -63,6 +63,7 @@ class Policers:
         self._copies: dict[str, np.ndarray] = {}  # in each analyzer's last report
         self.met_at = np.full((3, site.nodes), -np.inf)  # when each policer was first met
         self._kept_up_at = np.full(site.nodes, now)  # when its mirror last missed few copies
+        self.overrun_at = -math.inf  # when the mirror of a switch that seems to lose much last was
 
     def add(self, rows: np.ndarray) -> None:
         _count(self._lost, self._mirrors.shares, rows)
@@ -73,6 +74,18 @@ class Policers:
     def note_policing(self, switch: int) -> None:
         """It takes whole runs, as one does that is far overrun."""
         self._lost[LOOPBACKS, switch, TAILS] = FEW + 2 * self._lost[LOOPBACKS, switch, OTHERS]
+
+    def note_overrun(self, switch: int, now: float) -> None:
+        """For one that seems to lose much. The repeats of what it loses can so overrun its mirror that no run shows a
+        tail. If it passes many copies and misses more, it is taken to be policed: loud loss needs few probes anyway."""
+        if self._mirrors.shares[switch, :, ANY_COPY].min() < 1 / 2:
+            return
+        if (passing := self._passing(np.array([switch]), now)[COPIES, 0]) <= LEAST_LIMITS[COPIES]:
+            return
+        self.overrun_at = now
+        if np.isinf(self.limits[COPIES, switch]):
+            self.limits[COPIES, switch], self._most[COPIES, switch] = LIMIT_SHARE * passing, passing
+            self._growth[COPIES, switch], self.policed_at[COPIES, switch] = LIMIT_GROWTH[0], now
 
     def note_refusing(self, switches: list[int], now: float) -> None:
         """They let so few loopbacks through that no run shows a tail."""

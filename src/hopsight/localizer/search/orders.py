@@ -67,7 +67,8 @@ class Dispatcher:
         racks = np.flatnonzero(np.isfinite(caps))
         limited = tuple(zip(racks.tolist(), caps[racks].tolist(), strict=True))
         boosts = join([self.boosts(), self._repeats(now)])
-        return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=boosts)
+        few = now - self._evidence.policers.overrun_at < SILENT_S
+        return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=boosts, few_repeats=few)
 
     def _needs_its_mirror(self, trial: Trial, now: float) -> bool:
         """Every probe crosses a top switch, so to keep within its limit holds back every other trial. That is done only

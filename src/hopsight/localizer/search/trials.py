@@ -215,6 +215,8 @@ class Trials(dict[int, Trial]):
         if weighing and trial.fault is None and _is_past_burst(weighing, now):
             self._aim_afresh(trial, now)
             return
+        if weighing and weighing.supposed_rate > LOUD and weighing.fault["events"] > ENOUGH / 2:
+            evidence.policers.note_overrun(node, now)
         trial.lead = weighing.fault if weighing else None
         if weighing and trial.fault is not None:
             self._note_recurrence(trial, trial.fault, weighing)
