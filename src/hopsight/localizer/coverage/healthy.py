@@ -130,30 +130,30 @@ class LossBounds:
         to_hosts = marked[tors, DOWN, :, 0, :, RUNS] * self._evidence.baselines.telling[:, None, None]
         probes[1, tors, DOWN] += to_hosts[..., LARGE]
         probes[1, tors, UP] += np.minimum(marked[tors, UP, :, 0, 0, RUNS], to_hosts.sum(axis=-1))
-        self._note_policers(now)
         for period in range(self._period + 1, min(int(now / RECENT_S), self._period + PERIODS) + 1):
             self._gains[period % PERIODS] = self._probes[period % PERIODS] = 0
         self._period = int(now / RECENT_S)
         self._rows = {period: parts for period, parts in self._rows.items() if period > self._period - REVISED}
         self._kept = sum(len(rows) for parts in self._rows.values() for rows in parts)
 
-    def _note_policers(self, now: float) -> None:
+    def _note_policers(self) -> None:
         """Until its limit is known it takes the baseline's loopbacks too, and each counts against its whole route. A
         trial of its neighbour overruns it, but none of a switch further up."""
         fabric, met_at = self._evidence.site.fabric, self._evidence.policers.met_at[LOOPBACKS]
-        self._policed = {at: gains for at, gains in self._policed.items() if at > int(now / RECENT_S) - PERIODS}
+        self._policed = {at: gains for at, gains in self._policed.items() if at > self._period - PERIODS}
+        now = self._period * RECENT_S
         if now - met_at.max() > SILENT_S / 2:
             return
         met = np.flatnonzero(now - met_at < SILENT_S)
         above = int(np.searchsorted(fabric.level, fabric.level[met].min() - 1))
-        for period in range(self._period - FEW + 1, self._period + 1):
+        for period in range(self._period - FEW, self._period + 1):
             gains, lost = np.zeros_like(self._gains[0]), 0
             for rows in self._rows.get(period, ()):
                 looped = np.flatnonzero((rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED > 0))
                 is_on_route = np.arange(rows["path"].shape[1]) < rows["hops"][looped, None]
                 is_through = (np.isin(rows["path"]["node"][looped], met) & is_on_route).any(axis=1)
                 _add_gains(take(rows, looped[is_through]), *self._rates, 1.0, gains)
-                lost += np.count_nonzero(is_through)
+                lost += int(is_through.sum())
             if lost >= FEW:
                 self._policed[period] = gains[0, :above].copy()
 
@@ -161,6 +161,7 @@ class LossBounds:
         """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been
         lost."""
         clean = (self._rates[1] - self._rates[0]) * self._probes.sum(axis=0)
+        self._note_policers()
         by_way = clean + self._gains.sum(axis=0)
         odds, clean = self._by_test(np.stack([by_way, clean]))
         if self._policed:  # a second test, without those losses and with no credit for any probe of their periods

@@ -129,7 +129,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW
     ):
         return Wait.losses
-    if is_congestion and evidence.mirrors.shares[fault["node"], :, ANY_COPY].max() > 1 / 2:
+    if is_congestion and _was_overrun(evidence, int(fault["node"]), times[0]):
         return Wait.rival  # few of its losses are placed, so those of a loud fault seem to cluster
     is_dead = _is_on_dead_links(evidence, weighing)
     # There are dozens of hosts' ports to each switch, and each has a queue and a host of its own to be taken for a
@@ -179,6 +179,12 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         float(times[-1]),
         extent_of(evidence, weighing),
     )
+
+
+def _was_overrun(evidence: Evidence, node: int, since: float) -> bool:
+    """Its mirror. Until a policer is known there, that takes most of its copies."""
+    missing = evidence.mirrors.shares_with_gaps(since, np.array([node]))[node, :, ANY_COPY].max()
+    return bool(missing > 1 / (FEW if np.isfinite(evidence.policers.limits[COPIES, node]) else 2))
 
 
 def _is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) -> bool:
