@@ -1,6 +1,6 @@
 # L15: Faults in policed pods, and behind policed mirrors, are alerted late or never
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_policed_fabrics.py::test_the_promised_loss_is_alerted_in_time[in a policed pod]`, `tests/lab/sim/test_policed_fabrics.py::test_the_promised_loss_is_alerted_in_time[behind policed mirrors]`
 - **Known issue:** Where switches police IP-in-IP or their mirrors, quiet loss may be alerted late or never, most of all if it takes the copies too.
@@ -19,5 +19,7 @@ by its switch. At 10,000 copies a second that is 5 to 7 s with the mirror to its
 **Attempts that failed.** Of 62 faults in eight first waves under policed mirrors, 25 had no alert. Holding every stream within every mirror's limit made that 30;
 within all but the borders', 23; and [N225](N225.md), which was kept, 21. Differences of three are chance. Keeping unhurried probes away from the suspects' mirrors
 made three working days no better.
+
+**Fixes.** [N460](N460.md) places the losses of a switch whose mirror is overrun, and [N461](N461.md) wastes fewer of a suspect's copies. Both tests above still fail.
 
 **Not tried.** Keeping learned limits over restarts, and for longer than 60 s, should spare a pod its false suspects.

@@ -16,6 +16,9 @@ and that was the only fault supposed. And a run that is copied in part looks lik
 have had. They count for nobody. A switch that seems to eat its copies is also weighed by the losses that it did copy. And for up to 5 s all probes keep within the
 limit of a top switch that seems to lose over 0.25%. The two faults now page after 2.1 s and 1.3 s. We saw the first test's cases and the seed fail without the fix.
 
-**Cost.** Other trials have fewer probes for those seconds. A large fleet's weighing looks at one switch's neighbours' shares.
+**Second fix.** The repeats of a loud fault's losses could overrun the mirror by themselves. The orders now tell the probers to repeat only a few meanwhile. And congestion
+is not alerted at a switch whose mirror was overrun, since a loud fault's few placed losses seem to cluster.
+
+**Cost.** The orders have a new field, so older probers cannot read them. Congestion behind an overrun mirror waits. Other trials have fewer probes for those seconds. A large fleet's weighing looks at one switch's neighbours' shares.
 
 **Attempt that failed.** Setting losses aside for congestion too got a leaf that lost 21% east-west a `congestion` warning in `beside-loud:4100079`.

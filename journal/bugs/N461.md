@@ -16,4 +16,4 @@
 | Loss at the ports towards the probers was sought by crossings, at three copies for each chance. | Loopbacks that turn at the switch are sent too. |
 | Half of a proved fault's losses were put on a dead switch supposed far ahead, since the copies between might be missing. So 0.1% read as 0.055%, and needed three times the losses to page. | For the severity alone, a fault far ahead that is not known is supposed to lose 1% at most. The rate is at most doubled. Which switch is named does not depend on it. |
 
-**Cost.** More large probes under policed mirrors, where there are few in all. See [L15](L15.md) for what this and [N460](N460.md) gave.
+**Cost.** More large probes under policed mirrors, where there are few in all. See [L15](L15.md) for what is left.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** other
-- **Test:** `tests/lab/sim/test_policed_fabrics.py::test_a_sound_fabric_with_policers_reads_healthy`, which is [L16](L16.md)'s; no small scenario was found for the figures below
+- **Test:** `tests/lab/sim/test_simulation.py::test_a_random_scenario_keeps_the_promises[every-kind]`, which is [N124](N124.md)'s; no small scenario was found for the figures below
 - **Known issue:** In a large fleet many sound switches read `partial`: about a quarter in `tenth-production`, 70% in a rolling upgrade with ERSPAN I, and over 90% in `larkfield` on one 32-core machine.
 
 **Cause.** At full size the probers shed what `healthy` needs ([X13](X13.md)); in the simulator, where they need not, 1 to 3% of `larkfield` reads `partial`. The rest was not traced, and no fix was tried.
