@@ -5,6 +5,7 @@ import pytest
 
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import ANY, FAULT
+from hopsight.localizer.evidence.links import State
 from hopsight.localizer.inference.proof import Proof
 from hopsight.messages import SCATTERED
 from hopsight.topology.graph import NONE
@@ -103,3 +104,32 @@ def test_heavy_loss_that_takes_both_probes_of_a_repeat_at_different_crossings_is
     for _ in bench.rounds(0.25):
         bench.lose_unmarked(routes, 100)
     assert not bench.evidence.flows.is_black_hole(fault, False, bench.now)
+
+
+@pytest.mark.parametrize(("switch", "is_black_hole"), [("host", True), ("tor-1-1", False)])
+def test_repeats_that_a_hosts_policer_takes_in_part_say_nothing_of_its_tor(bench, monkeypatch, switch, is_black_hole):
+    routes, fault, trace = bench.to_hosts("tor-1-1"), np.zeros(1, FAULT)[0], bench._trace
+    fault["node"], fault["rate"], fault["port"], fault["traffic"] = bench.number["tor-1-1"], 0.02, NONE, ANY
+    fault["place"] = bench.evidence.places.first[fault["node"]]
+    bench.probe(routes, 0.5)
+    monkeypatch.setattr(bench, "_trace", lambda *route_and_more: trace(*route_and_more[:-1], True))
+    bench.drop("tor-1-1", 1, behind="leaf-*")
+    for _ in bench.rounds(1.25):
+        bench.lose_unmarked(routes, 4)
+    bench.drops = [bench.drops[0]._replace(switch=switch, behind="*")]
+    monkeypatch.setattr(bench, "_dropped", lambda _, runs, run: np.tile([False, True], (runs, 1)))
+    bench.lose_unmarked(routes, 10)
+    assert bench.evidence.flows.is_black_hole(fault, False, bench.now) == is_black_hole
+
+
+def test_nor_do_flows_that_a_shut_link_kills_further_on_with_copies_missing(repeats, bench) -> None:
+    repeats.die_now_and_then()
+    graph, tor = bench.site.graph, bench.number["tor-1-0"]
+    links, is_uplink = bench.evidence.links.table, (graph.owner == tor) & (graph.far_port != NONE)
+    links["state"][is_uplink], links["deaths"][is_uplink] = State.shut, 100
+    bench.missing["leaf-1-0"] = bench.missing["tor-1-0"] = 0.4
+    bench.drop("tor-1-0", 1)
+    route = ["border-0", "spine-1-0", LEAF, "tor-1-1", "leaf-1-0", "tor-1-0", LEAF, "spine-1-0", "border-0"]
+    bench.missing["tor-1-1"] = 0.6
+    bench.lose_unmarked([route], 400)
+    assert Events(bench.evidence).kind(repeats.proof, -np.inf, bench.now + 1.1) == "blackhole"

@@ -6,7 +6,7 @@ import numpy as np
 
 from hopsight.jit import inner, kernel
 from hopsight.localizer.evidence.known import Known, acts_at, known_rate, unnamed_rate
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.links import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, take, weight_of
 from hopsight.localizer.evidence.places import LEAVING
 from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, SILENT_S
@@ -98,7 +98,10 @@ def _is_halved(known, fault, row):
     seen_at = (loss["first_lost_after"] >> 1) + 1
     at = seen_at + (fault["mode"] == EATEN)
     is_apart = row["seen_at"] > seen_at + 1 if loss["flags"] & DEAD_FLOW else loss["arrived"] > 1
+    if loss["flags"] & DEAD_FLOW and State.blocked.value <= worst_link(known.links, row) <= State.shut.value:
+        return False  # all such flows die there, and of so many some lack several copies
     is_own = loss["nic"] < 0 or 0 <= at - loss["outward_hops"] <= 1  # and no far rack's
+    is_own &= loss["nic"] < 0 or loss["first_lost_after"] != 2 * loss["outward_hops"] - 1  # or it had left for its host
     return is_apart and is_own and at < row["hops"] and acts_at(known.places, fault, row["path"][at])
 
 
