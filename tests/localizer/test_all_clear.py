@@ -77,6 +77,19 @@ def test_a_known_policers_losses_below_it_do_not_end_a_clean_spell(new_bench, go
     assert (trial.clean_s < 3) == goes_on
 
 
+def test_a_clean_spell_goes_on_once_the_losses_that_ended_it_are_proved_a_neighbours(new_bench):
+    bench, spine = new_bench(searching=True), "spine-0-0"
+    trial = proved(bench, spine, bench.loopbacks(spine), 0.005)
+    bench.probe(bench.loopbacks(spine), seconds=16, rate=400)
+    bench.drop(LEAF, 0.005, behind="spine-*", eats_copy=True)
+    bench.probe(bench.loopbacks(spine, LEAF), seconds=2, rate=4000)
+    assert trial.clean_s < 2
+    leafs = Trial(bench.number[LEAF], Stage.suspect, Aim(DOWN, 0), bench.now)
+    bench.watch.trials.count_afresh(leafs, bench.now)
+    bench.probe(bench.loopbacks(LEAF) + bench.loopbacks(spine), seconds=2)
+    assert leafs.fault is not None and trial.clean_s > 15
+
+
 def test_a_congestion_warning_ends_in_time_though_few_probes_fit(new_bench):
     bench = new_bench(searching=True)
     routes = bench.to_hosts(TOR)

@@ -155,3 +155,17 @@ def test_nor_for_corruption_that_only_the_switchs_own_copies_showed() -> None:
         settings={"promise": {"loss": 0.01}},
     )
     assert [event.state for at, event in alerts if at < 50 and event.state != "updated"] == ["firing"] * 4
+
+
+def test_no_all_clear_is_given_for_the_port_of_a_host_that_is_off_below_a_leaf_without_a_mirror() -> None:
+    alerts = told(
+        50,
+        LOSS | {"switch": "tor-1-1", "peer": "host-1-1-2", "rate": 0.05, "direction": "up"},
+        LOSS | {"switch": "leaf-1-0", "peer": "tor-1-0", "rate": 0.02},
+        {"at": 6, "kind": "host_off", "host": "host-1-1-2"},
+        {"at": 6, "kind": "mirror_off", "switch": "leaf-1-0"},
+        {"at": 6, "kind": "mirror_off", "switch": "tor-1-0"},
+        fabric=FABRIC | {"tors_per_pod": 2},
+    )
+    states = [event.state for at, event in alerts if at < 50 and event.switch == "tor-1-1"]
+    assert states[0] == "firing" and "resolved" not in states

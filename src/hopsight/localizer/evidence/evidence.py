@@ -114,6 +114,10 @@ class Evidence:
             return False  # a link to a switch that ends no IP-in-IP only looks shut
         return bool((self.links.table["state"][[port, graph.far_port[port]]] == State.shut).any())
 
+    def has_silent_host(self, port: int, now: float) -> bool:
+        graph = self.site.graph
+        return port != NONE and graph.far_port[port] == NONE and port in graph.nic_port[self.baselines.silent_nics(now)]
+
     def only_looks_shut(self, fault: np.void) -> bool:
         """Whether it is on a link that loopbacks seem to die on, since one end lets none through. Their losses are not
         weighed, so they cannot show that the fault has ended."""

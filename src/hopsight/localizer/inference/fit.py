@@ -7,7 +7,7 @@ import numpy as np
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import ANY, FAULT, acts_at, is_hit
 from hopsight.localizer.evidence.losses import EATEN, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
-from hopsight.localizer.evidence.places import BY_CHIP, BY_LAYER, BY_PORT, BY_SIDE, LEAVING, PROBES, total_at
+from hopsight.localizer.evidence.places import BY_CHIP, BY_LAYER, BY_PORT, BY_SIDE, LEAVING, PROBES, Places, total_at
 from hopsight.localizer.inference.patterns import QUEUE, RANDOM, unit_of
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, NARROW_COST
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SORTS
@@ -52,6 +52,13 @@ def probed_by(places, fault):
         if is_hit(fault, cell):
             probed += total_at(places, fault["place"], cell, unit_of(fault["pattern"], cell & PINNED != 0))
     return probed
+
+
+def probed_at_port(places: Places, fault: np.void) -> float:
+    """The same, without its port's share of the probes that were not counted by port."""
+    cells = [cell for cell in range(places.total.shape[1]) if is_hit.py_func(fault, cell)]
+    units = [unit_of.py_func(fault["pattern"], cell & PINNED != 0) for cell in cells]
+    return float(places.total[fault["place"], cells, units].sum())
 
 
 @inner

@@ -79,6 +79,7 @@ class Trial:
     recurred_at: float = -math.inf  # when one was last lost that may be its fault's
     share_at_fault: float = 1.0  # of its lead's losses, those that may be at its fault's port or chip
     clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
+    broken_spell: tuple[float, float] = (0.0, -math.inf)  # the last long `clean_s`, and when unproved losses ended it
     is_corrupting: bool = False  # which it may take the switch's own copies to show
     needs_proof: bool = False  # anew, before it may explain others' losses again: it has been gone for long
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
@@ -125,6 +126,13 @@ class Trial:
     def is_active(self, now: float) -> bool:
         """Whether its fault is losing probes now. A loud one would soon have lost another."""
         return self.fault is not None and now - self.lost_at < min(ACTIVE_S, 1 + 0.01 / self.fault["rate"]) + 1
+
+    def resume_spell(self, culprit: int, now: float) -> None:
+        """The losses that ended its clean spell have turned out to be that neighbour's. Some may have been its own, so
+        it must still stay clean for a while."""
+        seconds, broken_at = self.broken_spell
+        if self.rival == culprit and now - broken_at < 2 * ACTIVE_S:
+            self.clean_s = max(self.clean_s, min(seconds, QUIET_S - 2 * ACTIVE_S))
 
     def may_have_two_faults(self, now: float) -> bool:
         """While the second is not yet proved."""

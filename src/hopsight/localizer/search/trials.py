@@ -16,7 +16,7 @@ from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_SIDE, PROBES, RU
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.controls import lost_at_hosts
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, rows_elsewhere, weigh_elsewhere
-from hopsight.localizer.inference.fit import probed_by
+from hopsight.localizer.inference.fit import probed_at_port, probed_by
 from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.neighbours import could_lose, hidden_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
@@ -346,7 +346,7 @@ class Trials(dict[int, Trial]):
             )
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
-        trial.needs_proof = False
+        trial.needs_proof, trial.broken_spell = False, (0.0, -math.inf)
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
             self._drop_bystanders(trial.node)
@@ -372,6 +372,7 @@ class Trials(dict[int, Trial]):
                 self.doubted_at[peer] = min(self.doubted_at[peer], now - ACTIVE_S + RECENT_S)
             if peer in self:
                 self[peer].weighed = 0
+                self[peer].resume_spell(node, now)
 
     def _reopen_links_beside(self, node: int, now: float) -> None:
         """Its fault may have hidden half of a neighbour's, which was then put on that one's other link."""
@@ -502,6 +503,8 @@ class Trials(dict[int, Trial]):
             trial.fault = np.array([trial.fault])[0]
             trial.fault["sort"] &= ~PINNED  # routed probes must do
         known, before, probed = self._evidence.known, trial.odds, probed_by(self._evidence.places, trial.fault)
+        if self._evidence.has_silent_host(int(trial.fault["port"]), now):  # it may be off, and then carries nothing
+            probed = probed_at_port(self._evidence.places, trial.fault)
         if looks_shut:
             looped = np.array([trial.fault])[0]
             looped["sort"] |= PINNED
@@ -516,6 +519,8 @@ class Trials(dict[int, Trial]):
             is_going_on = (
                 trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
             )  # beyond background
+            if is_going_on and not trial.is_explained and trial.clean_s > ACTIVE_S:
+                trial.broken_spell = trial.clean_s, now
             trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
             trial.was_seen |= is_going_on and not trial.is_explained
         # A neighbour's new fault on their link would seem to be this one's return, and be hidden by it.
