@@ -1,11 +1,20 @@
-# N260: At full size on a full machine, one alert gave a wrong rate
+# N260: A page's first rate is several times too high, and is not put right
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** none: it was seen once, on real processes at 12,000 switches, and the record was not kept
+- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds`; its case of 2,000 probes a second is expected to fail
 - **Found by:** a run of `larkfield` for [X13](X13.md)
-- **Known issue:** On an overloaded machine an alert's loss estimate can be off by more than a factor of 4 (seen once in 184 alerts, at 12,000 switches).
+- **Known issue:** A page rests on a few losses, and now and then gives a rate over four times too high. Where only about 2,000 marked probes a second reach the switch, the right rate can come later than 10 s.
 
-**How it showed.** `alerts_precise` failed for event 125, on tor-140-30, in the run that had 286 of 300 faults in time. The other runs for X13 did not fail it.
+**How it showed.** `alerts_precise` failed for one of 184 alerts, for 0.1% on tor-140-30, at 12,000 switches on a full machine. The record was not kept, so it is not certain that
+the cause below was this alert's. `production:4300005` had a page at five times its fault's rate ([N4](N4.md)).
 
-**Cause.** Not traced. A count that runs on past its fault's end understates the loss. Whether weighing a followed fault less often, which came with X13's fix, makes that likelier is not known.
+**Cause.** A page can rest on eight losses, and about once in 1,000 so many come four times as fast as they should. The fault was then followed with under 1,000 probes a second,
+and the alert changed only after two counts at under a quarter of its rate. On hand-built evidence, 12 of 13 pages at four to ten times the rate were still so after 10 s.
+
+**Fix.** For 15 s after a page whose interval spans more than a factor of 2, a count that falls far short of its rate has the switch probed hard again. A fall by 2.5 is then told,
+as a rise is. The test fails without the fix.
+
+**Cost.** Some more marked probes when a fault ends, or pauses, within 15 s of its page.
+
+**What is left.** The fall must show in two counts of about six losses each, since one that runs on past a fault's end understates it. At 2,000 probes a second those take too long in about half of the cases.

@@ -88,6 +88,35 @@ def test_a_warning_that_is_about_to_page_is_not_said_again_for_a_new_kind(new_be
     assert desk.ledger.latest_alerts()[TOR].kind == "blackhole"
 
 
+def paged(bench, most: float) -> Desk:
+    """For a ToR that loses 0.1%, and 0.35% more until then."""
+    desk = Desk(bench, most)
+    bench.drop(TOR, 0.0035, behind="leaf-*")
+    bench.watch.trials.count_afresh(Trial(bench.number[TOR], Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
+    while not desk.written():
+        desk.run(0.125)
+    bench.drops.pop()
+    return desk
+
+
+@pytest.mark.parametrize("most", [24_000, 2000])
+def test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds(new_bench, most: int) -> None:
+    """A page rests on a few losses, which may have come close together by chance."""
+    for seed in range(4):
+        desk = paged(new_bench(searching=True, seed=seed), most)
+        desk.run(10)
+        assert 0.001 / 4 < desk.ledger.latest_alerts()[TOR].loss.estimate < 4 * 0.001
+
+
+@pytest.mark.parametrize("lasts_s", [0.5, 2])
+def test_but_the_end_of_its_fault_is_not_told_as_a_lower_rate(new_bench, lasts_s: float) -> None:
+    desk = paged(new_bench(searching=True), 24_000)
+    desk.run(lasts_s)
+    desk.bench.drops.clear()
+    desk.run(12)
+    assert desk.ledger.latest_alerts()[TOR].loss.estimate > 0.001 / 2
+
+
 def test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses(bench):
     bench.missing["spine-*"] = 0.6
     bench.drop("leaf-0-0", 0.001, behind="spine-*", eats_copy=True)
