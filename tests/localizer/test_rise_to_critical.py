@@ -172,7 +172,7 @@ def test_total_loss_does_not_go_to_and_fro_between_two_true_kinds(new_bench, mon
     assert [event.kind for _, event in desk.ledger.alerts] == ["blackhole"]
 
 
-@pytest.mark.parametrize(("lasts_s", "states"), [(0.5, ["firing"]), (2, ["firing", "updated"])])
+@pytest.mark.parametrize(("lasts_s", "states"), [(0.5, ["firing"]), (1.25, ["firing"]), (2, ["firing", "updated"])])
 def test_the_last_losses_of_a_fault_that_has_ended_are_not_told_as_a_fall(new_bench, lasts_s: float, states) -> None:
     """News of them comes late, so they are in the next count too."""
     desk = Desk(new_bench(), most=0)
