@@ -72,6 +72,12 @@ def test_nor_do_those_that_a_policer_takes_hide_a_loud_one(repeats) -> None:
     assert repeats.kind() == "blackhole"
 
 
+def test_the_few_that_loud_random_loss_kills_by_chance_show_none(repeats) -> None:
+    repeats.proof.fault["rate"] = 0.2
+    repeats.die_now_and_then(survivors=25)
+    assert repeats.kind() == "loss"
+
+
 def test_nor_do_they_take_it_back(repeats) -> None:
     repeats.die_now_and_then()
     assert repeats.kind() == "blackhole"

@@ -83,7 +83,10 @@ def _kills_flows(tally: _Tally, rate: float, by_runs: bool, by_flows: bool) -> b
     if (rate < LOUD or by_flows) and died >= 2 * FEW + FEW * tally.loudest * tally.passed * (not tally.is_black_hole):
         return True
     # So may a loud one's be a policer's. But loss at random would take one probe of a repeat more often than both.
-    if rate >= LOUD and not by_runs and tally.loudest < 1 / 2 and len(tally.moments) >= 2 * FEW:
+    # Those are not seen of every repeat, so the deaths must also be far more than it would cause by chance.
+    by_chance = tally.loudest**2 * tally.passed * (not tally.is_black_hole)
+    is_often = len(tally.moments) >= 2 * FEW and tally.died > FEW * by_chance
+    if rate >= LOUD and not by_runs and tally.loudest < 1 / 2 and is_often:
         return True
     # A count that began before a loud fault understates it; but then few of the repeats are of others' losses.
     slack = 1 / FEW**2 / (1 + tally.is_black_hole)  # or one that is at the bar would go to and fro
