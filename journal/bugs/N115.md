@@ -13,3 +13,5 @@ late reply ([N111](N111.md)) helps only where there is one. Without L14's fix su
 
 **No fix is possible with these probes.** The ToR's only ways to show life are a copy, a loopback that returns, and a host's reply, and the case takes away all three. The leaves' copies, egress
 copies included, are the same for a dead ToR, whose ports stay up. Only a packet that the ToR answers itself, such as a ping, could tell, and hopsight sends none.
+`tests/lab/sim/test_same_packets.py` shows it: in the two runs hopsight receives the same bytes at the same times. The page's `ruled_out` no longer claims that silent hosts
+are ruled out there.

@@ -15,3 +15,5 @@ two racks that were switched off paged both top switches, which were sound.
 everything, are still paged. The test's first case failed without the fix.
 
 **What is left.** Without those copies no fix is possible: for a dead ToR and for one that is off, each probe leaves the top switch's ingress copy and nothing else.
+`tests/lab/sim/test_same_packets.py` shows it: in the two runs hopsight receives the same bytes at the same times. Not to page the one is not to page a dead ToR.
+The page's `ruled_out` now says that the ToR may have been switched off.

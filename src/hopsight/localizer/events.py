@@ -26,10 +26,11 @@ from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
-from hopsight.localizer.tuning import FEW, PRECISE_ODDS, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import FEW, FULL_SHARE, PRECISE_ODDS, RECENT_S, SILENT_S
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, WHOLE_RUN
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
+from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
 
 SIGNED = ("place", "slot", "port", "mode", "traffic", "sort", "pattern")  # a signature has these, and then its aim
@@ -223,11 +224,21 @@ class Events:
         is_link = fault["port"] != NONE and self._site.graph.far_port[fault["port"]] != NONE
         but = ", unless it is at the far end of a link that loses them" * bool(is_link or np.isinf(fault["precise"]))
         by_hosts = "the probes listed are loopbacks, which go to no host" if is_loopback.all() else f"they fit {worse}"
+        fabric, node = self._site.fabric, int(fault["node"])
+        by_hosts += ", unless all fell silent just as its mirror stopped" * bool(
+            self._evidence.is_missed[node] and node not in self._evidence.starved.tors
+        )
+        is_like_queue = (fault["pattern"], fault["mode"]) == (OUTAGE, SHOWN) and fault["rate"] <= FULL_SHARE
+        unless_full = ", unless one drops everything while it is full" * bool(is_like_queue)
         causes = [
             f"Busy or silent hosts: {by_hosts}",
             f"Other switches and the probers: a fault there fits {worse}{but}",
-            f"Full queues{' at other switches' * bool(fault['pattern'] == QUEUE)}: they fit {worse}",
+            f"Full queues{' at other switches' * bool(fault['pattern'] == QUEUE)}: they fit {worse}{unless_full}",
         ]
+        is_cut_off = fault["mode"] == EATEN and fault["port"] == NONE and fault["rate"] > 1 / FEW
+        is_below_top = fabric.levels == 2 and fabric.first_tor <= node < len(fabric)
+        if is_cut_off and is_below_top and (fabric.egress[fabric.level == 0] != EGRESS_ALL).any():
+            causes.append(f"Links that are shut: they fit {worse}, unless the whole ToR has been switched off")
         if (is_loopback & ~listed["is_on_dead_link"].astype(bool)).any():
             causes.append(f"Policers of IP-in-IP: they fit {worse}")
         return [*causes, "Background loss: this is far more than a sound switch loses"]

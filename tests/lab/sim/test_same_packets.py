@@ -1,0 +1,46 @@
+"""Pairs of causes, of which one must page and one must not, that bring hopsight the same bytes at the same times.
+No reading of its probes can tell them apart, so the page says what it could not rule out."""
+
+import hashlib
+
+import numpy as np
+import pytest
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim import ports
+from hopsight.lab.sim.simulation import ZERO, Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+TOR = "tor-0-1"
+
+
+def heard(duration: float, *events: dict, **fabric: object) -> tuple[str, str]:
+    """A digest of all the packets that came while the events lasted, and what the first alert ruled out."""
+    fields = {"seed": 1, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "events": events}
+    simulation, digest = Simulation(Scenario.model_validate(fields | {"duration": duration})), hashlib.sha256()
+    keep = ports._keep
+
+    def note(data: np.ndarray, trains: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        data, trains = keep(data, trains)
+        if (trains["arrived_at"] < ZERO + duration).all():
+            digest.update(data[: (trains["size"] * trains["count"]).sum()].tobytes() + trains["arrived_at"].tobytes())
+        return data, trains
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(ports, "_keep", note)
+        simulation.run()
+    return digest.hexdigest(), "\n".join(simulation.ledger.alerts[0][1].ruled_out)
+
+
+def test_a_dead_tor_and_one_that_is_off_in_a_fabric_of_two_levels() -> None:
+    dead, off = (heard(4, {"at": 1, "kind": kind, "switch": TOR}, levels=2) for kind in ("switch_down", "switch_off"))
+    assert dead == off
+    assert "switched off" in dead[1]
+
+
+def test_a_dead_tor_without_ip_in_ip_and_one_whose_mirror_stops_as_its_hosts_fall_silent() -> None:
+    refusal = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
+    dies, dark = ({"at": 4, "kind": kind, "switch": TOR} for kind in ("switch_down", "mirror_off"))
+    dead = heard(13, refusal, dies)
+    assert dead == heard(13, refusal, dark, {"at": 4, "kind": "host_stall", "rack": TOR, "drop": 1})
+    assert "just as its mirror stopped" in dead[1]
