@@ -48,3 +48,9 @@ def test_a_chips_alert_does_not_hide_quiet_loss_on_the_whole_switch() -> None:
     whole = RACK | {"switch": "spine-0-1", "stage": "ingress", "rate": 0.001}
     for seed in range(1, 7):  # now and then it is found by luck
         assert parts_named(14, chip, whole, seed=seed, spine_chips=2, pods=4, tors_per_pod=2)[-1][1] is None
+
+
+def test_a_chips_alert_stays_narrow_beside_the_losses_of_the_switches_above() -> None:
+    chip = {"at": 0, "kind": "loss", "switch": "spine-0-1", "chip": 1, "rate": 0.05}
+    above = RACK | {"at": 2, "switch": "border-0"}, RACK | {"at": 2, "switch": "border-1", "peer": "spine-0-1"}
+    assert {part for _, part in parts_named(10, chip, *above, spine_chips=2, pods=4, tors_per_pod=2)} == {1}

@@ -11,7 +11,7 @@ from hopsight.localizer.tuning import FEW, RIVAL_ODDS
 from hopsight.topology.graph import NONE, ports_of, side_of
 
 
-def _ports_of(places: Places, fault: np.void) -> np.ndarray:
+def ports_of_part(places: Places, fault: np.void) -> np.ndarray:
     graph, own = places.graph, np.array(ports_of(places.graph, int(fault["node"])))
     ports = own[(places.of_port[own] == fault["place"] - (fault["slot"] & 1)).any(axis=1)]
     return ports if fault["port"] != NONE else own[np.isin(graph.chip[own], graph.chip[ports])]
@@ -24,7 +24,7 @@ def rows_elsewhere(places: Places, fault: np.void, rows: np.ndarray) -> np.ndarr
 def may_be_there(places: Places, fault: np.void, rows: np.ndarray) -> np.ndarray:
     """Which rows can have been lost at its port, either way. Most probes cross two chips, so a chip takes only those
     that meet it at the fault's stage."""
-    path, ports = rows["path"], _ports_of(places, fault)
+    path, ports = rows["path"], ports_of_part(places, fault)
     sides, is_there = [*{side_of(places.graph, port) for port in ports.tolist()}], np.zeros(path.shape, bool)
     for stage in (ENTERING, LEAVING) if fault["port"] != NONE else (int(fault["slot"]) & 1,):
         port, side = path["ports"][..., stage], path["way"] >> 1 - stage & 1
@@ -45,5 +45,6 @@ def weigh_elsewhere(known: Known, first: np.void, rows: np.ndarray, work: np.nda
     if not found or found.margin < -RIVAL_ODDS / 2 or is_on_link.py_func(known.places.graph, found.fault):
         return None
     if is_narrow(found.fault):
-        return None if np.isin(_ports_of(known.places, found.fault), _ports_of(known.places, first)).any() else found
+        ports, first_ports = (ports_of_part(known.places, fault) for fault in (found.fault, first))
+        return None if np.isin(ports, first_ports).any() else found
     return found if FEW * found.fault["rate"] < first["rate"] else None  # or they are one wide fault

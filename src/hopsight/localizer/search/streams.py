@@ -12,6 +12,7 @@ from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_WAY
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
+from hopsight.localizer.inference.elsewhere import ports_of_part
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
 from hopsight.localizer.inference.proof import Wait
@@ -56,7 +57,10 @@ class Streams:
 
     def of_trial(self, trial: Trial, now: float) -> list[Stream]:
         if trial.stage is Stage.followed:
-            return [self._following(trial, now), *self._for_repeats(trial, now)]
+            return [self._following(trial, now), *self._for_repeats(trial, now), *self._off_chip(trial, 2 * WATCH_RATE)]
+        has_second = trial.aside is not None or trial.may_have_two_faults(now)
+        if has_second and (streams := self._off_chip(trial, FULL_RATE)):
+            return [*streams, self._following(trial, now)]
         lead, aim, rate = trial.lead, trial.aim, self._rate(trial, now)
         # A proved link may be being compared with hidden ones. A whole switch's controls would spoil that.
         link = trial.fault if trial.fault is not None and hidden_links(self._evidence, trial.fault, now) else None
@@ -94,6 +98,19 @@ class Streams:
         if trial.fault is not None and not trial.is_active(now):  # a new suspicion must not keep an old alert open
             streams.append(self._following(trial, now))
         return streams + self._for_repeats(trial, now)
+
+    def _off_chip(self, trial: Trial, rate: float) -> list[Stream]:
+        """Loopbacks that turn at the switch without meeting its faulty chip. Among others, a quiet second fault's
+        losses would be crowded out of the analyzers' reports by the chip's."""
+        graph, first = self._site.graph, trial.bad_chip
+        if first is None or not self._can_loop(trial.node):
+            return []
+        ports = np.setdiff1d(ports_of(graph, trial.node, UPPER), ports_of_part(self._evidence.places, first))
+        ports = ports[self._evidence.links.table["state"][graph.far_port[ports]] == State.passing].tolist()
+        if not ports:
+            return []
+        cell = self._random.randrange(self._site.classes) * SORTS + LARGE + PINNED
+        return [Stream(BOUNCED, trial.node, rate, cell, RUN, self._random.choice(ports))]
 
     def _for_hidden_links(self, lead: np.void, aim: Aim, rate: float, run: int, now: float) -> list[Stream]:
         """Over one of those, and over another link of its far end: see `neighbours.odds_of_hidden_links`."""

@@ -6,6 +6,7 @@ from enum import Enum
 
 import numpy as np
 
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Proof, Wait, odds_against
 from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, CLEAR_ODDS, FEW, HEALTHY_ODDS, LOUD, QUIET_S
@@ -109,6 +110,12 @@ class Trial:
             return self.fault
         is_loud = self.fault["port"] == NONE and self.fault["rate"] > LOUD
         return self.fault if is_loud or self.fault["rate"] > self.aside["rate"] else self.aside
+
+    @property
+    def bad_chip(self) -> np.void | None:
+        """Its first fault, if that is of a line chip."""
+        first = self.fault if self.aside is None else self.aside
+        return first if first is not None and BY_CHIP <= first["slot"] < BY_PORT else None
 
     @property
     def is_doubted(self) -> bool:

@@ -327,7 +327,9 @@ class Trials(dict[int, Trial]):
         match check(self._evidence, second, now):
             case Wait() as wait:
                 trial.wait = wait
-            case Proof() as proof if proof.is_critical and proof.fault["precise"] > PRECISE_ODDS:
+            case Proof() as proof if proof.is_critical and (
+                proof.fault["precise"] > PRECISE_ODDS or trial.bad_chip is not None
+            ):
                 trial.aside, trial.aside_aim = trial.fault, trial.fault_aim
                 self._accept(trial, proof, trial.aim, now)
 
@@ -336,6 +338,7 @@ class Trials(dict[int, Trial]):
         fault, waited_s = proof.fault, now - trial.promising_since
         is_sure = proof.is_critical or proof.critical_odds < -CLEAR_ODDS
         is_precise = fault["precise"] > PRECISE_ODDS or fault["pattern"] == QUEUE
+        is_precise |= trial.aside is not None and trial.bad_chip is not None  # the alert names the whole switch anyway
         if not is_precise and (waited_s < RECENT_S or trial.stage is Stage.followed):
             trial.wait = Wait.link
             return
