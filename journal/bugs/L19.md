@@ -31,3 +31,6 @@ goes to the links on which they leave the same. That tells the twins apart even 
 
 **What is left.** Without egress copies, twins that stop at once end their copies and their loopbacks together, and the routed probes die
 in equal numbers whichever it was. Only the path that each flow took before could tell, and only on gear that keeps flows in place when a link goes.
+
+**Third fix.** Where each leaf has three spines, the two could also both seem switched off, and then the dead one had neither an alert nor a notice. Both now get an `ambiguous_loss` notice that names them
+(`Notices._of_twins`). The last line of [N424](N424.md)'s test failed without it.

@@ -88,6 +88,16 @@ def test_quiet_loss_at_the_last_hop_is_noticed_within_ten_seconds(new_bench, rat
         assert is_noticed, seed
 
 
+def test_so_it_is_every_time_with_few_probes(new_bench) -> None:
+    for seed in range(6200000, 6200040):
+        bench, is_noticed = new_bench(seed=seed), False
+        bench.drop("host", 0.001, behind=TOR)
+        for _ in bench.rounds(10):
+            bench.send(bench.to_hosts(TOR), 1000 // 8 // 25, 25)
+            is_noticed |= bench.watch.surveyor.notices.has_last_hop_loss(bench.now)[bench.number[TOR]]
+        assert is_noticed, seed
+
+
 @pytest.mark.parametrize("was_dead", [False, True])
 def test_a_link_is_not_called_shut_in_the_moment_that_a_dead_switch_returns(bench, was_dead: bool) -> None:
     leaf, dead = "leaf-1-1", np.zeros(1, FAULT)[0]

@@ -60,3 +60,4 @@ def test_a_switch_that_was_off_beside_its_dead_twin_is_not_named_when_it_is_back
     fabric = {"tors_per_pod": 4, "leaves_per_pod": 3, "spines_per_plane": 3, "hosts_per_tor": 12, "spine_chips": 2}
     record = run(7, off | {"switch": "spine-0-0"}, dies | {"switch": "spine-0-1"}, **fabric)
     assert not peers_named(record, "spine-0-0")
+    assert peers_named(record, "spine-0-1") or ("ambiguous_loss", "spine-0-1") in record.coverage[8].notices

@@ -34,6 +34,8 @@ class Notices:
     def __init__(self, evidence: Evidence, trials: Trials) -> None:
         self._site, self._evidence, self._trials = evidence.site, evidence, trials
         self._at_hosts = np.zeros((self._site.nodes, 2))  # fading: marked runs lost at its hosts; probes sent to them
+        # For each switch, by how many those losses exceed quiet loss: as they fade, and since they last did not.
+        self._lately, self._excess = np.zeros((2, len(self._site.fabric)))
         self._faded_at, self._refused_at = -math.inf, np.full(self._site.nodes, -np.inf)
         # Fading: the loopbacks that each prober lost to each border and back, from amid their runs as no policer would.
         self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
@@ -56,13 +58,20 @@ class Notices:
         """For each switch."""
         places, seconds, self._faded_at = self._evidence.places, min(now - self._faded_at, SILENT_S), now
         self._at_hosts[:, 1] += seconds * places.rates(places.first[:-1] + WAY + DOWN, now)[..., PROBES].sum(axis=1)
+        news = self._beyond_quiet() - self._lately
         for counts in (self._at_hosts, self._evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]):
             counts *= math.exp(-seconds / SILENT_S)
         self._bounced *= min(
             math.exp(-seconds / ACTIVE_S), 2 * ENOUGH / (self._bounced.sum() + 1)
         )  # or a loud loss would linger
+        self._lately, if_due = self._beyond_quiet(), self._site.promise.loss * self._at_hosts[: len(news), 1]
+        # With few probes the promised loss takes too few in so short a time, and a cumulative sum must tell.
+        self._excess = (self._excess + news).clip(0, 2 * FEW) * (if_due < 2 * FEW) * (if_due > 1 / FEW)
+        return np.asarray((self._lately > FEW) | ((self._excess > FEW - 1) & (self._lately > FEW / 2)))
+
+    def _beyond_quiet(self) -> np.ndarray:
         lost, probed = self._at_hosts[: len(self._site.fabric)].T
-        return lost > FEW + QUIET_SHARE * self._site.promise.loss * probed
+        return np.asarray(lost - QUIET_SHARE * self._site.promise.loss * probed)
 
     def of(self, reasons: np.ndarray, now: float) -> Found:
         self._loud_at[self._evidence.known.faults["rate"] > 0.5] = now
@@ -75,6 +84,7 @@ class Notices:
         yield from self._of_refusals(now)
         yield from self._of_shut_links(now)
         yield from self._of_losses(reasons, now)
+        yield from self._of_twins(now)
         yield from self._of_probers(now)
         yield from self._of_hosts()
         yield from self._of_silent_hosts(now)
@@ -152,6 +162,20 @@ class Notices:
                         node,
                         "probes are lost on its links, and its neighbours could all be the cause",
                     )
+
+    def _of_twins(self, now: float) -> Found:
+        """Switches that share their traffic and stopped at once. Routed probes die, but too few for all to be dead. So
+        each seems switched off, and none can be named."""
+        evidence, graph, dead = self._evidence, self._site.graph, self._evidence.links.having(State.dead)
+        ends = graph.peer[dead]
+        dead = dead[(evidence.avoided_at[ends] > now - SILENT_S) & (evidence.mirrors.passed_at[ends] < now - SILENT_S)]
+        for node in np.unique(graph.owner[dead]).tolist():
+            twins = np.unique(graph.peer[dead[graph.owner[dead] == node]]).tolist()
+            near = [node, *graph.peer[self._links_of(node)]]
+            if len(twins) > 1 and evidence.known.faults["rate"][near].max() < LOUD:
+                names = ", ".join(map(self._site.name_of, twins[:FEW]))
+                text = f"one of {names} seems dead and another switched off, and no copy shows which"
+                yield from (("ambiguous_loss", twin, text) for twin in twins)
 
     def _keeps_losing_unseen(self, trial: Trial, now: float) -> bool:
         """With no copies, a ToR's losses fit its hosts about as well. A weighing that gives them to those clears the
