@@ -53,3 +53,15 @@ def test_a_probe_id_in_json_is_exact_under_any_name_and_a_missing_one_is_null(de
     assert rows(
         desk, "SELECT probe_id FROM alerts LEFT JOIN evidence USING (switch, seq) WHERE switch = 'tor-0-3'"
     ) == [(None,)]
+
+
+def test_odd_values_are_json_and_no_digit_is_lost(desk):
+    odd = "SELECT 0 / 0 a, 1 / 0 b, {'probe_id': 7} c, INTERVAL 90500 MILLISECOND d"
+    assert rows(desk, odd) == [(None, None, {"probe_id": "7"}, 90.5)]
+    assert query(desk, "SELECT 1799123456::DOUBLE")[1].split() == ["1799123456"]
+
+
+def test_a_date_beyond_the_calendar_is_bad_input(desk):
+    with pytest.raises(subprocess.CalledProcessError) as ended:
+        query(desk, "SELECT 'infinity'::TIMESTAMPTZ")
+    assert ended.value.returncode == 2

@@ -140,3 +140,10 @@ def test_a_client_that_offers_http_2_has_its_body_read(desk):
     with httpx.Client(base_url=f"http://{desk.addresses[1]}", headers=offer, trust_env=False) as http:
         assert http.put("/maintenance/tor-0-1", json={"by": "ada"}).status_code == 200
         assert http.delete("/maintenance/tor-0-1").status_code == 204
+
+
+def test_so_has_one_that_closes_the_connection_afterwards(desk):
+    offer = {"connection": "Upgrade, close", "upgrade": "h2c"}
+    with httpx.Client(base_url=f"http://{desk.addresses[1]}", headers=offer, trust_env=False) as http:
+        assert http.put("/maintenance/tor-0-1", json={"by": "ada"}).status_code == 200
+        assert http.delete("/maintenance/tor-0-1").status_code == 204

@@ -1,6 +1,7 @@
 """A query's rows, for a terminal or for a program."""
 
 import json
+import math
 from collections.abc import Iterable
 from datetime import datetime
 from decimal import Decimal
@@ -36,11 +37,14 @@ def show_table(rows: Iterable[Row]) -> None:
 def show_json_rows(rows: Iterable[Row]) -> None:
     """Probe IDs are strings, as in the API, since many JSON readers would round them."""
     for row in rows:
-        exact = {name: _exact(value, name.endswith("probe_id")) for name, value in row.items()}
-        print(json.dumps(exact, default=_plain))
+        print(json.dumps(_exact(row, False), default=_plain))
 
 
 def _exact(value: object, is_probe_id: bool) -> object:
+    if isinstance(value, float) and not math.isfinite(value):  # JSON has no such numbers
+        return None
+    if isinstance(value, dict):
+        return {name: _exact(item, str(name).endswith("probe_id")) for name, item in value.items()}
     if isinstance(value, list):
         return [_exact(item, is_probe_id) for item in value]
     return str(value) if isinstance(value, int) and (is_probe_id or value > LARGEST_EXACT) else value
@@ -49,7 +53,9 @@ def _exact(value: object, is_probe_id: bool) -> object:
 def _cell(value: object) -> str:
     if isinstance(value, datetime):
         return f"{value:%Y-%m-%d %H:%M:%S}"
-    return "" if value is None else f"{value:.4g}" if isinstance(value, float) else str(value)
+    if isinstance(value, float):
+        return f"{value:.0f}" if 1000 <= abs(value) <= LARGEST_EXACT else f"{value:.4g}"
+    return "" if value is None else str(value)
 
 
 def _plain(value: object) -> object:

@@ -44,8 +44,8 @@ class Query:
                 database = stack.enter_context(_open(self._config, self._events, self._scan))
                 result = database.sql(self._sql)  # None for a statement that has no rows to give
                 for batch in () if result is None else result.to_arrow_reader(ROWS_PER_BATCH):
-                    yield from batch.rename_columns(_told_apart(batch.schema.names)).to_pylist()
-        except (duckdb.Error, pa.ArrowException, OSError, LedgerUnavailable) as error:
+                    yield from map(_in_seconds, batch.rename_columns(_told_apart(batch.schema.names)).to_pylist())
+        except (duckdb.Error, pa.ArrowException, OSError, OverflowError, LedgerUnavailable) as error:
             raise BadInput(f"query: {' '.join(str(error).partition('LINE ')[0].split())}") from error
 
     @property
@@ -55,6 +55,14 @@ class Query:
     @property
     def caveat(self) -> str | None:
         return self._scan.caveat if self._scan else None
+
+
+def _in_seconds(row: dict[str, object]) -> dict[str, object]:
+    """An interval, with a month of 30 days as DuckDB counts it."""
+    for name, value in row.items():
+        if isinstance(value, pa.MonthDayNano):
+            row[name] = (30 * value.months + value.days) * 86_400 + value.nanoseconds / 1e9
+    return row
 
 
 def _told_apart(names: list[str]) -> list[str]:

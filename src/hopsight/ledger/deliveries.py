@@ -13,6 +13,7 @@ from hopsight.ledger.rollback import in_generation
 class Rejected(NamedTuple):
     position: int
     switch: str
+    is_in_doubt: bool = False  # the receiver may only have been down
 
 
 class Behind(NamedTuple):
@@ -25,6 +26,7 @@ class Behind(NamedTuple):
 class Progress(BaseModel, frozen=True):
     position: int  # of the last event that the receiver accepted or rejected
     rejected: tuple[Rejected, ...] = ()  # events up to there that are still to be tried again, the oldest first
+    accepted: int = 0  # of the event that it accepted last, if that may be repeated
     told: int = 0  # the last generation of the ledger that the receiver was told of
     closed: tuple[str, ...] = ()  # the switches whose lost alerts were resolved since
     claimed: str | None = None  # drawn anew for each attempt, so that a node knows its own claim

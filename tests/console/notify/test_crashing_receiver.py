@@ -33,7 +33,7 @@ def set_aside_after_s(tmp_path, monkeypatch):
 
             monkeypatch.setattr(courier, "_post", refuse)
             with suppress(Undelivered):
-                courier._deliver(1, event, SimpleNamespace(position=0, rejected=()))
+                courier._deliver(1, event, SimpleNamespace(position=0, rejected=(), accepted=0))
                 return clock.now
             clock.now += courier.longest_retry_s
         return None

@@ -11,6 +11,7 @@ from hopsight.config import Alertmanager, Notify
 from hopsight.console.notify import alertmanager
 from hopsight.console.notify.alertmanager import BLIND_FOR_S, HEARTBEAT, HEARTBEAT_LIFE_S
 from hopsight.console.notify.courier import FIRST_RETRY_S
+from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.etcd import GIVE_UP_S, LedgerUnavailable
 
 
@@ -91,3 +92,44 @@ def test_the_page_goes_out_on_time_though_each_step_waits_for_the_ledger(monkeyp
             courier._step()
         wait(FIRST_RETRY_S)
     assert paged_at[0] == pytest.approx(saw_at + BLIND_FOR_S, abs=0.1)
+
+
+@pytest.mark.parametrize("request_s", [2.6, 4.0, 4.9])
+def test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind(monkeypatch, request_s):
+    """The seeing node's heartbeats land at the end of each request, and the blind one reads them at any moment."""
+    clock = SimpleNamespace(now=100.0, monotonic=lambda: clock.now, time=lambda: clock.now)
+    monkeypatch.setattr(alertmanager, "time", clock)
+    landed = [(0.0, b"[]")]
+
+    def wait(seconds: float) -> None:
+        clock.now += seconds
+
+    def get(*_) -> tuple[dict, bytes]:
+        wait(request_s)
+        return {"date": formatdate(clock.now, usegmt=True)}, max(post for post in landed if post[0] <= clock.now)[1]
+
+    def courier(blindness: list[str]) -> alertmanager.AlertmanagerCourier:
+        picture = SimpleNamespace(blindness=blindness, blind=bool(blindness))
+        tracker = SimpleNamespace(picture=lambda: picture, saw_at=0, loss=None, confirmed_alerts=AlertState)
+        history = SimpleNamespace(alerts=lambda _, wait_s, limit: wait(wait_s))
+        node = alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), history, tracker)
+        node._get, node._post = get, lambda _, __, body: (wait(request_s), landed.append((clock.now, body)))
+        return node
+
+    seeing, cut_off = courier([]), courier(["no ledger"])
+    while clock.now < 200:
+        seeing._step()
+    for tenth in range(1200, 1900):
+        clock.now = tenth / 10
+        assert not alertmanager._named(alertmanager.BLIND, cut_off._own_health(*cut_off._read_peer()))
+
+
+def test_blindness_that_the_peer_holds_is_not_posted_again(monkeypatch):
+    """On a slow path such a post would land after the other node's resolution, and page anew."""
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(alertmanager, "time", clock)
+    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"]), saw_at=0)
+    node = alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
+    clock.now, old_beat = 100, node._health_alert(HEARTBEAT, "none", "", 80, HEARTBEAT_LIFE_S)
+    (page,) = node._own_health([old_beat], 100)
+    assert node._own_health([old_beat, page], 101) == []

@@ -32,6 +32,7 @@ SLOW_S = 0.5
 HEARTBEAT_LIFE_S = 60.0
 BLIND_FOR_S = 2 * REPEAT_S + 2  # two heartbeats missed; longer than a store's or a localizer's failover
 BLIND_REPEAT_S = 1.0
+REQUESTS_FOR_A_BEAT = 4  # at a slow peer, from the reading that dates one heartbeat until the next has landed
 SAME_MOMENT_S = 0.1
 PROBES_LISTED = 10
 FAULT, BLIND, HEARTBEAT, LOST = "SwitchFault", "HopsightBlind", "HopsightHeartbeat", "HopsightLostWrites"
@@ -53,6 +54,7 @@ class AlertmanagerCourier(Courier):
         self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
         self._pages_at = math.inf  # unless a node sees before then
         self._rounded_off_s = 0.0  # of the peer's clock, at the last reading
+        self._request_s = 0.0  # how long the peer took to answer, at the last reading
         self._left: set[str] = set()  # the switches whose rewording it has just left to the other nodes
 
     def _step(self) -> None:
@@ -60,17 +62,16 @@ class AlertmanagerCourier(Courier):
         # and what the peer held but the ledger has not is surely over.
         asked_at = time.monotonic()
         held, peer_now = self._read_peer()
-        is_slow = time.monotonic() - asked_at > SLOW_S
         try:
             alerts = self._tracker.confirmed_alerts()
         except LedgerUnavailable:
             self._send(self._own_health(*self._read_peer()))  # anew, since that took seconds
             self._page_on_time()
             raise
-        faults = self._faults(alerts, held, peer_now, is_slow)
+        faults = self._faults(alerts, held, peer_now, self._request_s > SLOW_S)
         self._send([*faults, *self._own_health(held, peer_now), *self._loss(peer_now)])
-        wait_s = BLIND_REPEAT_S if self._left or self._tracker.picture().blind else REPEAT_S
-        self._history.alerts(alerts.cursor, min(wait_s, self._pages_at - time.monotonic()), limit=1)
+        next_at = asked_at + (BLIND_REPEAT_S if self._left or self._tracker.picture().blind else REPEAT_S)
+        self._history.alerts(alerts.cursor, max(0.0, min(next_at, self._pages_at) - time.monotonic()), limit=1)
 
     def _page_on_time(self) -> None:
         """If it falls due while the next step would be waiting for the ledger."""
@@ -83,10 +84,14 @@ class AlertmanagerCourier(Courier):
     def _send(self, alerts: list[Posted]) -> None:
         if alerts:
             self._post(self._url, self._headers, json.dumps(alerts).encode())
+        else:
+            self._clear_trouble()
 
     def _read_peer(self) -> tuple[list[Posted], float]:
         """Our open alerts there, and its clock, rounded down: it ignores a resolution that is dated in its future."""
+        asked_at = time.monotonic()
         headers, body = self._get(f"{self._url}?filter={quote('source=hopsight')}", self._headers)
+        self._request_s = time.monotonic() - asked_at
         held = [alert for alert in json.loads(body) if self._is_ours(alert["labels"])]
         date = headers.get("date")
         peer_now = parsedate_to_datetime(date).timestamp() if date else time.time()
@@ -106,8 +111,7 @@ class AlertmanagerCourier(Courier):
             for alert in _named(FAULT, held)
             if alert["labels"] != firing.get(alert["labels"].get("switch"), {}).get("labels")
         ]
-        lasting = [alert for alert in held if _unix_s(alert["endsAt"]) > peer_now + FIRING_LIFE_S - RENEWED_S]
-        known = {_content(alert) for alert in lasting}
+        known = {_content(alert) for alert in _lasting(held, peer_now)}
         news = {switch: alert for switch, alert in firing.items() if _content(alert) not in known}
         labels = [alert["labels"] for alert in held]
         self._left = {switch for switch, alert in news.items() if is_slow and alert["labels"] in labels} - self._left
@@ -138,14 +142,17 @@ class AlertmanagerCourier(Courier):
         if self._expects_beat and not ages_s:  # the peer has restarted, and a node that sees needs time to tell it
             self._saw_at = now
         beat_age_s, unseen_s = min(ages_s, default=math.inf), now - self._tracker.saw_at
-        self._expects_beat = beat_age_s < BLIND_FOR_S
-        if (left_s := BLIND_FOR_S - min(now - self._saw_at, unseen_s, beat_age_s)) > 0:
+        silent_s = beat_age_s - max(0.0, REQUESTS_FOR_A_BEAT * self._request_s + 1 - BLIND_FOR_S)
+        self._expects_beat = silent_s < BLIND_FOR_S
+        if (left_s := BLIND_FOR_S - min(now - self._saw_at, unseen_s, silent_s)) > 0:
             self._pages_at = now + left_s
             # A node that was cut off before this one went blind can learn only here when it did.
             is_news = unseen_s < min(beat_age_s - SAME_MOMENT_S, BLIND_FOR_S)
             return [self._heartbeat(peer_now, exact_now - unseen_s)] if is_news else []
         summary = f"hopsight is blind, so no switch is watched: {'; '.join(blindness)}"
-        return [self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S)]
+        page, paged = self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S), _named(BLIND, held)
+        is_slow = self._request_s > SLOW_S
+        return [] if any(is_slow or _content(old) == _content(page) for old in _lasting(paged, peer_now)) else [page]
 
     def _heartbeat(self, peer_now: float, saw_at: float) -> Posted:
         """Its end tells when the node last saw, by the peer's clock."""
@@ -174,6 +181,10 @@ class AlertmanagerCourier(Courier):
 
 def _named(alertname: str, alerts: list[Posted]) -> list[Posted]:
     return [alert for alert in alerts if alert["labels"]["alertname"] == alertname]
+
+
+def _lasting(alerts: list[Posted], peer_now: float) -> list[Posted]:
+    return [alert for alert in alerts if _unix_s(alert["endsAt"]) > peer_now + FIRING_LIFE_S - RENEWED_S]
 
 
 def _content(alert: Posted) -> str:

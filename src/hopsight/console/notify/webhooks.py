@@ -2,7 +2,10 @@
 
 An event is sent only once the one before it was accepted or rejected. A rejected one is tried again on the side, until
 a later event of its switch is accepted, so each switch's events still come in order.
-It has a last try just before that.
+
+A 500 may be about the event or the receiver. So the event that was accepted last is repeated: if that goes through and
+the new one still does not, it is rejected. Without that sign it is set aside in doubt, and has a last try just before
+its switch's next.
 
 Any api node may send, after claiming the attempt in the ledger. A node that dies or stalls between sending and saying
 so causes a repeat, with the same `webhook-id`. Where the ledger began a generation, see `recoveries`.
@@ -39,6 +42,8 @@ SHORTEST_KEY_BYTES = 24
 # Any other answer, such as 401, 404, 429 or 503, is about the receiver, and the next event would get it too.
 REJECTIONS = {400, 406, 409, 412, 413, 415, 417, 422, 424, 451}
 CRASH, CRASHING_FOR_S = 500, 30.0  # this may be about either, so the event first gets some time
+DOWN_FOR_S = 600.0  # and so much, if the repeat gets it too: some receivers crash on any repeat
+TOO_MANY = 429
 # A receiver that knows only alerts may answer so to news of the ledger. After a mere outage, no page waits long.
 UNKNOWN_TYPE, RECOVERED_TRIED_S = {404, 405, CRASH, 501}, 1.5
 RETRY_REJECTED_S = 10.0
@@ -67,6 +72,7 @@ class WebhookCourier(Courier):
         self._seen_at, self._reached = 0.0, tuple[object, ...]()
         self._tried_after: int | None = None  # the position after which this node last tried
         self._crashed_at, self._crashing_s = math.inf, 0.0  # its last answer there if CRASH, and how long those stood
+        self._wants_repeat = self._took_repeat = False  # there, to learn whether the receiver is up
         self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
         self._leading_to: tuple[int, int] | None = None  # the position reached, and that of the event to be sent
         self._led_by: set[int] = set()  # the rejected events that have just had their try before it
@@ -88,9 +94,16 @@ class WebhookCourier(Courier):
             self._stopped.wait(CLAIM_POLL_S)
         elif begun := untold(progress, lineage):
             self._tell_of(begun, progress)
+        elif self._wants_repeat and self._tried_after == progress.position and progress.accepted:
+            self._repeat(progress, lineage.writer_of("alerts", progress.accepted).id)
         elif (due := self._next(progress)) and (claim := self._deliveries.claim(self.name, progress)):
             led_by, self._led_by = self._led_by, set()
-            self._deliver(*due, claim, lineage.writer_of("alerts", due[0]).id)
+            try:
+                self._deliver(*due, claim, lineage.writer_of("alerts", due[0]).id)
+            except Undelivered as error:
+                if error.status == TOO_MANY:  # or those that lead would use up its limit every time
+                    self._led_by = led_by
+                raise
             if self._leading_to != (progress.position, due[0]):
                 self._led_by = led_by | {due[0]}
 
@@ -118,8 +131,25 @@ class WebhookCourier(Courier):
             log.error(f"webhook {self.name} rejected {message.type}, so it may hold alerts that are lost: {error}")
             reached = sent
         finally:
-            self._deliveries.release(self.name, claim, {"told": reached.told, "closed": reached.closed})
-        self._crashed_at, self._crashing_s = math.inf, 0.0
+            self._deliveries.release(self.name, claim, {"told": reached.told, "closed": reached.closed, "accepted": 0})
+        self._forget_crashes()
+
+    def _forget_crashes(self) -> None:
+        self._crashed_at, self._crashing_s, self._wants_repeat, self._took_repeat = math.inf, 0.0, False, False
+
+    def _repeat(self, progress: Progress, generation: int) -> None:
+        event = self._history.alerts(progress.accepted - 1, limit=1).events[0]
+        if not (claim := self._deliveries.claim(self.name, progress)):
+            return
+        try:
+            self._send(Message.of(event, generation))
+        except Undelivered as error:
+            if error.status not in REJECTIONS:
+                self._wants_repeat = error.status == TOO_MANY
+                raise
+        finally:
+            self._deliveries.release(self.name, claim, {})
+        self._wants_repeat, self._took_repeat = False, True
 
     def _alerts_at(self, position: int) -> AlertState:
         alerts = AlertState()
@@ -128,7 +158,7 @@ class WebhookCourier(Courier):
         return alerts
 
     def _next(self, progress: Progress) -> tuple[int, AlertEvent] | None:
-        """New events come first, but each just after the rejected ones of its switch: the receiver may be back."""
+        """New events come first, but each just after its switch's that are in doubt: the receiver may be back."""
         self._rejected_at = {old.position: self._rejected_at.get(old.position, -math.inf) for old in progress.rejected}
         due = [
             old for old in progress.rejected if time.monotonic() - self._rejected_at[old.position] > RETRY_REJECTED_S
@@ -136,21 +166,26 @@ class WebhookCourier(Courier):
         new = self._history.alerts(progress.position, 0 if due else RETRY_REJECTED_S, limit=1).events
         if not new and not due:
             return None
-        position, switch = (progress.position + 1, new[0].switch) if new else max(due)
+        position, switch = (progress.position + 1, new[0].switch) if new else max(due)[:2]
         if self._leading_to != (progress.position, position):
             self._leading_to, self._led_by = (progress.position, position), set()
-        earlier = {old.position for old in progress.rejected if old.switch == switch and old.position < position}
+        earlier = {
+            old.position
+            for old in progress.rejected
+            if old.switch == switch and old.position < position and (old.is_in_doubt or not new)
+        }
         position = min(earlier - self._led_by, default=position)
         is_new = position > progress.position
         return position, (new if is_new else self._history.alerts(position - 1, limit=1).events)[0]
 
     def _deliver(self, position: int, event: AlertEvent, claim: Progress, generation: int = 0) -> None:
-        reached, rejected = claim.position, claim.rejected
+        reached, rejected, accepted = claim.position, claim.rejected, claim.accepted
         if self._tried_after != reached:
-            self._tried_after, self._crashed_at, self._crashing_s = reached, math.inf, 0.0
+            self._tried_after = reached
+            self._forget_crashes()
         try:
             self._send(Message.of(event, generation))
-            reached = max(reached, position)
+            reached, accepted = max(reached, position), position
             if passed := [old.position for old in rejected if old.switch == event.switch and old.position < position]:
                 log.error(f"webhook {self.name} took a later event of {event.switch}, and will not be sent {passed}")
             rejected = tuple(old for old in rejected if old.switch != event.switch or old.position > position)
@@ -159,17 +194,25 @@ class WebhookCourier(Courier):
             keeps_crashing = error.status == CRASH if is_retry else self._keeps_crashing(error)
             if not (error.status in REJECTIONS or keeps_crashing):
                 raise
-            if error.status == CRASH and position >= reached:  # it has taken nothing newer, so it may take nothing
+            was_in_doubt = Rejected(position, event.switch, True) in rejected and accepted < position
+            is_in_doubt = error.status == CRASH and (was_in_doubt if is_retry else not self._took_repeat)
+            if is_in_doubt and not is_retry and accepted and self._crashing_s < DOWN_FOR_S:
+                self._wants_repeat = True
+                self._note_trouble(error)
+                return
+            if not is_retry:
+                log.warning(f"webhook {self.name} rejected event {event.seq} of {event.switch}: {error}")
+            reached = max(reached, position)
+            rejected = self._set_aside(Rejected(position, event.switch, is_in_doubt), event, rejected)
+            if is_in_doubt:  # it has taken nothing newer, so it may take nothing
                 self._note_trouble(error)
             else:
                 self.counters["failed"] += 1
-                if position >= reached:
+                if not any(old.is_in_doubt and old.position > accepted for old in rejected):
                     self._clear_trouble()
-            if not is_retry:
-                log.warning(f"webhook {self.name} rejected event {event.seq} of {event.switch}: {error}")
-            reached, rejected = max(reached, position), self._set_aside(position, event, rejected)
         finally:  # released after a failure too: another node may be able to reach the receiver
-            self._deliveries.release(self.name, claim, {"position": reached, "rejected": rejected})
+            changes = {"position": reached, "rejected": rejected, "accepted": accepted}
+            self._deliveries.release(self.name, claim, changes)
 
     def _send(self, message: Message) -> None:
         timestamp = datetime.fromtimestamp(message.at, UTC).isoformat()
@@ -185,9 +228,9 @@ class WebhookCourier(Courier):
         self._crashed_at = now if error.status in statuses else math.inf
         return error.status in statuses and self._crashing_s > for_s
 
-    def _set_aside(self, position: int, event: AlertEvent, rejected: tuple[Rejected, ...]) -> tuple[Rejected, ...]:
-        self._rejected_at[position] = time.monotonic()
-        kept = sorted({*rejected, this := Rejected(position, event.switch)})
+    def _set_aside(self, this: Rejected, event: AlertEvent, rejected: tuple[Rejected, ...]) -> tuple[Rejected, ...]:
+        self._rejected_at[this.position] = time.monotonic()
+        kept = sorted([*(old for old in rejected if old.position != this.position), this])
         given_up = [this] if time.time() - event.at > REJECTED_KEPT_S else kept[:-MOST_REJECTED]
         for old in given_up:
             log.error(f"webhook {self.name} will not be sent the event at position {old.position} again")

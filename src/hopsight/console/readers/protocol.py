@@ -12,18 +12,21 @@ ARRIVAL_S = 10.0  # for a whole request, from its first byte; or for the first o
 
 
 class _Parser(httptools.HttpRequestParser):
-    """It stops at an offer of another protocol, and would leave the body unread. So that request is read again."""
+    """It stops at an offer of another protocol, and would leave the body unread. So that request is read again,
+    by a new parser, since this one may have been told that the connection closes."""
 
-    head_without_offer = b""
+    def __init__(self, protocol: "BoundedProtocol") -> None:
+        super().__init__(protocol)
+        self.set_dangerous_leniencies(lenient_data_after_close=True)  # as for uvicorn's own
+        self._protocol, self.head_without_offer = protocol, b""
 
     def feed_data(self, data: bytes | bytearray | memoryview) -> None:  # type: ignore[override]
         try:
             super().feed_data(data)
         except httptools.HttpParserUpgrade as stop:
-            head, self.head_without_offer = self.head_without_offer, b""
-            if not head:
+            if not self.head_without_offer:
                 raise
-            self.feed_data(head + data[stop.args[0] :])
+            self._protocol.renew_parser().feed_data(self.head_without_offer + data[stop.args[0] :])
 
 
 class BoundedProtocol(HttpToolsProtocol):
@@ -32,9 +35,12 @@ class BoundedProtocol(HttpToolsProtocol):
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
-        self.parser = self._parser = _Parser(self)
-        self.parser.set_dangerous_leniencies(lenient_data_after_close=True)  # as for uvicorn's own
+        self.renew_parser()
         self._start_waiting()
+
+    def renew_parser(self) -> _Parser:
+        self.parser = self._parser = _Parser(self)
+        return self._parser
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._stop_waiting()
@@ -51,7 +57,7 @@ class BoundedProtocol(HttpToolsProtocol):
         if len(self.pipeline) >= MOST_PIPELINED:
             raise ValueError("too many requests at once")  # the parser stops, and the connection is closed
         parser, method = self._parser, self._parser.get_method()
-        if parser.should_upgrade() and parser.should_keep_alive() and method != b"CONNECT":
+        if parser.should_upgrade() and method != b"CONNECT":
             first = b"%s %s HTTP/%s" % (method, self.url, parser.get_http_version().encode())
             lines = [b"%s: %s" % header for header in self.headers if header[0] != b"upgrade"]
             parser.head_without_offer = b"\r\n".join([first, *lines, b"", b""])

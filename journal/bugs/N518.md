@@ -1,0 +1,12 @@
+# N518: One rejected event blocks a webhook that is limited in rate
+
+- **State:** fixed
+- **Kind:** lost data
+- **Test:** `tests/console/notify/test_awkward_receivers.py::test_a_rejected_event_does_not_use_up_a_limit_of_one_request_a_second`
+- **Found by:** a tester of the clients and connectors
+
+**How it showed.** A receiver that rejected acknowledgements, and took one request a second, got nothing more after the first of them.
+
+**Cause.** The fix of [N501](N501.md). The rejected event was tried just before each try of the next, and used up the limit.
+
+**Fix.** Only events that are in doubt ([N519](N519.md)) are tried first, and not again after a 429. The test fails without the fix.

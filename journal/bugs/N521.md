@@ -1,0 +1,17 @@
+# N521: With a slow Alertmanager, `HopsightBlind` pages while one api node sees, or again once it is over
+
+- **State:** fixed
+- **Kind:** wrong answer
+- **Test:** `tests/console/notify/test_restarted_peer.py::test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind`, `tests/console/notify/test_restarted_peer.py::test_blindness_that_the_peer_holds_is_not_posted_again`
+- **Found by:** a tester of the clients and connectors
+
+**How it showed.** With one api node cut off and requests of 2.6 to 4 s, each of four Alertmanagers paged. And a slow node's last post once paged anew
+after the resolution.
+
+**Cause.** The 5 s between heartbeats began only after both requests, so the newest could be over 12 s old. A blind node posted its page every second
+([N504](N504.md)).
+
+**Fix.** The 5 s include the requests, and a blind node allows for the time that its own take. It does not post a page that the peer holds. Both tests
+fail without the fix.
+
+**Cost.** Where a request takes over 2.75 s, true blindness pages later: after 21 s at most.

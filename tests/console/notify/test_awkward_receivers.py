@@ -1,0 +1,113 @@
+"""Webhooks that are slow to fail, picky, or limited in rate, on a made-up clock."""
+
+import base64
+import json
+from collections.abc import Callable
+from types import SimpleNamespace
+
+import pytest
+
+from hopsight.config import Webhook
+from hopsight.console.notify import webhooks
+from hopsight.console.notify.courier import Undelivered
+from hopsight.ledger.deliveries import Progress
+from hopsight.records import AlertEvent
+
+ONE_ALERT = [(0, "a", "firing"), (5, "b", "firing"), (6, "b", "acknowledged"), (20, "b", "resolved")]
+
+
+class Run:
+    """It is the courier's clock, ledger and receiver. `answer` gives the status for an event, and may `wait`."""
+
+    def __init__(self, courier: Callable, events: list[tuple], answer: Callable[["Run", str], int], until: float):
+        self.now, self._until, self._answer, self.progress = 0.0, until, answer, Progress(position=0)
+        self._events = [
+            AlertEvent(switch=switch, seq=seq, state=state, kind="loss", at=at)
+            for seq, (at, switch, state) in enumerate(events, 1)
+        ]
+        self.monotonic = self.time = lambda: self.now
+        self.accepted: dict[str, float] = {}  # first, in that order
+        self.asked_at = -1.0
+        self.courier = courier(self)
+        self.courier._stopped, self.courier._post = self, self._post
+        self.courier._run()
+
+    def wait(self, seconds: float) -> None:
+        self.now += seconds
+
+    def is_set(self) -> bool:
+        return self.now > self._until
+
+    def lineage(self) -> SimpleNamespace:
+        return SimpleNamespace(writer_of=lambda *_: SimpleNamespace(id=0))
+
+    def alerts(self, cursor: int, wait_s: float = 0, limit: int = 1) -> SimpleNamespace:
+        self.wait(0.01 + max(0, min([wait_s, *(event.at - self.now for event in self._events[cursor:])])))
+        return SimpleNamespace(events=[event for event in self._events[cursor:][:limit] if event.at <= self.now])
+
+    def read(self, *_: object) -> Progress:
+        return self.progress
+
+    claim = read
+
+    def release(self, _: str, claim: Progress, changes: dict) -> None:
+        self.progress = Progress.model_validate_json(claim.model_copy(update=changes).model_dump_json())
+
+    def _post(self, _url: str, _headers: dict, body: bytes) -> None:
+        event = "{switch} {state}".format(**json.loads(body)["data"])
+        if (status := self._answer(self, event)) != 204:
+            raise Undelivered(f"it answers {status}", status)
+        self.accepted.setdefault(event, self.now)
+        self.courier._clear_trouble()
+
+
+@pytest.fixture
+def run(tmp_path, monkeypatch):
+    (tmp_path / "secret").write_bytes(b"whsec_" + base64.b64encode(bytes(32)))
+    hook = Webhook.model_validate({"url": "http://127.0.0.1:1", "secret_file": tmp_path / "secret"})
+
+    def courier(world: Run) -> webhooks.WebhookCourier:
+        monkeypatch.setattr(webhooks, "time", world)
+        monkeypatch.setattr(webhooks, "untold", lambda *_: [])
+        return webhooks.WebhookCourier("hook", hook, world, world)
+
+    return lambda events, answer, until=200: Run(courier, events, answer, until)
+
+
+@pytest.mark.parametrize("events", [ONE_ALERT, ONE_ALERT[1:]], ids=["later", "its first"])
+def test_a_receiver_that_is_down_with_slow_500s_gets_every_event_whenever_it_comes_back(run, events):
+    for back_at in range(30, 150):
+
+        def answer(world: Run, _: str, back_at: int = back_at) -> int:
+            is_down = 4 < world.now < back_at
+            world.wait(3 * is_down)
+            return 500 if is_down else 204
+
+        assert list(run(events, answer).accepted) == [f"{switch} {state}" for _, switch, state in events]
+
+
+@pytest.mark.parametrize(("status", "by_s"), [(422, 25), (500, 75)])
+@pytest.mark.parametrize("events", [ONE_ALERT, ONE_ALERT[2:]], ids=["later", "its first"])
+def test_a_rejected_event_does_not_use_up_a_limit_of_one_request_a_second(run, events, status, by_s):
+    def answer(world: Run, event: str) -> int:
+        if world.now < world.asked_at + 1:
+            return 429
+        world.asked_at = world.now
+        return status if "acknowledged" in event else 204
+
+    assert run(events, answer).accepted["b resolved"] < by_s
+
+
+@pytest.mark.parametrize("status", [422, 500])
+def test_a_picky_receiver_is_not_called_failing_once_its_outage_is_over(run, status):
+    def answer(world: Run, event: str) -> int:
+        return 503 if 80 < world.now < 100 else status if event == "b firing" else 204
+
+    assert not run([*ONE_ALERT[:2], (7, "c", "firing")], answer).courier.trouble
+
+
+def test_a_receiver_that_crashes_on_one_event_and_on_any_repeat_gets_the_rest_in_the_end(run):
+    def answer(world: Run, event: str) -> int:
+        return 500 if "acknowledged" in event or event in world.accepted else 204
+
+    assert "b resolved" in run(ONE_ALERT, answer, until=1500).accepted
