@@ -68,8 +68,16 @@ class Deliveries:
         return claim if self._write(webhook, claim, self._etcd.deadline()) else None
 
     def release(self, webhook: str, claim: Progress, changes: dict[str, object]) -> None:
-        """Does nothing if the claim was taken over, so a position never goes back."""
-        self._write(webhook, claim.model_copy(update=changes | {"claimed": None, "writes": claim.writes + 1}))
+        """If the claim was taken over, the changes count only where nothing else has changed. So a position never
+        goes back, and two nodes whose attempts are slow do not undo each other's for ever."""
+        now: Progress | None = claim
+        while now and now.generation == claim.generation:
+            is_as_claimed = now.model_dump(exclude={"claimed"}) == claim.model_dump(exclude={"claimed"})
+            claimed = None if now.claimed == claim.claimed else now.claimed
+            after = now.model_copy(update=(changes if is_as_claimed else {}) | {"claimed": claimed})
+            if after == now or self._write(webhook, after.model_copy(update={"writes": now.writes + 1})):
+                return
+            now = self.read(webhook)
 
     def _write(self, webhook: str, progress: Progress, *also: Message) -> bool:
         key, value = keys.named(keys.DELIVERY, webhook), progress.model_dump_json().encode()

@@ -129,3 +129,15 @@ def test_one_stale_api_node_does_not_silence_the_rules_on_coverage(tools, tmp_pa
     timelines = {"rule_files": [str(tools.shipped / "rules.yml")], "tests": [test]}
     (tmp_path / "test.yml").write_text(yaml.safe_dump(timelines))
     subprocess.run([tools.program("promtool"), "test", "rules", tmp_path / "test.yml"], check=True)
+
+
+def test_an_event_that_was_accepted_counts_though_another_node_has_taken_over_meanwhile(desk):
+    """Where connecting takes seconds, every attempt outlasts its claim."""
+    deliveries = Deliveries(desk.ledger.etcd)
+    deliveries.begin("far", 0)
+    first = deliveries.claim("far", deliveries.read("far"))
+    second = deliveries.claim("far", deliveries.read("far"))
+    deliveries.release("far", first, {"position": 1})
+    assert (deliveries.read("far").position, deliveries.read("far").claimed) == (1, second.claimed)
+    deliveries.release("far", second, {"position": 0})
+    assert (deliveries.read("far").position, deliveries.read("far").claimed) == (1, None)

@@ -67,7 +67,8 @@ def test_a_fault_pages_within_10_s_and_shows_in_prometheus_and_in_sql(tools, unt
         print(f"paged {next(r.seen_at for r in pager.requests if r.path == '/network') - onset:.2f} s after the onset")
 
         until(lambda: prometheus.values('sum(hopsight_open_alerts{state="firing"})') == [len(cluster.addresses)], 20)
-        assert prometheus.values("min(hopsight_node_up) * min(hopsight_store_up) * min(up)") == [1]
+        for metric in ("hopsight_node_up", "hopsight_store_up", "up"):
+            assert prometheus.values(f"min({metric})") == [1], metric
         for counter in ("prober_probes_sent", "analyzer_copies_received", "localizer_losses"):
             until(lambda counter=counter: prometheus.values(f"hopsight_{counter}_total > 0"))
         trust, headers = ssl.create_default_context(cafile=authority), {"authorization": f"Bearer {token}"}
