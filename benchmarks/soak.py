@@ -57,11 +57,11 @@ def fail_nodes(cluster: Cluster, stop: threading.Event) -> None:
         mend(node)
 
 
-def soak(cluster: Cluster, seconds: float) -> tuple[list[Counter[str]], list[str]]:
+def soak(cluster: Cluster, seconds: float, nodes_fail: bool) -> tuple[list[Counter[str]], list[str]]:
     """Returns the readings, and the switches that were broken."""
     switches = [name for name in load_fabric(cluster.config.topology).names if name.startswith(("tor", "leaf"))]
     random.Random(0).shuffle(switches)
-    in_turn = itertools.cycle(switches)
+    in_turn = itertools.cycle(reversed(switches))
     archive, ledger, readings, broken = cluster.config.archive.path, Ledger(cluster.config), [], []
     aside, started = archive.with_suffix(".aside"), time.monotonic()
     for second in range(0, int(seconds), FAULT_EVERY_S):
@@ -79,7 +79,7 @@ def soak(cluster: Cluster, seconds: float) -> tuple[list[Counter[str]], list[str
             cluster.lab.inject(SwitchFault.model_validate(fault))
         if second % READING_S == 0:
             readings.append(memory_mb(cluster))
-            with suppress(LedgerUnavailable):
+            with suppress(*[LedgerUnavailable] * nodes_fail):
                 readings[-1]["ledger"] = ledger.room().used_bytes >> 20
             print(f"{second:5} s", dict(sorted(readings[-1].items())), "archive down" * aside.exists(), flush=True)
     return readings, broken
@@ -105,7 +105,7 @@ def main() -> int:
         for thread in threads:
             thread.start()
         try:
-            readings, broken = soak(cluster, scenario.duration)
+            readings, broken = soak(cluster, scenario.duration, arguments.failing_nodes)
         finally:
             stop.set()
             for thread in threads:

@@ -19,3 +19,6 @@ Two older tests took any message from a blind node for a page or for a fresh hea
 **What is left.** A node that is killed sends no last heartbeat, so one that was cut off before then still counts from up to 5 s earlier.
 
 **Cost.** One more request to each Alertmanager for each step without a ledger.
+
+**Second reading.** Two tests that were changed with this fix let a blind node post a fresh heartbeat, which the old ones forbade. Both now forbid it again, in the
+reader's own words.

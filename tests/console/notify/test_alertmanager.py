@@ -133,8 +133,12 @@ def test_the_heartbeat_stops_while_hopsight_is_blind(desk, tools, notify):
         with Client([address]) as client:
             desk.until(lambda client=client: client.status().blind)
     blind_at = time.time()
-    for switch in ("tor-1-3", "tor-1-4"):
-        desk.append(switch)
-        desk.until(lambda switch=switch: switch in peer.alerts())
-    ends_at = datetime.fromisoformat(peer.alerts("HopsightHeartbeat")[None]["endsAt"]).timestamp()
+    desk.append("tor-1-3")
+    desk.until(lambda: "tor-1-3" in peer.alerts())
+    time.sleep(2)  # each node has sent its last one by now
+    beat = peer.alerts("HopsightHeartbeat")
+    desk.append("tor-1-4")
+    desk.until(lambda: "tor-1-4" in peer.alerts())
+    assert peer.alerts("HopsightHeartbeat") == beat
+    ends_at = datetime.fromisoformat(beat[None]["endsAt"]).timestamp()
     assert ends_at <= blind_at + HEARTBEAT_LIFE_S, "a node's last one is dated to when it last saw"

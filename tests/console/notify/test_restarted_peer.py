@@ -26,7 +26,12 @@ def pages(monkeypatch):
     def at(second: float, beat_age_s: float | None) -> bool:
         clock.now, ages = second, [] if beat_age_s is None else [beat_age_s]
         held = [courier._health_alert(HEARTBEAT, "none", "", second - age, HEARTBEAT_LIFE_S) for age in ages]
-        return any(alert["labels"]["alertname"] == alertmanager.BLIND for alert in courier._own_health(held, second))
+        posted = {alert["labels"]["alertname"]: alert for alert in courier._own_health(held, second)}
+        if beat := posted.pop(HEARTBEAT, None):
+            dated = alertmanager._unix_s(beat["endsAt"]) - HEARTBEAT_LIFE_S
+            assert dated == pytest.approx(tracker.saw_at, abs=0.002) and all(dated > second - age for age in ages)
+        assert posted.keys() <= {alertmanager.BLIND}
+        return bool(posted)
 
     at.tracker = tracker
     return at
@@ -35,6 +40,11 @@ def pages(monkeypatch):
 def test_a_peer_that_has_forgotten_the_heartbeat_is_given_time_to_hear_it_again(pages):
     assert [pages(100, 1), pages(130, None), pages(135, None), pages(137, 1)] == [False] * 4
     assert [pages(140, None), pages(141 + BLIND_FOR_S, None)] == [False, True]
+
+
+def test_a_blind_node_does_not_post_a_heartbeat_older_than_the_peers(pages):
+    pages.tracker.saw_at = 95
+    assert not pages(100, 1)
 
 
 def test_blindness_that_has_paged_pages_again_at_once_at_a_restarted_peer(pages):
