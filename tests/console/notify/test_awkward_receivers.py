@@ -19,7 +19,8 @@ ONE_ALERT = [(0, "a", "firing"), (5, "b", "firing"), (6, "b", "acknowledged"), (
 class Run:
     """It is the courier's clock, ledger and receiver. `answer` gives the status for an event, and may `wait`."""
 
-    def __init__(self, courier: Callable, events: list[tuple], answer: Callable[["Run", str], int], until: float):
+    def __init__(self, courier: Callable, events: list[tuple], answer: Callable, until: float, has_lost_writes: bool):
+        self._has_lost_writes = has_lost_writes
         self.now, self._until, self._answer, self.progress = 0.0, until, answer, Progress(position=0)
         self._events = [
             AlertEvent(switch=switch, seq=seq, state=state, kind="loss", at=at)
@@ -39,7 +40,8 @@ class Run:
         return self.now > self._until
 
     def lineage(self) -> SimpleNamespace:
-        return SimpleNamespace(writer_of=lambda *_: SimpleNamespace(id=0))
+        lost = [SimpleNamespace(id=1, alerts=0, lost=True)] * self._has_lost_writes
+        return SimpleNamespace(writer_of=lambda *_: SimpleNamespace(id=0), after=lambda told: lost[told:])
 
     def alerts(self, cursor: int, wait_s: float = 0, limit: int = 1) -> SimpleNamespace:
         self.wait(0.01 + max(0, min([wait_s, *(event.at - self.now for event in self._events[cursor:])])))
@@ -54,7 +56,7 @@ class Run:
         self.progress = Progress.model_validate_json(claim.model_copy(update=changes).model_dump_json())
 
     def _post(self, _url: str, _headers: dict, body: bytes) -> None:
-        event = "{switch} {state}".format(**json.loads(body)["data"])
+        event = "{switch} {state}".format(**{"switch": "ledger", "state": "news"} | json.loads(body)["data"])
         if (status := self._answer(self, event)) != 204:
             raise Undelivered(f"it answers {status}", status)
         self.accepted.setdefault(event, self.now)
@@ -68,10 +70,9 @@ def run(tmp_path, monkeypatch):
 
     def courier(world: Run) -> webhooks.WebhookCourier:
         monkeypatch.setattr(webhooks, "time", world)
-        monkeypatch.setattr(webhooks, "untold", lambda *_: [])
         return webhooks.WebhookCourier("hook", hook, world, world)
 
-    return lambda events, answer, until=200: Run(courier, events, answer, until)
+    return lambda events, answer, until=200, lost=False: Run(courier, events, answer, until, lost)
 
 
 @pytest.mark.parametrize("events", [ONE_ALERT, ONE_ALERT[1:]], ids=["later", "its first"])
@@ -111,3 +112,15 @@ def test_a_receiver_that_crashes_on_one_event_and_on_any_repeat_gets_the_rest_in
         return 500 if "acknowledged" in event or event in world.accepted else 204
 
     assert "b resolved" in run(ONE_ALERT, answer, until=1500).accepted
+
+
+@pytest.mark.parametrize("events", [[], ONE_ALERT[:2]])
+def test_news_of_lost_writes_outlasts_a_spell_of_500s(run, events):
+    for back_at in range(40, 150, 7):
+        world = run(events, lambda world, _, back_at=back_at: 500 if world.now < back_at else 204, lost=True)
+        assert "ledger news" in world.accepted and not world.courier.trouble
+
+
+def test_a_receiver_that_crashes_on_that_news_gets_its_alerts_and_is_not_called_failing(run):
+    world = run(ONE_ALERT, lambda _, event: 500 if event == "ledger news" else 204, lost=True)
+    assert world.accepted["b resolved"] < 40 and not world.courier.trouble

@@ -73,6 +73,7 @@ class WebhookCourier(Courier):
         self._tried_after: int | None = None  # the position after which this node last tried
         self._crashed_at, self._crashing_s = math.inf, 0.0  # its last answer there if CRASH, and how long those stood
         self._wants_repeat = self._took_repeat = False  # there, to learn whether the receiver is up
+        self._put_off_until: float | None = None  # news of lost writes that keeps getting CRASH lets events pass
         self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
         self._leading_to: tuple[int, int] | None = None  # the position reached, and that of the event to be sent
         self._led_by: set[int] = set()  # the rejected events that have just had their try before it
@@ -90,9 +91,11 @@ class WebhookCourier(Courier):
         if (progress.position != self._tried_after or reached != self._reached) and not is_newest_aside:
             self._clear_trouble()  # another node got it through, or it was given up
         self._reached = reached
+        if not untold(progress, lineage):
+            self._put_off_until = None
         if progress.claimed and time.monotonic() - self._seen_at < CLAIM_S:
             self._stopped.wait(CLAIM_POLL_S)
-        elif begun := untold(progress, lineage):
+        elif (begun := untold(progress, lineage)) and time.monotonic() >= (self._put_off_until or 0):
             self._tell_of(begun, progress)
         elif self._wants_repeat and self._tried_after == progress.position and progress.accepted:
             self._repeat(progress, lineage.writer_of("alerts", progress.accepted).id)
@@ -125,14 +128,21 @@ class WebhookCourier(Courier):
         except Undelivered as error:
             statuses = UNKNOWN_TYPE if message.type.startswith("ledger.") else {CRASH}
             for_s = RECOVERED_TRIED_S if message.type == "ledger.recovered" else CRASHING_FOR_S
-            if error.status not in REJECTIONS and not self._keeps_answering(error, statuses, for_s):
+            is_in_doubt = error.status == CRASH and message.type != "ledger.recovered"
+            was_put_off = is_in_doubt and self._put_off_until is not None
+            if not (error.status in REJECTIONS or was_put_off or self._keeps_answering(error, statuses, for_s)):
                 raise
+            if is_in_doubt and not (was_put_off and progress.accepted) and time.time() - message.at < LOSS_TOLD_S:
+                self._put_off_until = time.monotonic() + RETRY_REJECTED_S
+                self._note_trouble(error)
+                return
             self.counters["failed"] += 1
             log.error(f"webhook {self.name} rejected {message.type}, so it may hold alerts that are lost: {error}")
             reached = sent
         finally:
             self._deliveries.release(self.name, claim, {"told": reached.told, "closed": reached.closed, "accepted": 0})
         self._forget_crashes()
+        self._put_off_until = None
 
     def _forget_crashes(self) -> None:
         self._crashed_at, self._crashing_s, self._wants_repeat, self._took_repeat = math.inf, 0.0, False, False
