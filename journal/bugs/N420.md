@@ -1,10 +1,9 @@
 # N420: A dead ToR below a dead spine is paged as a black hole on one link
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_side_by_side.py::test_a_dead_tor_below_a_dead_spine_is_not_put_on_one_link`, `::test_it_is_paged_too_if_that_was_the_leafs_only_spine`; expected to fail: `::test_and_not_for_one_link_then_either`
+- **Test:** `tests/lab/sim/test_side_by_side.py::test_a_dead_tor_below_a_dead_spine_is_not_put_on_one_link`, `::test_it_is_paged_too_if_that_was_the_leafs_only_spine`, `::test_and_not_for_one_link_then_either`, `::test_but_it_is_if_only_that_link_is_dead`
 - **Found by:** a tester's lead, followed in the simulator
-- **Known issue:** If a dead spine cuts off one of a ToR's two leaves, and the ToR then dies, its alert names only its link to the other leaf.
 
 **How it showed.** A spine dies, and a second later a ToR below it. The ToR's alert said `blackhole`, with its other leaf, for as long as the run lasted. A restart of the localizer made no difference.
 Where that was the leaf's only spine, the ToR was paged after 4 to 9 s, or never.
@@ -15,5 +14,9 @@ link is in view, on which no weighing can tell the ToR from the link, and the li
 **Fix.** The probes that are expected on a link down allow for what known faults above it take (`Multipath.arriving`). A side's one link in view is tried as the fault (`weigh._link_in_view`).
 Both tests failed without the fix. The ToR is now paged 0.4 to 0.7 s after it dies.
 
-**What is left.** In the second case the alert names the link. A leaf's port that drops everything leaves the same copies, for every probe that is sent. A loopback that went
-down to another ToR, up to the leaf that is cut off, and down to this ToR would tell them apart. No order can ask for that route.
+**Second fix.** In the second case the alert still named the link, since a leaf's port that drops everything left the same copies. Now a *detour* tells them apart: a loopback that goes down to another ToR,
+up to the leaf that is cut off, down to this ToR, and back. If detours die on that link and pass on another of the same leaf, the link counts as dead, and the alert names the whole ToR. If they pass, the one
+link is settled, so its alert's rate can be put right: it had stayed at a fifth of the true loss. The last two tests failed without this.
+
+**Cost.** The dead ToR is paged after 1.2 s there. Up to 240 more loopbacks a second for each such link. A link that is shut while its leaf is cut off counts as dead if the ToR's other link then dies.
+Plans can ask for a new route, so probers, analyzers and api nodes must be upgraded together with the localizers.

@@ -9,8 +9,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hopsight.plan import SWITCHES, Avoided, Plan, segment
-from hopsight.topology.graph import ports_of
-from hopsight.topology.routes import most_visits
+from hopsight.topology.graph import LOWER, ports_of
+from hopsight.topology.routes import DETOUR_VISITS, most_visits
 
 NOTHING = Avoided()
 
@@ -49,6 +49,21 @@ def test_a_route_by_a_given_port_uses_it_both_ways_or_tests_one_way_up_or_down(s
         used = [len(ways & set(pairwise(route))) for route in routes(site, leaf, 200, via=port)]
         is_below = graph.level[graph.peer[port]] > graph.level[leaf]
         assert min(used) >= 1 + is_below and used.count(2) > len(used) / 2
+
+
+def test_a_detour_goes_down_any_link_of_a_leaf_that_is_avoided_and_back(site):
+    graph, tor = site.graph, site.fabric.first_tor
+    leaf = int(site.fabric.above[tor][0])
+    for port in ports_of(graph, leaf, LOWER):
+        for route in routes(site, tor, 20, Avoided(switches=(leaf,)), visits=DETOUR_VISITS, via=port):
+            assert route[graph.level[tor] :][:5] == [tor, leaf, graph.peer[port], leaf, tor] and route.count(leaf) == 2
+
+
+def test_no_other_port_takes_a_route_off_the_links(site):
+    fabric = site.fabric
+    for port in range(len(site.graph.peer)):
+        for route in routes(site, fabric.first_tor, 2, visits=DETOUR_VISITS, via=port):
+            assert all(b in fabric.above[a] or b in fabric.below[a] for a, b in pairwise(route))
 
 
 @settings(deadline=None, max_examples=60)

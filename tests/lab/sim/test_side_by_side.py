@@ -32,6 +32,13 @@ def test_and_not_for_one_link_then_either() -> None:
     assert peers_named(run(5, *DEATHS, spines_per_plane=1), "tor-0-1")[-1] is None
 
 
+def test_but_it_is_if_only_that_link_is_dead() -> None:
+    link = {"at": 2, "kind": "loss", "rate": 1, "switch": "leaf-0-1", "peer": "tor-0-1", "stage": "egress"}
+    record = run(7, DEATHS[0], link, spines_per_plane=1)
+    assert set(peers_named(record, "tor-0-1")) == {"leaf-0-1"}
+    assert not findings_of(record).problems
+
+
 def test_an_open_alert_does_not_move_to_a_link_whose_far_end_is_in_maintenance() -> None:
     events = [
         {"at": 0, "for": 5, "kind": "loss", "switch": "tor-0-1", "rate": 0.003},

@@ -145,6 +145,7 @@ class Links:
         is_blocked = (links["deaths"] >= FEW) & (now - links["died_at"] > SHUT_S)
         links["odds"] = (links["odds"] + self._odds(ports, links, tallies, faults, now)).clip(-DEAD_ODDS, 2 * DEAD_ODDS)
         links["odds"] *= links["deaths"] > 0
+        links["odds"][self._die_with_the_others(ports, links, is_blocked)] = 2 * DEAD_ODDS
         was_dead, was_shut = links["state"] == State.dead, links["state"] == State.shut
         is_quiet = (links["odds"] <= -DEAD_ODDS) | ((links["odds"] < -1) & (now - links["died_at"] > ACTIVE_S))
         is_quiet |= (links["odds"] <= 0) & (self.table["state"][self._site.graph.far_port[ports]] == State.shut)
@@ -178,6 +179,36 @@ class Links:
         for at in np.flatnonzero(is_so & (links["shown_at"] >= links["died_at"])).tolist():
             beside = ports_of(graph, graph.owner[ports[at]], side_of(graph, ports[at]))
             is_so[at] = passed_at[beside].max() > links["shown_at"][at]
+        return is_so
+
+    def _are_cut_off(self, nodes: np.ndarray) -> np.ndarray:
+        """From above, by dead switches."""
+        return np.asarray((nodes < len(self._arriving)) & (self._arriving.take(nodes, mode="clip") < 1 / FEW))
+
+    def _links_down_to(self, node: int) -> np.ndarray:
+        return self._site.graph.far_port[ports_of(self._site.graph, node, UPPER)]
+
+    def out_of_reach(self) -> list[int]:
+        """The links that only a detour can test, down to each switch that loopbacks die on their way to."""
+        graph, ports = self._site.graph, self.troubled[self.table["deaths"][self.troubled] >= FEW]
+        if self._arriving.min() >= 1 / FEW:
+            return []
+        ports = ports[(self.table["state"][ports] != State.shut) | self._are_cut_off(graph.owner[ports])]
+        nodes = np.unique(graph.peer[ports[ports >= graph.sides[2 * graph.owner[ports] + 1]]])
+        down = [self._links_down_to(node) for node in nodes[~self._are_cut_off(nodes)].tolist()]
+        return [port for each in down for port in each[self._are_cut_off(graph.owner[each])].tolist()]
+
+    def _die_with_the_others(self, ports: np.ndarray, links: np.ndarray, is_blocked: np.ndarray) -> np.ndarray:
+        """No routed probe can show whether such a link is dead. It is taken to be if it stops the detours that its
+        switch's other links pass, and had not stopped before its far end's other link died."""
+        graph, table, is_so = self._site.graph, self.table, np.zeros(len(ports), bool)
+        is_down = ports >= graph.sides[2 * graph.owner[ports] + 1]
+        for at in np.flatnonzero(is_blocked & is_down & self._are_cut_off(graph.owner[ports])).tolist():
+            down, died_at = self._links_down_to(graph.peer[ports[at]]), links["died_at"][at]
+            others = table[down[~self._are_cut_off(graph.owner[down])]]
+            is_dead = (others["state"] == State.dead) & (others["died_at"] < died_at + SHUT_S)
+            passed_at = table["passed_at"][ports_of(graph, graph.owner[ports[at]], LOWER)].max()
+            is_so[at] = is_dead.any() and passed_at > died_at
         return is_so
 
     def _stopped_with_replies(

@@ -580,7 +580,8 @@ def _widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
     """Several dead links, to switches that have no other, are one fault of this switch or of one of its chips. So
     is one lossy link, if the links that are hidden beside it lose too."""
     graph, places, fault = evidence.site.graph, evidence.places, np.array([weighing.fault])[0]
-    ports = [port for port in _dead_ports(evidence, fault["node"]) if len(_dead_ports(evidence, graph.peer[port])) == 1]
+    ports, by_detour = _dead_ports(evidence, fault["node"]), evidence.links.out_of_reach()
+    ports = [at for at in ports if len(_dead_ports(evidence, graph.peer[at])) == 1 or graph.far_port[at] in by_detour]
     if len(ports) > 1 and fault["port"] in ports:
         is_chip = graph.chip[ports_of(graph, fault["node"])].any() and len({*graph.chip[ports].tolist()}) == 1
         stage, port = fault["slot"] & 1, fault["port"]
@@ -593,7 +594,16 @@ def _widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
         fault["slot"], fault["port"], fault["precise"] = BY_SIDE + stage, NONE, np.inf
     elif odds >= 0:
         fault["precise"] = 0
+    elif ports == [fault["port"]] and _do_detours_pass(evidence, int(fault["port"]), now):
+        fault["precise"] = np.inf
     return fault
+
+
+def _do_detours_pass(evidence: Evidence, port: int, now: float) -> bool:
+    """Into that port's switch, over links that nothing else tests. Too few are sent to count in a weighing."""
+    graph, links = evidence.site.graph, evidence.links
+    into = [at for at in links.out_of_reach() if graph.peer[at] == graph.owner[port]]
+    return bool(into and links.table["passed_at"][into].min() > now - SHUT_S)
 
 
 def _doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wait | None:

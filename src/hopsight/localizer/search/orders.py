@@ -19,13 +19,14 @@ from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.search.room import LEAST_LOOPED, ZIGZAG_VISITS, Room
 from hopsight.localizer.search.screen import Screen
-from hopsight.localizer.search.streams import CROSSING, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
+from hopsight.localizer.search.streams import CROSSING, DETOUR, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
 from hopsight.messages import LARGE, SORTS, WHOLE_RUN
 from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, join, segment
 from hopsight.topology.graph import DOWN, NONE, ports_of
+from hopsight.topology.routes import DETOUR_VISITS
 
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
 
@@ -135,9 +136,8 @@ class Dispatcher:
             return segment(SWITCHES, 0, runs, span=int(self._levels[0]), visits=1, **shape)
         if kind == ZIGZAG and site.graph.level[node] == 0:
             return segment(SWITCHES, 0, runs, span=int(self._levels[0]), visits=1, **shape)
-        return segment(
-            SWITCHES, node, runs, visits={CROSSING: 0, ZIGZAG: ZIGZAG_VISITS}.get(kind, 1), via=port, **shape
-        )
+        visits = {CROSSING: 0, ZIGZAG: ZIGZAG_VISITS, DETOUR: DETOUR_VISITS}.get(kind, 1)
+        return segment(SWITCHES, node, runs, visits=visits, via=port, **shape)
 
     def boosts(self) -> np.ndarray:
         """A rack is boosted by its prober, at once. A route waits for this, since it may cross a policer."""

@@ -36,8 +36,9 @@ from hopsight.plan import RUN
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
 
-# To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn.
-ROUTED, BOUNCED, CROSSING, ZIGZAG = range(4)
+# To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn; from
+# it by way of a switch above, over that one's port.
+ROUTED, BOUNCED, CROSSING, ZIGZAG, DETOUR = range(5)
 SHORT_RUN = 2  # an outage takes a run of any length as one, so it is found by many short ones
 
 
@@ -284,6 +285,21 @@ class Streams:
         rate = WATCH_RATE / (max(self._evidence.baselines.passing, 1 / FEW) if is_routed and not is_mute else 1)
         return [self._aimed(node, aim, rate, RUN if is_mute else 1)] if is_routed or self._can_loop(node) else []
 
+    def _detours(self, port: int, cell: int) -> list[Stream]:
+        """Over that link, and as a control over another of its switch. Both start from the other's far end."""
+        graph, states = self._site.graph, self._evidence.links.table["state"]
+        others = [
+            other
+            for other in ports_of(graph, graph.owner[port], LOWER)
+            if graph.peer[other] != graph.peer[port]
+            and self._can_loop(graph.peer[other])
+            and states[other] < State.shut
+        ]
+        if not others:
+            return []
+        other = self._random.choice(others)
+        return [Stream(DETOUR, int(graph.peer[other]), TEST_RATE, cell, SHORT_RUN, via) for via in (port, other)]
+
     def of_links(self) -> list[Stream]:
         """Each test goes down a link and back up it. Routed probes tell whether one that is blocked is dead."""
         graph, links, streams = self._site.graph, self._evidence.links, list[Stream]()
@@ -298,6 +314,7 @@ class Streams:
             rate = TEST_RATE * min(1, ENOUGH / len(unsettled)) if port in unsettled else TEST_RATE / ENOUGH * FEW
             streams.append(Stream(BOUNCED, int(graph.owner[port]), rate, SORTS * traffic, SHORT_RUN, port))
         streams += [Stream(BOUNCED, tor, TEST_RATE, 0, 1) for tor in self._evidence.starved.untested]
+        streams += [stream for port in links.out_of_reach() for stream in self._detours(port, SORTS * traffic)]
         nodes = {*graph.owner[lower_ends[is_unsettled & (links.table["deaths"][links.troubled] >= FEW)]].tolist()}
         rate = WATCH_RATE / max(2, len(nodes) / FEW)
         return streams + [Stream(ROUTED, self._tor_below(node), rate, SORTS * traffic, 1) for node in sorted(nodes)]
