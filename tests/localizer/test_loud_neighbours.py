@@ -199,6 +199,25 @@ def test_a_link_whose_losses_are_put_on_a_loud_switch_does_not_clear_its_other_e
     assert is_proved(bench, SPINE, place, slot=BY_PORT + LEAVING, port=port, mode=SHOWN) == is_named
 
 
+@pytest.mark.parametrize("is_its_own", [True, False])
+def test_losses_that_lack_an_egress_copy_by_chance_do_not_put_a_leafs_fault_on_one_spine(bench, is_its_own):
+    """They are the surest to be the spine's, and may be the only sure ones."""
+    bench.missing[SPINE] = 0.1
+    if is_its_own:
+        bench.drop(SPINE, 0.002, ahead=LEAF)
+    else:
+        bench.drop(LEAF, 0.002, behind="spine-*", eats_copy=True)
+    bench.probe(bench.loopbacks(LEAF), 6)
+    fault, port = np.zeros(1, FAULT)[0], port_of(bench, SPINE, LEAF)
+    fault["node"], fault["place"] = bench.number[SPINE], bench.evidence.places.of_port[port, 0] + LEAVING
+    fault["slot"], fault["port"], fault["traffic"], fault["rate"] = BY_PORT + LEAVING, port, ANY, 0.002
+    weighing = weigh(bench.evidence.known, fault, bench.rows_near(SPINE))
+    shares = np.where(weighing.rows["loss"]["last"] & 1, 0.8, 0.99)
+    _count_own(weighing.fault, weighing.rows, np.arange(len(shares)), shares)
+    weighing = weighing._replace(margin=50.0, shares=shares, supposed_rate=float(weighing.fault["rate"]))
+    assert isinstance(check(bench.evidence, weighing, bench.now), Proof) == is_its_own
+
+
 def test_a_loss_on_the_way_to_a_sound_border_does_not_stand_for_what_a_loud_one_ate(bench):
     """No copy shows which border a lone reply was bound for."""
     replies, loopbacks = bench.to_hosts(SPINE, "border-1"), bench.loopbacks(SPINE, "border-0")

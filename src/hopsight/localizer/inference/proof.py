@@ -234,7 +234,7 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     )
     is_shared = (beside["weights"][:, :HOST].max(axis=1) > 0.5) & (beside["node"] != own["node"])
     is_located, unnamed = ~_may_be_hosts(weighing), is_shared & (beside["node"] == NONE)
-    known, logged = evidence.known, evidence.log.since(0)
+    known, logged, own_events = evidence.known, evidence.log.since(0), rows["loss"]["events"] * weighing.shares
     if (by_host := is_located & (own["weights"][:, HOST] > 0)).any():
         at_hosts, lost = (
             lost_at_hosts(fault, logged, rows["at"][0]),
@@ -246,7 +246,9 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
         )
     if is_on_link.py_func(evidence.site.graph, fault) and is_shared.any():
         is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
-        if events @ ~is_shared > FEW * (events @ is_shared):  # most were dropped inside it, before its egress copy
+        # Most may have been dropped inside it, before its egress copy. But if the far end eats them, the few that lack
+        # that copy by chance are the surest, so the others count too.
+        if all(each @ ~is_shared > FEW * (each @ is_shared) for each in (events, own_events)):
             return is_located & ~is_shared
         share, logged = _other_links_in_view(evidence, fault, rows["at"][0], now)
         return is_located & is_far_end_clear(
@@ -261,7 +263,7 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
         is_spread &= _are_far_ends_probed(evidence, weighing, events * (is_shared & ~unnamed), step)
-    at_prober, own_events = beside["node"] >= len(evidence.site.fabric), rows["loss"]["events"] * weighing.shares
+    at_prober = beside["node"] >= len(evidence.site.fabric)
     if is_spread and own_events @ at_prober > own_events.sum() / 2:
         is_spread = not do_top_switches_lose_alike(evidence, fault, now)
     on_one = is_shared & ~unnamed & (fault["port"] == NONE and not is_spread)
