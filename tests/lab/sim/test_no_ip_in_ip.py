@@ -36,3 +36,12 @@ def test_a_dead_spine_is_alerted_where_no_switch_has_it() -> None:
     fabric = FABRIC | {"leaves_per_pod": 2, "spines_per_plane": 2}
     fields = {"duration": 13, "fabric": fabric, "cluster": {"analyzers": 1}, "events": events}
     assert [alert.switch for alert in Simulation(Scenario.model_validate(fields)).run().firing] == ["spine-0-0"]
+
+
+def test_a_tor_that_drops_all_on_its_uplink_to_a_leaf_without_it_is_alerted() -> None:
+    loss = {"at": 5, "kind": "loss", "switch": "tor-0-1", "peer": "leaf-0-0", "rate": 1, "stage": "egress"}
+    fabric, gear = FABRIC | {"leaves_per_pod": 2, "spines_per_plane": 2}, GEAR[0] | {"switch": "leaf-0-0"}
+    fields = {"duration": 16, "fabric": fabric, "cluster": {"analyzers": 1}, "events": [gear, loss]}
+    record = Simulation(Scenario.model_validate(fields)).run()
+    assert record.firing
+    assert not findings_of(record).problems

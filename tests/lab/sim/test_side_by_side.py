@@ -68,3 +68,15 @@ def test_a_switch_that_was_off_beside_its_dead_twin_is_not_named_when_it_is_back
     record = run(7, off | {"switch": "spine-0-0"}, dies | {"switch": "spine-0-1"}, **fabric)
     assert not peers_named(record, "spine-0-0")
     assert peers_named(record, "spine-0-1") or ("ambiguous_loss", "spine-0-1") in record.coverage[8].notices
+
+
+def test_a_top_switch_that_eats_probes_is_named_beside_a_prober_that_loses_more() -> None:
+    prober = {"at": 1, "kind": "prober_loss", "prober": "prober-0", "rate": 0.05, "direction": "down"}
+    top = {"at": 4, "kind": "loss", "switch": "border-0", "rate": 0.02, "direction": "down", "eats_mirror": True}
+    assert not findings_of(run(15, prober, top)).problems
+
+
+def test_black_holes_for_replies_at_all_tors_of_a_pod_are_both_named() -> None:
+    hole = {"at": 3, "kind": "blackhole", "direction": "up"}
+    holes = hole | {"switch": "tor-0-1", "rate": 0.1}, hole | {"switch": "tor-0-0", "rate": 0.02}
+    assert not findings_of(run(14, *holes, tors_per_pod=2)).problems

@@ -28,7 +28,11 @@ class IdleUplinks:
         is_reply &= (losses["flags"] & (UNMARKED | CORRUPTED) == 0) & (losses["together"] == losses["arrived"])
         which = np.flatnonzero(is_reply)
         nodes, ahead = (losses["path"][which, hop[which] + step] for step in (0, 1))
-        if not (is_open := (ahead == NONE) & (nodes != NONE) & ~can_loop[nodes]).any():
+        graph, is_open = self._places.graph, (ahead == NONE) & (nodes != NONE)
+        for node in np.unique(nodes[is_open]):  # a loopback needs IP-in-IP at both ends of a link
+            if can_loop[node] and can_loop[graph.peer[ports_of(graph, node, UPPER)]].all():
+                is_open &= nodes != node
+        if not is_open.any():
             return losses
         losses, which, nodes = losses.copy(), which[is_open], nodes[is_open]
         for node, traffic in {*zip(nodes.tolist(), losses["traffic"][which].tolist(), strict=True)}:
@@ -36,7 +40,8 @@ class IdleUplinks:
             lost, at = self._lost.get((node, traffic), (0.0, now))
             lost = lost * math.exp((at - now) / RECENT_S) + float(losses["runs"][those].sum())
             self._lost[node, traffic] = lost, now
-            if lost > ENOUGH / 2 and (leaf := self._far_end(node, traffic, lost, now)) != NONE:
+            leaf = self._far_end(node, traffic, lost, now) if lost > ENOUGH / 2 else NONE
+            if leaf != NONE and not (can_loop[node] and can_loop[leaf]):
                 losses["path"][those, hop[those] + 1] = leaf
                 self._count_at(leaf, traffic, losses[those], now)
         return losses
