@@ -7,9 +7,12 @@ from functools import partial
 
 import pytest
 
-from hopsight.ledger.store import advice, database
+from hopsight.ledger import keys
+from hopsight.ledger.etcd import Member
+from hopsight.ledger.store import advice, backup, database
 from hopsight.ledger.store.disks import Copy
 from hopsight.ledger.store.wal import read_log
+from hopsight.ledger.transport import CallTimedOut
 from hopsight.supervisor import ProcessGroup
 
 pytestmark = pytest.mark.cluster
@@ -97,6 +100,22 @@ def test_a_store_whose_disk_hangs_reads_as_down_until_it_answers(stores, tmp_pat
         stores.await_serving()
     finally:
         os.close(reader)
+
+
+@pytest.mark.parametrize("hung", ["store-0", "store-1", "store-2"])
+def test_a_backup_is_made_while_the_disk_of_any_one_store_hangs(stores, tmp_path, monkeypatch, hung):
+    """Its etcd still gives its status, which needs no disk, and nothing else."""
+    stores.eventually(partial(stores.ledger.append_alert, stores.alert("tor", 1)))
+    address, call = stores.config.stores[hung].client.reach, Member.call
+
+    def call_unless_hung(member: Member, method: str, request, timeout_s: float):
+        if member.address == address and method != "Maintenance/Status":
+            raise CallTimedOut("no answer")
+        return call(member, method, request, timeout_s)
+
+    monkeypatch.setattr(Member, "call", call_unless_hung)
+    backup.back_up(stores.config, file := tmp_path / "backup.db")
+    assert any(entry.key.startswith(keys.ALERT) for entry in database.entries(file))
 
 
 def log_of(stores, name: str) -> str:

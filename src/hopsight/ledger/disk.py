@@ -6,7 +6,7 @@ import os
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 UNREADABLE = errno.EIO, errno.EUCLEAN, errno.EBADMSG  # the disk or its file system has lost what was there
@@ -21,6 +21,23 @@ def sync(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+@contextmanager
+def unless_unreadable() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in UNREADABLE:
+            raise
+
+
+def names_in(folder: Path) -> list[str]:
+    """None if it does not exist. A name is listed even if its file is damaged, and `Path.exists` would raise."""
+    try:
+        return os.listdir(folder)
+    except (FileNotFoundError, NotADirectoryError):
+        return []
 
 
 @contextmanager
@@ -46,6 +63,7 @@ class Pulse:
 
     def __init__(self, path: Path) -> None:
         self._path, self._asked_at = path, float("inf")
+        self.has_failed = False  # the last write
         threading.Thread(target=self._run, name="disk", daemon=True).start()
 
     @property
@@ -56,7 +74,11 @@ class Pulse:
         while True:
             time.sleep(CHECK_S)
             self._asked_at = time.monotonic()
-            with suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
-                file.write(b"\0")
-                os.fdatasync(file)
+            try:
+                with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
+                    file.write(b"\0")
+                    os.fdatasync(file)
+                self.has_failed = False
+            except OSError:
+                self.has_failed = True
             self._asked_at = float("inf")

@@ -45,8 +45,8 @@ def why_waiting(reports: Reports) -> str:
         return f"no quorum: every disk is empty; on the very first start, run `hopsight found-ledger`, or {RESTORE}"
     if made_for := next((disk.made_for for disk in disks.values() if disk.made_for), None):
         return f"no quorum: the ledger is of stores at {', '.join(made_for)}; configure those again, or {RESTORE}"
-    troubles = [f"{name} has no copy of the ledger" for name in stores if name not in disks]
-    troubles += [f"{name}: {disk.damage}" for name, disk in disks.items() if disk.damage]
+    troubles = [f"{name} has no copy of the ledger" for name in stores if name not in disks and not stores[name].damage]
+    troubles += [f"{name}: {disk.damage}" for name, disk in stores.items() if disk.damage]
     troubles += [f"{name} has the newest writes" for name in rules.newer_but_damaged(reports)]
     troubles += [f"{name} differs from {other}" for name, disk in disks.items() for other in disk.differs_from]
     sound, gone = [name for name, disk in disks.items() if not disk.damage and disk.log_end], rules.given_up(reports)

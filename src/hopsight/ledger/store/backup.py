@@ -100,8 +100,7 @@ def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
         served_at = [each.served_at for each in reports] + [Copy(at).served_at for at in (disks.in_use, disks.aside)]
         if (now := new_generation()) >= max(generation, *served_at):  # or this machine's clock is behind
             Copy(work / name).mark_restored(now)
-        if disks.restored.exists():
-            disks.restored.rename(work / "replaced")
+        disks.delete_restored()
         (work / name).rename(disks.restored)
         sync(disks.folder)
     finally:

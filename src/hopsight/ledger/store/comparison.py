@@ -115,11 +115,22 @@ def compare(members: Mapping[str, Member], call: bool) -> Sums:
     statuses = _ask(members, lambda name: members[name].call("Maintenance/Status", rpc.StatusRequest(), CALL_S))
     largest = max(status.dbSizeInUse for status in statuses.values())
     if call:
-        contents.call_comparison(members[next(iter(statuses))], keys.COMPARED, secrets.token_hex(8))
+        _call(members, statuses)
     for _ in range(TRIES):
         if sums := _sums({name: members[name] for name in statuses}, largest):
             return sums
     raise CallFailed("the stores could not be compared at one revision")
+
+
+def _call(members: Mapping[str, Member], statuses: dict[str, Message]) -> None:
+    """Through the store that is furthest on, or the next: one whose disk hangs still gives its status."""
+    occasion, problems = secrets.token_hex(8), []
+    for name in sorted(statuses, key=lambda name: statuses[name].raftAppliedIndex, reverse=True):
+        try:
+            return contents.call_comparison(members[name], keys.COMPARED, occasion)
+        except CallFailed as error:
+            problems.append(str(error))
+    raise CallFailed("; ".join(problems))
 
 
 def _sums(members: Mapping[str, Member], database_bytes: int) -> Sums | None:

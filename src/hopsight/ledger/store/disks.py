@@ -5,9 +5,13 @@
     restored/   made from a backup, until the store starts on it
     former-*/   of an earlier generation of the ledger; the operator deletes these
 
+A damaged folder may be impossible to move or delete. Then a mark such as `abandoned.etcd` is left beside it, and
+`etcd-2/` takes its place.
+
 What we know of a copy is in the names of empty files, where no flipped bit can change it.
 """
 
+import itertools
 import secrets
 import shutil
 import time
@@ -15,11 +19,11 @@ from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from hopsight.ledger.disk import sync
+from hopsight.ledger.disk import UNREADABLE, names_in, sync, unless_unreadable
 from hopsight.ledger.store.wal import FOUNDING_TERM, NO_LOG, Log, LogEnd, read_log
 
 _NEW, _UNSERVED, _GENERATION, _FIRST_START = "new", "unserved", "generation.", "first-start."
-_IN_DOUBT, _SERVED_AT, _RESTORED_AT = "in-doubt", "served-at.", "restored-at."
+_IN_DOUBT, _SERVED_AT, _RESTORED_AT, _ABANDONED = "in-doubt", "served-at.", "restored-at.", "abandoned."
 
 
 def new_generation() -> int:
@@ -27,8 +31,15 @@ def new_generation() -> int:
     return time.time_ns() // 1_000_000
 
 
+def _marks(folder: Path) -> list[str]:
+    """A copy whose marks cannot be read has a damaged log: see `Copy.log`."""
+    with unless_unreadable():
+        return names_in(folder)
+    return []
+
+
 def _marked(folder: Path, prefix: str) -> int:
-    return max((int(mark.name.removeprefix(prefix)) for mark in folder.glob(f"{prefix}*")), default=0)
+    return max((int(name.removeprefix(prefix)) for name in _marks(folder) if name.startswith(prefix)), default=0)
 
 
 def _mark(folder: Path, name: str) -> None:
@@ -46,11 +57,26 @@ class Copy:
 
     @cached_property
     def log(self) -> Log:
+        try:
+            return self._read_log()
+        except OSError as error:
+            if error.errno not in UNREADABLE:
+                raise
+            return Log(None, f"{error.filename or self.path} cannot be read: {error.strerror}", is_unread=True)
+
+    def _read_log(self) -> Log:
         """A new copy holds nothing until it belongs to a generation, and a leader has written to it."""
-        if not (self.path / _NEW).exists():
+        marks = names_in(self.path)
+        if _IN_DOUBT in marks:
+            return NO_LOG
+        if _NEW not in marks:
             return read_log(self.path)
         log = read_log(self.path) if self.generation and (self.path / "member/wal").exists() else NO_LOG
         return log if log.damage or (log.end or (0, 0))[0] > FOUNDING_TERM else NO_LOG
+
+    @property
+    def exists(self) -> bool:
+        return self.path.name in names_in(self.path.parent)
 
     @property
     def is_blank(self) -> bool:
@@ -67,7 +93,7 @@ class Copy:
     @property
     def is_unserved(self) -> bool:
         """Whether no client has written to its generation yet."""
-        return (self.path / _UNSERVED).exists()
+        return _UNSERVED in _marks(self.path)
 
     @property
     def has_snapshot(self) -> bool:
@@ -77,7 +103,10 @@ class Copy:
 
     @property
     def disk_bytes(self) -> int:
-        return sum(path.stat().st_blocks * 512 for path in self.path.rglob("*"))
+        """That deleting it is sure to free."""
+        with unless_unreadable():
+            return sum(path.stat().st_blocks * 512 for path in self.path.rglob("*"))
+        return 0
 
     @property
     def database(self) -> Path:
@@ -142,10 +171,25 @@ class Disks:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.in_use, self.aside, self.restored = (folder / name for name in ("etcd", "aside", "restored"))
+
+    @property
+    def in_use(self) -> Path:
+        return self._place("etcd")
+
+    @property
+    def aside(self) -> Path:
+        return self._place("aside")
+
+    @property
+    def restored(self) -> Path:
+        return self._place("restored")
+
+    def _place(self, use: str) -> Path:
+        marks, names = names_in(self.folder), (f"{use}-{n}" if n > 1 else use for n in itertools.count(1))
+        return self.folder / next(name for name in names if _ABANDONED + name not in marks)
 
     def newest(self) -> Copy:
-        copies = [Copy(self.in_use), *(Copy(path) for path in (self.aside, self.restored) if path.exists())]
+        copies = [Copy(self.in_use), *(copy for copy in map(Copy, (self.aside, self.restored)) if copy.exists)]
         return max(copies, key=lambda copy: copy.rank) if len(copies) > 1 else copies[0]  # which spares reading a log
 
     @property
@@ -167,8 +211,8 @@ class Disks:
         for path in {self.in_use, self.aside, self.restored} - {kept.path}:
             self._retire_unless(Copy(path), kept.generation)
             self._delete(path)
-        if kept.path.exists() and kept.path != self.aside:
-            self._move(kept.path, self.aside)
+        if kept.path != self.aside:
+            self._vacate(kept.path, self.aside)
         _mark(self.in_use, _NEW)
 
     def take_into_use(self, copy: Copy) -> None:
@@ -177,7 +221,9 @@ class Disks:
             self._delete(self.in_use)  # it is of the same ledger, and older
             self._move(copy.path, self.in_use)
         if copy.is_blank:  # etcd cannot go on from a log that does not yet list the members
-            self._delete(self.in_use / "member")
+            if (member := self.in_use / "member").exists():
+                self._move(member, self._new_trash())
+            self._empty_trash()
 
     def note_serving(self) -> None:
         """The copy in use has caught up."""
@@ -187,18 +233,21 @@ class Disks:
 
     def give_up_copy_in_doubt(self) -> None:
         """With it, a damaged store could outvote the sound one. To the others this disk is then an old one."""
-        if (self.in_use / _IN_DOUBT).exists():
+        if _IN_DOUBT in _marks(self.in_use):
             self._delete(self.in_use)
 
     def delete_aside(self) -> None:
         self._delete(self.aside)
+
+    def delete_restored(self) -> None:
+        self._delete(self.restored)
 
     def retire_restored(self) -> None:
         """It came too late. Left there, it would replace the ledger at the next outage, however much later."""
         self._retire_unless(Copy(self.restored), Copy(self.in_use).generation)
 
     def retire(self, copy: Copy) -> None:
-        self._move(copy.path, self.folder / f"former-{new_generation()}-{copy.path.name}")
+        self._vacate(copy.path, self.folder / f"former-{new_generation()}-{copy.path.name}")
 
     def _retire_unless(self, copy: Copy, generation: int) -> None:
         if copy.generation == generation:
@@ -212,9 +261,25 @@ class Disks:
         old.rename(new)
         sync(self.folder)
 
+    def _vacate(self, path: Path, new: Path) -> None:
+        if not Copy(path).exists or _ABANDONED + path.name in names_in(self.folder):
+            return
+        try:
+            path.rename(new)
+        except OSError as error:
+            if error.errno not in UNREADABLE:
+                raise
+            _mark(self.folder, _ABANDONED + path.name)
+        sync(self.folder)
+
     def _delete(self, path: Path) -> None:
         """Half a copy would pass for a damaged one, so it is renamed first. What cannot be deleted stays."""
-        if path.exists():
-            self._move(path, self.folder / f"trash-{secrets.token_hex(4)}")
+        self._vacate(path, self._new_trash())
+        self._empty_trash()
+
+    def _new_trash(self) -> Path:
+        return self.folder / f"trash-{secrets.token_hex(4)}"
+
+    def _empty_trash(self) -> None:
         for trash in self.folder.glob("trash*"):
             shutil.rmtree(trash, ignore_errors=True)

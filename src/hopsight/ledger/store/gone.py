@@ -6,7 +6,7 @@ from pathlib import Path
 
 from hopsight.config import Config
 from hopsight.inputs import BadInput
-from hopsight.ledger.disk import sync
+from hopsight.ledger.disk import names_in, sync, unless_unreadable
 
 _PREFIX = "gone."
 
@@ -25,15 +25,16 @@ def give_up(config: Config, lost: str) -> list[str]:
 
 
 def given_up_in(folder: Path) -> list[str]:
-    return sorted(mark.name.removeprefix(_PREFIX) for mark in folder.glob(f"{_PREFIX}*"))
+    return sorted(when_given_up(folder))
 
 
 def when_given_up(folder: Path) -> dict[str, int]:
-    """Only to tell whether the operator has said it again."""
+    """Only to tell whether the operator has said it again. A damaged mark could never be taken back, so it is none."""
     times = {}
-    for name in given_up_in(folder):
-        with suppress(FileNotFoundError):
-            times[name] = (folder / f"{_PREFIX}{name}").stat().st_mtime_ns
+    with unless_unreadable():
+        for mark in sorted(name for name in names_in(folder) if name.startswith(_PREFIX)):
+            with suppress(FileNotFoundError), unless_unreadable():
+                times[mark.removeprefix(_PREFIX)] = (folder / mark).stat().st_mtime_ns
     return times
 
 

@@ -18,7 +18,7 @@ import structlog
 from hopsight.config import Config
 from hopsight.inputs import blaming
 from hopsight.ledger import keys
-from hopsight.ledger.disk import HUNG_S, Pulse
+from hopsight.ledger.disk import HUNG_S, Pulse, unless_unreadable
 from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
 from hopsight.ledger.rollback import note_loss, note_recovery
 from hopsight.ledger.store import advice, checksums, comparison, contents, gone, rescue, rules, stutter, upkeep
@@ -38,6 +38,7 @@ COMPLAIN_AFTER_S = 3.0
 LONGEST_REST_S = 30.0  # between joins that fail, since each makes the others change their leader
 FAILED_STARTS = 3  # in a row, after which the disk is taken to be damaged
 TRY_AGAIN_S = 10.0  # after etcd has exited, since a full disk or a port that is taken does that too, and may pass
+UNKNOWN_FREE_MB = 2**40  # a disk that cannot say is not short of room, but damaged
 
 log = structlog.get_logger()
 
@@ -51,7 +52,7 @@ class Guard:
     def __init__(self, config: Config, name: str) -> None:
         self._config, self._name = config, name
         self._node, self._disks = Node(config, name), Disks(config.state_dir / name)
-        with blaming(f"state_dir: {self._disks.folder}"):
+        with blaming(f"state_dir: {self._disks.folder}"), unless_unreadable():
             self._disks.folder.mkdir(parents=True, exist_ok=True)
         self._tls, self._others = tls.calling(config.security.tls), Others(config, name)
         self._report, self._checksums_of = Report(state="starting"), comparison.from_guards(config)
@@ -72,16 +73,28 @@ class Guard:
         own = Member(self._config.stores[self._name].client.local, self._node.member.tls)
         threading.Thread(target=stutter.watch, args=(own, self._others.members), name="stutter", daemon=True).start()
         while True:
-            self._disks.give_up_copy_in_doubt()
-            self._copies_in_term = None
             try:
-                if self._start_when_safe():
-                    self._watch()
-            finally:
-                if self._recorder:
-                    self._recorder.close()
-                self._node.stop()
-                self._recorder = None
+                self._start_and_watch()
+            except OSError as error:
+                self._report_failed_disk(error)
+
+    def _start_and_watch(self) -> None:
+        self._disks.give_up_copy_in_doubt()
+        self._copies_in_term = None
+        try:
+            if self._start_when_safe():
+                self._despite_disk(self._watch)
+        finally:
+            self._node.stop()
+            recorder, self._recorder = self._recorder, None
+            if recorder:
+                recorder.close()
+
+    def _report_failed_disk(self, error: OSError) -> None:
+        """Not even its copies can be told apart. The others go on as without an empty disk, if we stay to say so."""
+        self._report = Report(state="waiting", stop=secrets.token_hex(8), damage=f"its disk cannot be used: {error}")
+        log.error(self._report.damage)
+        time.sleep(TRY_AGAIN_S)
 
     def _forget_damage(self) -> None:
         self._failed_starts, self._try_again_at, self._differs_from = 0, math.inf, set[str]()
@@ -100,10 +113,12 @@ class Guard:
         folder = self._disks.folder
         marks = gone.when_given_up(folder)
         found = [name for name, at in marks.items() if at == self._found_gone.get(name)]
-        now = {"gone": list(marks), "found_gone": found, "free_mb": shutil.disk_usage(folder).free >> 20}
-        now |= {"first_start": self._disks.first_start, "committed": self._committed}
-        if self._report.state == "serving":
-            now["is_uncompared"] = self._in_use.database_id != self._comparisons.trusted_database
+        now = {"gone": list(marks), "found_gone": found, "refuses_writes": self._pulse.has_failed}
+        now |= {"first_start": self._disks.first_start, "committed": self._committed, "free_mb": UNKNOWN_FREE_MB}
+        now["is_uncompared"] = is_serving = self._report.state == "serving"
+        with unless_unreadable():
+            now["free_mb"] = shutil.disk_usage(folder).free >> 20
+            now["is_uncompared"] = is_serving and self._in_use.database_id != self._comparisons.trusted_database
         return self._report.model_copy(update=now)
 
     def _report_for_others(self) -> Report | None:
@@ -179,12 +194,12 @@ class Guard:
             time.sleep(BUSY_POLL_S)
         return False
 
-    def _despite_disk(self, start: Callable[[], bool]) -> bool:
+    def _despite_disk(self, step: Callable[[], bool | None]) -> bool:
         """A guard that ended on a full disk could tell nobody of it, and would forget to rest between its joins."""
         try:
-            return start()
+            return bool(step())
         except OSError as error:
-            log.error("could not start etcd", reason=str(error))
+            log.error("could not run etcd", reason=str(error))
             self._failed_starts, self._try_again_at = self._failed_starts + 1, time.monotonic() + TRY_AGAIN_S
             time.sleep(CALM_POLL_S)
             return False
@@ -402,7 +417,7 @@ class Guard:
                         return
                 with contextlib.suppress(OSError):
                     self._in_use.note_time_of_service()
-                if self._disks.restored.exists():
+                if Copy(self._disks.restored).exists:
                     log.error("a backup was restored here while the ledger was running, so it is not used")
                     self._disks.retire_restored()
                 time.sleep(CALM_POLL_S)

@@ -80,12 +80,16 @@ def unused_port_beside(address: str) -> str:
 
 class Node:
     def __init__(self, config: Config, name: str, data_dir: Path | None = None) -> None:
-        self.data_dir = data_dir or Disks(config.state_dir / name).in_use
+        self._data_dir, self._disks = data_dir, Disks(config.state_dir / name)
         self._name, self._store, self._program = name, config.stores[name], find_program("etcd")
         self._tls, self._members = config.security.tls, initial_cluster(config)
         self._size = len(config.stores)
         self._process: subprocess.Popen[bytes] | None = None
         self.member = Member(self._store.client.local, credentials(self._tls))  # at the port of the last start
+
+    @property
+    def data_dir(self) -> Path:
+        return self._data_dir or self._disks.in_use
 
     @property
     def is_running(self) -> bool:

@@ -56,6 +56,7 @@ class Report(BaseModel):
     gone: list[str] = []  # stores whose disks an operator has given up
     found_gone: list[str] = []  # those of them that it has only its disk's word for, which may be an old one
     free_mb: int = 0
+    refuses_writes: bool = False  # its disk does, so it would be a poor choice to take a new copy
 
 
 Reports = Mapping[str, Report | None]  # one for each configured store; None if its guard did not answer
@@ -169,7 +170,8 @@ def _with_empty(
     reports: Reports, first: list[str], generation: int, founds: bool = False, loss: LostWrites | None = None
 ) -> Round:
     stores = heard(reports)
-    starters = [*first, *(name for name in stores if name not in first)][: majority(reports)]
+    rest = sorted((name for name in stores if name not in first), key=lambda name: stores[name].refuses_writes)
+    starters = [*first, *rest][: majority(reports)]
     empty = starters if founds else starters[len(first) :]
     return Round(stops={name: stores[name].stop for name in starters}, generation=generation, empty=empty, loss=loss)
 
