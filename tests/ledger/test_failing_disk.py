@@ -2,6 +2,7 @@
 
 import errno
 import os
+import subprocess
 import sys
 from functools import partial
 
@@ -35,6 +36,20 @@ def failing(call):
 
 os.stat, os.unlink = failing(os.stat), failing(os.unlink)
 guard.run(config, name)
+"""
+READER_OF_A_FAILING_FILE = """
+import contextlib, os, pathlib, sys
+from hopsight.ledger.store import database, wal
+folder, read = pathlib.Path(sys.argv[1]), wal._LogFile._read
+if sys.argv[2] == "log":
+    wal._LogFile._read = lambda file, path, data: os.truncate(path, 0) or read(file, path, data)
+    assert wal.read_log(folder).end
+else:
+    next(entries := database.entries(folder / "member/snap/db"))
+    os.truncate(folder / "member/snap/db", 0)
+    with contextlib.suppress(database.Unreadable):
+        list(entries)
+        sys.exit("it was read all the same")
 """
 
 
@@ -88,6 +103,18 @@ def test_a_bad_sector_is_met_by_a_read_and_not_in_a_mapping(start_stores, monkey
     assert "cannot be read" in (read_log(copy.path).damage or "")
     with pytest.raises(database.Unreadable):
         list(database.entries(copy.database))
+
+
+@pytest.mark.parametrize("part", ["log", "database"])
+def test_a_file_that_fails_after_it_was_first_read_sends_no_signal(start_stores, part):
+    """Its pages may be dropped and read again at any moment. One that was cut off fails in the same way."""
+    stores = start_stores(how_many=1)
+    stores.seal_batches(200)
+    stores.supervisor.restart(*stores.names)
+    stores.await_serving()
+    stores.supervisor.kill()
+    command = [sys.executable, "-c", READER_OF_A_FAILING_FILE, stores.config.state_dir / "store-0/etcd", part]
+    assert subprocess.run(command).returncode == 0
 
 
 def test_a_store_whose_disk_hangs_reads_as_down_until_it_answers(stores, tmp_path):

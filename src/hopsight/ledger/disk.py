@@ -41,20 +41,22 @@ def names_in(folder: Path) -> list[str]:
 
 
 @contextmanager
-def mapped(path: Path) -> Iterator[mmap.mmap]:
-    """It is read through first. A bad sector then raises OSError, where the mapping would kill the process."""
+def in_memory(path: Path) -> Iterator[mmap.mmap]:
+    """A copy, whose unwritten parts take no room. If the file itself were mapped, a bad sector would be a signal."""
     with path.open("rb") as file:
         offset, size = 0, os.fstat(file.fileno()).st_size
-        while offset < size:
-            try:
-                offset = os.lseek(file.fileno(), offset, os.SEEK_DATA)
-            except OSError as error:
-                if error.errno == errno.ENXIO:  # the rest was never written
+        with mmap.mmap(-1, size, mmap.MAP_PRIVATE) as data:
+            while offset < size:
+                try:
+                    offset = os.lseek(file.fileno(), offset, os.SEEK_DATA)
+                except OSError as error:
+                    if error.errno == errno.ENXIO:  # the rest was never written
+                        break
+                    raise
+                if not (chunk := os.pread(file.fileno(), max(0, min(CHUNK_BYTES, size - offset)), offset)):
                     break
-                raise
-            os.pread(file.fileno(), CHUNK_BYTES, offset)
-            offset += CHUNK_BYTES
-        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+                data[offset : offset + len(chunk)] = chunk
+                offset += len(chunk)
             yield data
 
 

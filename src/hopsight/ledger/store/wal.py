@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import google_crc32c
 
-from hopsight.ledger.disk import UNREADABLE, mapped, sync
+from hopsight.ledger.disk import UNREADABLE, in_memory, sync
 
 LogEnd = tuple[int, int]  # (term, index) of the last entry: Raft's own order of which log is newer
 FOUNDING_TERM = 1  # its entries only list the members
@@ -109,7 +109,7 @@ class _LogFile:
         self.is_unread = False
         try:
             if path.stat().st_size:
-                with mapped(path) as data:
+                with in_memory(path) as data:
                     self._read(path, data)
         except OSError as error:
             if error.errno not in UNREADABLE:
