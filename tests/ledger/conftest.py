@@ -39,15 +39,21 @@ signal.pause()
 
 class Stores:
     def __init__(
-        self, folder: Path, stack: ExitStack, cuttable: bool = False, how_many: int = 3, **archive: object
+        self,
+        folder: Path,
+        stack: ExitStack,
+        cuttable: bool = False,
+        how_many: int = 3,
+        host: str = "",
+        **archive: object,
     ) -> None:
         self.names = tuple(f"store-{number}" for number in range(how_many))
         port = stack.enter_context(closing(Ports())).take
         routes = []
 
-        def service(name: str) -> int | dict[str, int]:
+        def service(name: str) -> int | str | dict[str, int]:
             if not cuttable:
-                return port()
+                return f"{host}:{port()}" if host else port()
             routes.append((name, port(), port()))
             return {"advertise": routes[-1][1], "listen": routes[-1][2]}
 
@@ -59,6 +65,7 @@ class Stores:
             "apis": {"api-0": {"http": 1}},
             "stores": {name: {use: service(name) for use in ("client", "peer", "guard")} for name in self.names},
             "archive": {"min_free_mb": 0} | archive,
+            "security": {"trusted_network": bool(host)},
         }
         self.config_file = folder / "hopsight.yaml"
         self.config_file.write_text(yaml.safe_dump(settings))

@@ -96,8 +96,10 @@ class Scrape:
         with ThreadPoolExecutor() as pool:
             answers = pool.map(lambda store: ask(store.guard.reach, context), stores.values())
             reports = dict(zip(stores, answers, strict=True))
-        up = {(name,): bool(report and report.state == "serving") for name, report in reports.items()}
-        yield _gauges("store_up", "Whether its guard answers and says that etcd is serving.", ("node",), up)
+        up = {(name,): bool(report and report.is_up) for name, report in reports.items()}
+        yield _gauges(
+            "store_up", "Whether its guard answers and says that etcd is serving under a leader.", ("node",), up
+        )
         free = {(name,): report.free_mb << 20 for name, report in reports.items() if report}
         yield _gauges("store_free_bytes", "Free space on its disk.", ("node",), free)
 

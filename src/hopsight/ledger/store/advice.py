@@ -14,8 +14,8 @@ def ask_for_advice(config: Config) -> str | None:
     """For a client that finds no quorum. None if the trouble may as well be its own."""
     context = tls.calling(config.security.tls)
     reports = {name: ask(store.guard.reach, context) for name, store in config.stores.items()}
-    states = [report.state for report in rules.heard(reports).values()]
-    has_no_quorum = states and states.count("serving") < rules.majority(reports)
+    are_up = [report.is_up for report in rules.heard(reports).values()]
+    has_no_quorum = are_up and sum(are_up) < rules.majority(reports)
     return what_to_do(reports, config) if has_no_quorum else None
 
 

@@ -155,11 +155,11 @@ class Copy:
     def mark_served(self) -> None:
         for mark in (self.path / _UNSERVED, self.path / _NEW, *self.path.glob(f"{_RESTORED_AT}*")):
             mark.unlink(missing_ok=True)
-        self.note_time_of_service()
+        self.note_time_of_service(new_generation())
         sync(self.path)
 
-    def note_time_of_service(self) -> None:
-        mark = self.path / f"{_SERVED_AT}{new_generation()}"
+    def note_time_of_service(self, at_ms: int) -> None:
+        mark = self.path / f"{_SERVED_AT}{at_ms}"
         if earlier := next(self.path.glob(f"{_SERVED_AT}*"), None):
             earlier.rename(mark)
         else:

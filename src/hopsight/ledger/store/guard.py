@@ -21,8 +21,8 @@ from hopsight.ledger import keys
 from hopsight.ledger.disk import HUNG_S, Pulse, unless_unreadable
 from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
 from hopsight.ledger.rollback import note_loss, note_recovery
-from hopsight.ledger.store import advice, checksums, comparison, contents, gone, rescue, rules, stutter, upkeep
-from hopsight.ledger.store.disks import Copy, Disks
+from hopsight.ledger.store import advice, checksums, comparison, contents, fence, gone, rescue, rules, stutter, upkeep
+from hopsight.ledger.store.disks import Copy, Disks, new_generation
 from hopsight.ledger.store.node import Node, peer_url
 from hopsight.ledger.store.quorum import Others
 from hopsight.ledger.store.reports import Questions, ask, put_question, serve_reports
@@ -34,6 +34,7 @@ from hopsight.security import tls
 CHECK_POLL_S, BUSY_POLL_S, CALM_POLL_S = 0.025, 0.1, 1.0
 NO_ANSWER_S = 15.0  # longer than etcd takes to load a usual ledger, or to announce itself a second time
 UPKEEP_S = 5.0
+NO_LEADER_S = 5.0  # chosen: several elections
 COMPLAIN_AFTER_S = 3.0
 LONGEST_REST_S = 30.0  # between joins that fail, since each makes the others change their leader
 FAILED_STARTS = 3  # in a row, after which the disk is taken to be damaged
@@ -308,9 +309,11 @@ class Guard:
             self._forget_damage()
         else:
             self._disks.take_into_use(copy)
+            fence.new_cluster(self._disks.in_use, "".join(decided.stops.values()))
         founds = decided.generation if decided.empty == decided.starters else None
         database, had_log = self._in_use.database_id, not (self._name in decided.empty or copy.is_blank)
-        if not (self._node.start(founds=founds, hidden=True) and self._passes_checks(decided, database)):
+        shuns = set(self._config.stores) - set(decided.starters) if not had_log else ()
+        if not (self._node.start(founds=founds, hidden=True, shuns=shuns) and self._passes_checks(decided, database)):
             if had_log and not self._node.is_running:
                 self._note_exit()
             return False
@@ -409,14 +412,14 @@ class Guard:
                     continue
                 self._committed = max(self._committed, (self._report.generation, status.raftIndex))
                 may_restart, leaderless_s = False, 0.0
+                self._update_report(lacks_leader=False)
                 if self._report.state != "serving":
                     self._take_up_service(status)
                 elif began_at - upkept_at > UPKEEP_S or gone.given_up_in(self._disks.folder):
                     upkept_at = began_at
                     if not self._upkeep(status):
                         return
-                with contextlib.suppress(OSError):
-                    self._in_use.note_time_of_service()
+                self._note_time_of_service()
                 if Copy(self._disks.restored).exists:
                     log.error("a backup was restored here while the ledger was running, so it is not used")
                     self._disks.retire_restored()
@@ -433,11 +436,21 @@ class Guard:
             else:
                 time.sleep(BUSY_POLL_S)
                 leaderless_s += _awake_since(began_at)
+                self._update_report(lacks_leader=leaderless_s > NO_LEADER_S)
         self._note_exit()
+
+    def _note_time_of_service(self) -> None:
+        """An etcd that was paused or hung still names its old leader, and that must not pass for later service."""
+        asked_at = new_generation()
+        if self._node.has_quorum():
+            with contextlib.suppress(OSError):
+                self._in_use.note_time_of_service(asked_at)
 
     def _must_stop(self, is_overdue: bool) -> bool:
         """An etcd that is overdue may be hung, or may be taking a large copy from a leader that has a quorum."""
-        return rules.must_stop(self._gather(), is_overdue and not self._others.find_quorum())
+        if rules.is_left_behind(reports := self._gather(), self._name):
+            return True
+        return rules.must_stop(reports, is_overdue and not self._others.find_quorum())
 
     def _note_exit(self) -> None:
         self._failed_starts += self._report.state != "serving"

@@ -10,17 +10,19 @@ import shutil
 import socket
 import subprocess
 import time
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
 from hopsight.config import Config, Tls, split_address
 from hopsight.inputs import BadInput
+from hopsight.ledger import keys
 from hopsight.ledger.etcd import Etcd, Member, Message, rpc
 from hopsight.ledger.store.disks import Disks
 from hopsight.ledger.transport import CallFailed, credentials
 from hopsight.security import tls
 
-STATUS_S = 0.25
+STATUS_S, READ_S = 0.25, 1.0
 START_S, START_POLL_S = 3.0, 0.01
 STOP_S = 1.0  # in which a leader can hand over
 PR_SET_TIMERSLACK, TIMER_SLACK_NS = 29, 3_000_000
@@ -84,6 +86,7 @@ class Node:
         self._name, self._store, self._program = name, config.stores[name], find_program("etcd")
         self._tls, self._members = config.security.tls, initial_cluster(config)
         self._size = len(config.stores)
+        self._peers = {other: store.peer.reach for other, store in config.stores.items()}
         self._process: subprocess.Popen[bytes] | None = None
         self.member = Member(self._store.client.local, credentials(self._tls))  # at the port of the last start
 
@@ -95,11 +98,11 @@ class Node:
     def is_running(self) -> bool:
         return self._process is not None and self._process.poll() is None
 
-    def start(self, *, founds: int | None = None, hidden: bool = False) -> bool:
+    def start(self, *, founds: int | None = None, hidden: bool = False, shuns: Collection[str] = ()) -> bool:
         """Whether etcd got as far as having a log.
 
         An empty disk asks the others who the members are, unless it `founds` that generation of the ledger.
-        A `hidden` etcd listens for clients at a port that only `member` knows.
+        A `hidden` etcd listens for clients at a port that only `member` knows. It calls no store that it `shuns`.
         """
         local = unused_port_beside(self._store.client.local) if hidden else self._store.client.local
         self.member.close()
@@ -122,7 +125,8 @@ class Node:
         # Go's monitor thread naps for 20 us at a time whenever there is work. The child inherits this slack.
         ctypes.CDLL(None).prctl(PR_SET_TIMERSLACK, ctypes.c_ulong(TIMER_SLACK_NS))
         # Go would otherwise wake a spinning thread on an idle core for every message.
-        self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, env={"GOMAXPROCS": "1"} | os.environ)
+        environment = {"GOMAXPROCS": "1"} | os.environ | self._shunning(shuns)
+        self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, env=environment)
         # An empty etcd waits for ever for a peer that is paused, or that is empty too and waits for it.
         give_up_at = time.monotonic() + START_S * random.uniform(1, 2)
         while not (self.data_dir / "member/wal").exists():
@@ -130,6 +134,14 @@ class Node:
                 return False
             time.sleep(START_POLL_S)
         return True
+
+    def _shunning(self, stores: Collection[str]) -> dict[str, str]:
+        """An empty etcd asks every member, and one that was given up may never answer, or answer for an old ledger.
+
+        etcd has no flag against that, so it gets a proxy that refuses. It uses none for a loopback address.
+        """
+        direct, refuses = ",".join(at for name, at in self._peers.items() if name not in stores), "http://127.0.0.1:0"
+        return {"HTTP_PROXY": refuses, "HTTPS_PROXY": refuses, "NO_PROXY": direct} if stores else {}
 
     def client(self) -> contextlib.AbstractContextManager[Etcd]:
         """Of this etcd alone, hidden or not."""
@@ -141,6 +153,12 @@ class Node:
             return self.member.call("Maintenance/Status", rpc.StatusRequest(), STATUS_S)
         except CallFailed:
             return None
+
+    def has_quorum(self) -> bool:
+        try:
+            return bool(self.member.call("KV/Range", rpc.RangeRequest(key=keys.NOTHING), READ_S))
+        except CallFailed:
+            return False
 
     def lists_the_members(self) -> bool:
         """An empty etcd asks its peers for them, and exits if one is still replaying its log and lists too few."""

@@ -48,6 +48,7 @@ class Report(BaseModel):
     first_start: int = 0  # the generation of a new ledger, if an operator has asked for one
     committed: tuple[int, int] = (0, 0)  # the highest generation and log index that it has seen or heard to be
     round: Round | None = None  # on which it started
+    lacks_leader: bool = False  # it is serving, but its etcd has had none for longer than an election takes
     is_loading: bool = False  # in that round, its etcd has not yet read its disk
     digest: str | None = None  # of its contents in that round
     differs_from: list[str] = []  # stores whose contents were not the same as its own
@@ -57,6 +58,10 @@ class Report(BaseModel):
     found_gone: list[str] = []  # those of them that it has only its disk's word for, which may be an old one
     free_mb: int = 0
     refuses_writes: bool = False  # its disk does, so it would be a poor choice to take a new copy
+
+    @property
+    def is_up(self) -> bool:
+        return self.state == "serving" and not self.lacks_leader
 
 
 Reports = Mapping[str, Report | None]  # one for each configured store; None if its guard did not answer
@@ -222,6 +227,12 @@ def must_stop(reports: Reports, is_overdue: bool = False) -> bool:
     if is_overdue and not unheard(reports) and len(running) < len(heard(reports)):
         return True
     return len(running) + len(unheard(reports)) < majority(reports)
+
+
+def is_left_behind(reports: Reports, me: str) -> bool:
+    """For a store that has no leader. The others have become another cluster, which will never give it one."""
+    stores = heard(reports)
+    return any(r.state == "serving" and r.generation > stores[me].generation for r in stores.values())
 
 
 def is_outvoted(reports: Reports, me: str) -> bool:

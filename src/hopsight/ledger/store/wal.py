@@ -7,14 +7,14 @@ A log is a row of frames: 8 bytes of length, then a Protocol Buffers record of a
 import mmap
 import re
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
 import google_crc32c
 
-from hopsight.ledger.disk import UNREADABLE, in_memory, sync
+from hopsight.ledger.disk import UNREADABLE, in_memory, sync, unless_unreadable
 
 LogEnd = tuple[int, int]  # (term, index) of the last entry: Raft's own order of which log is newer
 FOUNDING_TERM = 1  # its entries only list the members
@@ -93,6 +93,17 @@ def append(data_dir: Path, entries: Sequence[Entry]) -> None:
     sync(unfinished)
     unfinished.rename(path)
     sync(path.parent)
+
+
+def cluster_ids(data_dir: Path) -> Iterator[tuple[Path, int, bytes]]:
+    """Each file, the offset of the cluster's ID in its second record, and that ID, still encoded."""
+    for path in _files(data_dir):
+        with unless_unreadable(), path.open("rb") as file:  # etcd does not read the oldest, and refuses any other
+            head = file.read(_SECTOR).ljust(_SECTOR, b"\0")
+            first = _framed(head, 0)
+            second = first and first[1] < _SECTOR // 2 and _framed(head, first[1] + -first[1] % _FRAME.size)
+            if second and (shape := _SHAPES[_METADATA].match(head, second[0].end(), second[1])):
+                yield path, shape.start(2), shape[2]
 
 
 def _files(data_dir: Path) -> list[Path]:
@@ -180,7 +191,7 @@ def _note(entries: list[Entry], kind: int, shape: re.Match[bytes], is_intact: bo
         entries[:] = [Entry(term, position, b"")]
 
 
-def _framed(data: mmap.mmap, offset: int) -> tuple[re.Match[bytes], int] | None:
+def _framed(data: mmap.mmap | bytes, offset: int) -> tuple[re.Match[bytes], int] | None:
     """A record's head and where it ends, if the frame and the record agree on that."""
     (frame,), start = _FRAME.unpack_from(data, offset), offset + _FRAME.size
     end, record = start + (frame & (1 << 56) - 1), _RECORD.match(data, start)

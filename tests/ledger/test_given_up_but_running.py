@@ -1,0 +1,139 @@
+"""A store that is given up need not be dead: it may be cut off, paused or hung, and come back as it was."""
+
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, closing, suppress
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from hopsight.lab.linux import namespaces
+from hopsight.ledger.etcd import LedgerUnavailable, Member, put, rpc
+from hopsight.ledger.store import backup
+from hopsight.ledger.store.disks import Copy, new_generation
+from hopsight.ledger.store.gone import give_up
+from hopsight.ledger.store.guard import CALM_POLL_S, Guard
+from hopsight.ledger.store.node import Node
+from hopsight.ledger.store.reports import ask
+from hopsight.ledger.store.rules import Report
+
+pytestmark = pytest.mark.cluster
+OBSTACLE = namespaces.missing([])
+HOST = "192.0.2.1"
+
+
+def lose_disks(stores, *names: str) -> None:
+    stores.supervisor.kill(*names)
+    for name in names:
+        stores.replace_disk(name, None)
+    stores.supervisor.start(*names)
+    stores.eventually(lambda: all(stores.state(name) == "waiting" for name in names))
+
+
+def test_a_store_that_has_long_had_no_leader_is_not_up(stores):
+    guard = stores.config.stores["store-0"].guard.reach
+    stores.supervisor.pause("store-1")
+    stores.supervisor.pause("store-2")
+    stores.eventually(lambda: (report := ask(guard)) and report.state == "serving" and not report.is_up)
+    stores.supervisor.resume("store-1")
+    stores.eventually(lambda: (report := ask(guard)) and report.is_up)
+
+
+def test_a_status_from_before_a_pause_does_not_pass_for_service_since(stores, monkeypatch):
+    """A restore would be thrown away as overtaken."""
+    status = stores.status("store-0")
+    stores.supervisor.kill()
+    stopped_at, guard, answers = new_generation(), Guard(stores.config, "store-0"), iter([True, False])
+    guard._report = Report(state="serving")
+    monkeypatch.setattr(Node, "is_running", property(lambda _: next(answers)))
+    monkeypatch.setattr(Node, "status", lambda _: status)
+    time.sleep(CALM_POLL_S)
+    guard._watch()
+    assert 0 < Copy(stores.config.state_dir / "store-0/etcd").served_at <= stopped_at
+
+
+def test_a_log_of_several_files_gets_a_new_cluster_id_at_each_start_without_a_quorum(start_stores):
+    stores, ids = start_stores(how_many=1), set()
+    for _ in range(70):
+        stores.eventually(lambda: not stores.ledger.etcd.write(put(b"large", bytes([1]) * 2**20)))
+    stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
+    assert len(list(stores.config.state_dir.glob("*/etcd/member/wal/*.wal"))) > 1
+    for _ in range(3):
+        ids.add(stores.eventually(partial(stores.status, "store-0")).header.cluster_id)
+        stores.supervisor.restart(*stores.names)
+        stores.await_serving()
+    assert len(ids) == 3
+    assert stores.eventually(partial(stores.ledger.alerts_after, 0)) == [alert]
+
+
+def in_own_network(case: str, folder: Path) -> None:
+    """Real stores are not at loopback addresses."""
+    if OBSTACLE:
+        pytest.skip(OBSTACLE)
+    run = subprocess.run(["unshare", "--net", sys.executable, __file__, case, folder], capture_output=True, text=True)
+    assert run.returncode == 0, run.stderr
+
+
+def test_a_restore_comes_up_beside_a_paused_store_which_joins_it_when_it_wakes(tmp_path):
+    in_own_network("restore_beside_a_paused_store", tmp_path)
+
+
+def test_so_it_does_at_loopback_addresses(stores, tmp_path):
+    restore_beside_a_paused_store(stores, tmp_path)
+
+
+def restore_beside_a_paused_store(stores, folder: Path) -> None:
+    stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
+    backup.back_up(stores.config, folder / "backup")
+    stores.supervisor.pause("store-0")
+    lose_disks(stores, "store-1", "store-2")
+    give_up(stores.config, "store-0")
+    backup.restore(stores.config, "store-1", folder / "backup")
+    assert stores.eventually(partial(stores.connect("store-1").alerts_after, 0)) == [alert]
+    stores.supervisor.resume("store-0")
+    assert stores.eventually(partial(stores.connect("store-0").alerts_after, 0)) == [alert]
+
+
+def test_a_store_that_wakes_with_a_higher_term_neither_overwrites_the_new_ledger_nor_answers_for_it(tmp_path):
+    in_own_network("wake_with_a_higher_term", tmp_path)
+
+
+def wake_with_a_higher_term(stores, _: Path) -> None:
+    """Its etcd is back before its guard has looked."""
+
+    def move_lead() -> bool:
+        leader = stores.leader(*(pair := ("store-0", "store-1")))
+        move = rpc.MoveLeaderRequest(targetID=stores.status(pair[leader == pair[0]]).header.member_id)
+        with closing(Member(stores.config.stores[leader].client.reach)) as member:
+            return bool(member.call("Maintenance/MoveLeader", move, 2))
+
+    stores.supervisor.kill("store-2")
+    for _ in range(20):
+        stores.eventually(move_lead)
+    stores.eventually(partial(stores.ledger.append_alert, stores.alert("given up", 1)))
+    stores.supervisor.pause("store-0")
+    lose_disks(stores, "store-1")
+    stores.supervisor.start("store-2")
+    give_up(stores.config, "store-0")
+    give_up(stores.config, "store-1")
+    stores.eventually(partial(stores.connect("store-2").append_alert, alert := stores.alert("tor", 1)))
+
+    stores.guard_process("store-0").children()[0].resume()
+    readers, until = [stores.connect(name) for name in stores.names], time.monotonic() + 5
+    while time.monotonic() < until:
+        for reader in readers:
+            with suppress(LedgerUnavailable):
+                assert reader.alerts_after(0) == [alert]
+    stores.supervisor.resume("store-0")
+    for reader in readers:
+        assert stores.eventually(partial(reader.alerts_after, 0)) == [alert]
+
+
+if __name__ == "__main__":
+    from conftest import Stores
+
+    namespaces.shell(None, ["ip link set lo up", f"ip address add {HOST}/32 dev lo"])
+    with ExitStack() as stack:
+        globals()[sys.argv[1]](Stores(Path(sys.argv[2]), stack, host=HOST), Path(sys.argv[2]))
