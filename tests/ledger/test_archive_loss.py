@@ -149,6 +149,18 @@ def test_damage_is_found_with_no_reader_and_forgotten_once_mended(start_stores):
     mover.stop()
 
 
+def test_files_that_are_put_back_together_are_forgotten_together(stores):
+    mover, files = Archiver(stores.config, stores.ledger), archive_files(stores, *[1] * 6)[1]
+    contents = {file: file.read_bytes() for file in files}
+    for file in files:
+        file.unlink()
+    stores.eventually(lambda: mover.check_next() or len(mover.holes) == 6)
+    for file, content in contents.items():
+        file.write_bytes(content)
+    mover.check_next()
+    assert not mover.holes
+
+
 def test_a_file_that_is_lost_halfway_through_its_trimming_costs_only_what_was_trimmed(stores, monkeypatch):
     sealed, trim = stores.seal_batches(10), Archiver._trim
     with monkeypatch.context() as patch:

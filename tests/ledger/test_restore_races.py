@@ -2,6 +2,8 @@
 
 import itertools
 import shutil
+import socket
+import threading
 import time
 from contextlib import closing, suppress
 from functools import partial
@@ -9,7 +11,7 @@ from functools import partial
 import pytest
 import yaml
 
-from hopsight.config import load_config
+from hopsight.config import load_config, split_address
 from hopsight.inputs import BadInput
 from hopsight.lab.ports import Ports
 from hopsight.ledger import keys
@@ -170,6 +172,22 @@ def test_a_restore_waits_for_a_store_that_is_trying_a_damaged_disk_again(start_s
     stores.supervisor.kill()
     states = itertools.cycle(["starting", "starting", "waiting"])
     monkeypatch.setattr(backup, "ask", lambda *_: Report(state=next(states)))
+    backup.restore(stores.config, "store-0", tmp_path / "backup")
+    assert (stores.config.state_dir / "store-0/restored").exists()
+
+
+def test_a_restore_waits_for_the_peer_address_if_its_guard_has_just_taken_it(start_stores, tmp_path, monkeypatch):
+    stores, amend = start_stores(how_many=1), backup._amend
+    backup.back_up(stores.config, tmp_path / "backup")
+    stores.supervisor.kill()
+
+    def amend_beside_another_etcd(*arguments):
+        threading.Timer(
+            3, socket.create_server(split_address(stores.config.stores["store-0"].peer.local)).close
+        ).start()
+        return amend(*arguments)
+
+    monkeypatch.setattr(backup, "_amend", amend_beside_another_etcd)
     backup.restore(stores.config, "store-0", tmp_path / "backup")
     assert (stores.config.state_dir / "store-0/restored").exists()
 

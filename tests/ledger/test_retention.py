@@ -2,14 +2,16 @@
 
 import json
 import time
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
 
-from hopsight.ledger import archive, archive_clock, archive_index, archiver
-from hopsight.ledger.archive import SECONDS_PER_DAY, Hole
+from hopsight.ledger import archive, archive_clock, archive_index, archive_scan, archiver
+from hopsight.ledger.archive import SECONDS_PER_DAY, Archive, Hole
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.store import backup
+from hopsight.ledger.store.founding import allow_first_start
 
 pytestmark = pytest.mark.cluster
 
@@ -78,6 +80,59 @@ def test_files_that_were_dropped_since_a_backup_are_no_holes_after_its_restore(s
         restarted._work()
     assert not restarted.holes and len(files(stores)) == 1
     assert stores.feed(2)[0] == sealed
+
+
+def holes_in_a_query(stores) -> list[tuple[int, int]]:
+    with ExitStack() as stack:
+        scan = archive_scan.Scan(stores.config, stack)
+        scan.table.to_table()
+    return [(hole.first, hole.last) for hole in scan.holes.values()]
+
+
+def archive_files(stores, *sizes: int) -> None:
+    for size in sizes:
+        stores.seal_batches(size)
+        assert Archiver(stores.config, stores.ledger).archive_next()
+
+
+@pytest.mark.parametrize("ledger", ["up", "down"])
+def test_what_a_former_ledger_had_dropped_is_no_hole_in_a_new_one_but_what_it_loses_is(start_stores, clocks, ledger):
+    stores, clocks.jump_s = start_stores(how_many=1), -3600
+    archive_files(stores, 10, 2, 2, 2)
+    expired, _, middle, _ = sorted(files(stores), key=lambda file: int(file.stem.split("-")[1]))
+    expired.unlink()
+    stores.supervisor.kill()
+    stores.replace_disk("store-0", None)
+    allow_first_start(stores.config, stores.names)
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    stores.ledger, clocks.jump_s = stores.connect(), 0
+    archive_files(stores, 3)
+    if ledger == "down":
+        stores.supervisor.kill()
+    assert holes_in_a_query(stores) == []
+    middle.unlink()
+    assert holes_in_a_query(stores) == [(13, 14)]
+
+
+def test_a_file_that_expires_as_a_query_begins_is_no_hole_though_the_archives_clock_lags(
+    start_stores, clocks, monkeypatch
+):
+    stores, clocks.jump_s = start_stores(how_many=1, retention_days=1000 / SECONDS_PER_DAY), -5000
+    clock = archive_clock.ArchiveClock(stores.ledger.etcd, 0)
+    began = clock.advance()
+    clocks.jump_s = -1001  # the api nodes were down in between
+    archive_files(stores, 2)
+    segments = Archive.segments
+
+    def segments_just_before_one_expires(own: Archive) -> list:
+        monkeypatch.setattr(Archive, "segments", segments)
+        present = segments(own)
+        Archiver(stores.config, stores.ledger).expire(clock.advance(began + 1001))
+        return present
+
+    monkeypatch.setattr(Archive, "segments", segments_just_before_one_expires)
+    assert holes_in_a_query(stores) == [] == files(stores)
 
 
 def test_a_file_that_was_lost_halfway_through_its_trimming_can_be_put_back(stores, monkeypatch):

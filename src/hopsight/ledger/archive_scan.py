@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import threading
 import time
 import weakref
@@ -41,11 +42,12 @@ class Scan:
     def __init__(self, config: Config, stack: contextlib.ExitStack) -> None:
         self.holes: dict[int, Hole] = {}  # by first position
         self.caveat: str | None = None  # what could not be checked, as a sentence
-        archive, now = Archive(config.archive), time.time()
+        archive = Archive(config.archive)
         present, listed, self._read = archive.segments(), [], archive.read
+        self._retention_days, self._clock = config.archive.retention_days, 0.0
         try:
             etcd = stack.enter_context(contextlib.closing(Ledger(config))).etcd
-            index, now = ArchiveIndex(config, etcd), archive_clock.read(etcd) or now
+            index, self._clock = ArchiveIndex(config, etcd), archive_clock.read(etcd) or time.time()
             if listed := list(index.segments()):
                 index.prove()
             self._read = index.read
@@ -64,8 +66,9 @@ class Scan:
         self._restored_twice = any(later[0] <= earlier[1] for earlier, later in by_position)
         self._batches: dict[str, dict[int, bool]] = {}  # by file
         ordered = sorted(self._segments.values(), key=lambda segment: segment.first)
-        self._find_gaps(kept := [s for s in ordered if not s.is_older_than(config.archive.retention_days, now)])
-        self._find_gaps_before_unlisted(kept)
+        if self.caveat:  # otherwise the ledger lists every position, up to those of the unlisted files
+            self._find_gaps(ordered)
+        self._find_gaps_before_unlisted(ordered)
         opener, self._let_go = _Opener(self._open), threading.Event()
         weakref.finalize(opener, self._let_go.set)
         self.table = ds.FileSystemDataset.from_paths(
@@ -82,20 +85,28 @@ class Scan:
         del self.table
         self._let_go.wait(LET_GO_S)
 
+    def _is_kept(self, segment: Segment) -> bool:
+        """An unlisted file has only the wall clock's time in its name, and the archive's clock may be far behind."""
+        now = self._clock if segment.spans else max(self._clock, time.time())
+        return not segment.is_older_than(self._retention_days, now)
+
     def _find_gaps(self, ordered: list[Segment]) -> None:
-        reached = ordered[0].last if ordered else 0
+        """What came before a file may have expired, unless an older one is kept. A newer is of a new ledger."""
+        reached, kept_since = 0, math.inf
         for segment in ordered:
-            if segment.first > reached + 1:
+            if segment.first > reached + 1 and kept_since <= segment.archived_at + CLOCKS_APART_S:
                 self.holes[reached + 1] = Hole(reached + 1, segment.first - 1, "no file holds them")
             reached = max(reached, segment.last)
+            kept_since = min(kept_since, segment.archived_at if self._is_kept(segment) else math.inf)
 
-    def _find_gaps_before_unlisted(self, kept: list[Segment]) -> None:
+    def _find_gaps_before_unlisted(self, known: list[Segment]) -> None:
         """A restored ledger uses their positions again, so only a file that is no newer can be what came before."""
-        firsts, lasts, times = np.array([(s.first, s.last, int(s.archived_at)) for s in kept]).reshape(-1, 3).T
-        for segment in self._unlisted:
+        firsts, lasts, times = np.array([(s.first, s.last, int(s.archived_at)) for s in known]).reshape(-1, 3).T
+        are_kept = np.array([self._is_kept(segment) for segment in known], bool)
+        for segment in filter(self._is_kept, self._unlisted):
             latest = segment.archived_at + CLOCKS_APART_S * (lasts == segment.first - 1)
-            before = lasts[(firsts < segment.first) & (times <= latest)]
-            if len(before) and (first := int(before.max()) + 1) < segment.first:
+            before = (firsts < segment.first) & (times <= latest)
+            if are_kept[before].any() and (first := int(lasts[before].max()) + 1) < segment.first:
                 self.holes.setdefault(first, Hole(first, segment.first - 1, "no file from before a restore holds them"))
 
     def _open(self, file: str) -> pa.NativeFile:
@@ -136,8 +147,9 @@ class Scan:
     def _read_or_note(self, segment: Segment) -> bytes | None:
         try:
             return self._read(segment)
-        except Hole as hole:
-            self.holes[hole.first] = Hole(hole.first, hole.last, hole.cause)  # a traceback would keep the table open
+        except Hole as hole:  # its traceback would keep the table open
+            if segment.spans or self._is_kept(segment):  # the index has judged a listed one
+                self.holes[hole.first] = Hole(hole.first, hole.last, hole.cause)
         except Expired:
             pass
         return None

@@ -40,6 +40,7 @@ SEGMENTS_PER_EXPIRY = 16
 CHECKS_PER_FILE = 6
 FOUNDING_CHECK_S = 0.5
 SWEEP_S = 3600.0
+MENDING_S = 5.0  # chosen: for so long one check may read files that were put back, while none is archived
 STUCK_S = 60.0  # a call to a lost NFS server never returns
 
 log = structlog.get_logger()
@@ -154,7 +155,7 @@ class Archiver:
         return True
 
     def check_next(self) -> None:
-        """Reads the next file in turn, so that damage shows before anyone needs it, and one that was lost before."""
+        """Reads the next file in turn, so that damage shows before anyone needs it, and those lost before."""
         if self._checked is None:  # a node that often restarts would otherwise never get past the oldest files
             (floor,) = self._etcd.read(get(keys.TRIMMED))
             oldest, trimmed = next(self._index.segments(per_read=1), None), keys.number_held(floor)
@@ -164,8 +165,11 @@ class Archiver:
         if segment:
             with contextlib.suppress(Hole, Expired):
                 self._index.read(segment)
-        if holes := self._index.holes():
-            self._forget_if_restored(random.choice(holes))
+        holes, stop_at = self._index.holes(), time.monotonic() + MENDING_S
+        for hole in random.sample(holes, len(holes)):  # files are put back together, so one that is back leads on
+            if time.monotonic() > stop_at or not self._forget_if_restored(hole):
+                break
+        holes = self._index.holes() if holes else holes
         self.holes = [hole.value.decode() for hole in holes]
 
     def expire(self, now: float) -> None:
@@ -199,11 +203,13 @@ class Archiver:
             if is_unlisted and segment.is_older_than(self._settings.retention_days, now):
                 self._index.archive.remove(segment)
 
-    def _forget_if_restored(self, hole: Message) -> None:
+    def _forget_if_restored(self, hole: Message) -> bool:
         with contextlib.suppress(Hole, Expired):
             if segment := next(self._index.segments(keys.number_in(hole.key), per_read=1), None):
                 self._index.read(segment)
             self._index.forget(hole)
+            return True
+        return False
 
     def _is_due(self) -> bool:
         """Whether a file's worth of seals is waiting, or no archiver has begun a file for `file_seconds`."""

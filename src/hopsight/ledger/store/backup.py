@@ -28,7 +28,7 @@ from hopsight.records import LostWrites, epoch_of
 from hopsight.security import tls
 
 READ_S, SNAPSHOT_S, START_S, POLL_S = 2.0, 600.0, 60.0, 0.05
-FAILED_START_S = 15.0
+FAILED_START_S, RETRY_S = 15.0, 1.0
 UNSEEN_GENERATIONS = 1000  # a ledger goes on to the next at each loss
 NEWEST_FILES = 4  # of the archive: each has a batch of every prober that was running
 RESTORED = "the ledger was restored from a backup, without what was written after that"
@@ -181,16 +181,21 @@ def _unpack(config: Config, name: str, file: Path, data_dir: Path, generation: i
 def _amend(nodes: dict[str, Node], name: str, true_urls: dict[str, str], last_epoch_at_least: int) -> int:
     """Gives the members their true addresses, and notes the loss. Returns the last epoch that will never be given."""
     give_up_at, loss = time.monotonic() + START_S, LostWrites(text=RESTORED, by_operator=True)
+    retry_until = time.monotonic() + FAILED_START_S  # the guard may be trying its own disk, at the same peer address
     with contextlib.ExitStack() as stack:
         for node in nodes.values():
             stack.callback(node.stop)
             node.start(hidden=True)
-        etcd = stack.enter_context(nodes[name].client())
-        while all(node.is_running for node in nodes.values()) and time.monotonic() < give_up_at:
+        while time.monotonic() < give_up_at:
+            if exited := [node for node in nodes.values() if not node.is_running]:
+                if time.monotonic() > retry_until:
+                    break
+                time.sleep(RETRY_S)
+                exited[0].start(hidden=True)
             if not nodes[name].has_cluster_version():
                 time.sleep(POLL_S)
                 continue
-            with contextlib.suppress(LedgerUnavailable):
+            with contextlib.suppress(LedgerUnavailable), nodes[name].client() as etcd:
                 for member in etcd.call("Cluster/MemberList", rpc.MemberListRequest()).members:
                     if url := true_urls.get(member.peerURLs[0]):
                         etcd.call("Cluster/MemberUpdate", rpc.MemberUpdateRequest(ID=member.ID, peerURLs=[url]))

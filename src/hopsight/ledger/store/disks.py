@@ -76,6 +76,8 @@ class Copy:
 
     @property
     def exists(self) -> bool:
+        with unless_unreadable():
+            return self.path.exists()
         return self.path.name in names_in(self.path.parent)
 
     @property

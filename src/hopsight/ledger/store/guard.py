@@ -324,16 +324,19 @@ class Guard:
         return self._node.start()
 
     def _passes_checks(self, decided: Round, database: int) -> bool:
-        """While no client can reach etcd."""
-        waited_s, is_loaded = 0.0, False
+        """While no client can reach etcd. Loading, finding a leader and making the digest each have their own time."""
+        waited_s, is_loaded, is_led = 0.0, False, False
         while self._node.is_running:
             began_at = time.monotonic()
-            is_loaded = is_loaded or self._node.lists_the_members()
+            if not is_loaded and self._node.lists_the_members():
+                waited_s, is_loaded = 0.0, True
             if is_loaded or not decided.empty:  # only an empty etcd needs ours to start: the others load meanwhile
                 self._update_report(round=decided, is_loading=not is_loaded)  # which tells the next starter to follow
             if not self._report.digest and self._node.status() and self._node.has_cluster_version():
                 if not is_loaded and not self._node.lists_the_members() and self._is_for_other_stores():
                     return False
+                if not is_led:
+                    waited_s, is_led = 0.0, True
                 with contextlib.suppress(CallFailed, LedgerUnavailable):
                     self._update_report(digest=self._make_digest(decided, database))
             reports = self._gather()
