@@ -119,7 +119,10 @@ class WebhookCourier(Courier):
     def _tell_of(self, begun: list[Generation], progress: Progress) -> None:
         alerts = self._alerts_at(progress.position)
         message, sent = next_message(progress, begun, alerts, self._lost_alerts())
+        asked_at = time.monotonic()
         if not (claim := self._deliveries.claim(self.name, progress)):
+            return
+        if time.monotonic() - asked_at > CLAIM_S:  # another may have sent this, and then alerts that it would close
             return
         self._tried_after, reached = progress.position, progress
         try:
