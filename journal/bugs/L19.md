@@ -31,6 +31,8 @@ goes to the links on which they leave the same. That tells the twins apart even 
 
 **What is left.** Without egress copies, twins that stop at once end their copies and their loopbacks together, and the routed probes die
 in equal numbers whichever it was. Only the path that each flow took before could tell, and only on gear that keeps flows in place when a link goes.
+Where the two are the only ones of their plane, even that cannot: every flow dies at the same hop, whichever is off, and also if both are dead. A page for either is wrong in one of those cases, and
+no page leaves a plane that drops everything unalerted. So no fix is possible there. With three or more, to send flows again whose earlier paths are known has not been tried; hopsight keeps no such paths.
 
 **Third fix.** Where each leaf has three spines, the two could also both seem switched off, and then the dead one had neither an alert nor a notice. Both now get an `ambiguous_loss` notice that names them
 (`Notices._of_twins`). The last line of [N424](N424.md)'s test failed without it.

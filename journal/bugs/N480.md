@@ -1,10 +1,10 @@
 # N480: Without IP-in-IP, a dead spine, or a dead link above the leaves, is not alerted
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_no_ip_in_ip.py::test_a_dead_spine_is_alerted_where_no_switch_has_it`
+- **Test:** `tests/lab/sim/test_no_ip_in_ip.py::test_a_dead_spine_is_alerted_where_no_switch_has_it`, `::test_one_that_only_falls_silent_there_is_not`; expected to fail: `::test_a_dead_link_to_a_spine_is_alerted_there_too`
 - **Found by:** trying the fix of N354 on other faults
-- **Known issue:** Where no switch ends IP-in-IP, a dead spine that shares its plane with others, or a link to one that drops everything, is not alerted.
+- **Known issue:** Where no switch ends IP-in-IP, a link above the leaves that drops everything is not alerted. Nor is a dead spine, if another of its plane was already losing much or stops with it.
 
 **How it showed.** In the simulator, with two spines to a plane: a dead spine, 100% on a leaf's link to a spine, and 100% on a border's link to one.
 
@@ -14,4 +14,9 @@
 just stopped. The dead spine's links never passed that test. The leaf's bad link did, but then its sound spine fitted best, since the lost probes
 were not counted among those that would have left it. Only the rule that a switch must lose on several links kept it from being paged, so this was taken back.
 
-**Left to try.** The same, with those probes counted at both ends, and by port.
+**Fix for a dead spine.** Its copies stop. If just then its neighbours above and below begin to lose just its share of the routed probes, while its twins go on passing theirs, those probes are put on it
+and counted there (`evidence/gaps.py`). The check before an alert does the rest. It is paged as down after 3.8 s. This acts only where no loopback gets through the switches above it. The first test failed without it.
+
+**Cost.** There, a spine that is switched off within a second of its twin beginning to drop just that share, with its copies, is paged in the twin's place. Compare [L19](L19.md).
+
+**Left to try.** For a link, the first attempt again, with those probes counted at both ends, and by port.

@@ -22,5 +22,6 @@ hardly any odds against it. Those runs now count, less what the hosts' own losse
 
 **What is left.** The runs that tell the two apart grow rarer as the share nears one, and a queue that drops everything leaves the very
 copies that an outage does. In the lab the two are one and the same rule for a port. Longer runs would not help: worked out, they tell no more for each probe that is sent.
+So no fix is possible for such a queue: not to page it is not to page outages, which are due. The page's `ruled_out` now says that it is not ruled out (`tests/localizer/test_ruled_out.py`).
 
 **Attacked.** Queues that drop 80% paged neither a ToR nor a leaf, and outages of 0.2 and 1 ms were alerted within 4 s. An outage beside such a queue was not ([N116](N116.md)).

@@ -1,6 +1,7 @@
 """An alert lists as ruled out only the causes that the check set against its fault."""
 
 from hopsight.localizer.events import Events
+from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.search.trial import Aim
 
 
@@ -22,3 +23,13 @@ def test_the_far_end_of_a_bad_link_is_not_ruled_out(bench) -> None:
     bench.drop("leaf-0-0", 0.01, ahead="tor-0-0")
     bench.probe(bench.to_hosts("tor-0-*"), rate=48_000)
     assert "unless it is at the far end" in ruled_out(bench)["Other switches and the probers"]
+
+
+def test_a_queue_that_drops_everything_is_not_ruled_out_for_outages(bench, monkeypatch) -> None:
+    bench.drop("tor-1-1", 0.002, ahead="host")
+    bench.probe(bench.to_hosts("tor-1-1"))
+    named = bench.named()
+    monkeypatch.setattr(bench, "named", lambda: named)
+    assert "unless" not in ruled_out(bench)["Full queues"]
+    next(iter(named.values())).fault["pattern"] = OUTAGE
+    assert "unless one drops everything" in ruled_out(bench)["Full queues"]

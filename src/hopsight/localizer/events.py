@@ -226,7 +226,7 @@ class Events:
         by_hosts = "the probes listed are loopbacks, which go to no host" if is_loopback.all() else f"they fit {worse}"
         fabric, node = self._site.fabric, int(fault["node"])
         by_hosts += ", unless all fell silent just as its mirror stopped" * bool(
-            self._evidence.is_missed[node] and node not in self._evidence.starved.tors
+            self._evidence.is_missed[node] and node >= fabric.first_tor and node not in self._evidence.starved.tors
         )
         is_like_queue = (fault["pattern"], fault["mode"]) == (OUTAGE, SHOWN) and fault["rate"] <= FULL_SHARE
         unless_full = ", unless one drops everything while it is full" * bool(is_like_queue)

@@ -45,3 +45,31 @@ def test_a_tor_that_drops_all_on_its_uplink_to_a_leaf_without_it_is_alerted() ->
     record = Simulation(Scenario.model_validate(fields)).run()
     assert record.firing
     assert not findings_of(record).problems
+
+
+@pytest.mark.parametrize(
+    ("kind", "twin"),
+    [
+        ("switch_off", {"at": 3.5, "kind": "switch_down"}),
+        ("switch_off", {"at": 1, "kind": "loss", "rate": 0.5, "eats_mirror": True}),
+        ("mirror_off", {"at": 3, "kind": "loss", "rate": 1, "eats_mirror": True, "peer": "border-0"}),
+    ],
+    ids=["off as its twin dies", "off beside a lossy twin", "its mirror stops as its twin's link dies"],
+)
+def test_one_that_only_falls_silent_there_is_not(kind: str, twin: dict) -> None:
+    events = [GEAR[0] | {"switch": "*"}, {"at": 3, "kind": kind, "switch": "spine-0-0"}, twin | {"switch": "spine-0-1"}]
+    fabric = FABRIC | {"leaves_per_pod": 2, "spines_per_plane": 2}
+    fields = {"duration": 8, "fabric": fabric, "cluster": {"analyzers": 1}, "events": events}
+    assert {alert.switch for alert in Simulation(Scenario.model_validate(fields)).run().firing} <= {"spine-0-1"}
+
+
+def test_a_dead_link_to_a_spine_is_alerted_there_too() -> None:
+    link = {"at": 3, "kind": "loss", "rate": 1, "stage": "egress", "switch": "leaf-0-0", "peer": "spine-0-0"}
+    fabric = FABRIC | {"leaves_per_pod": 2, "spines_per_plane": 2}
+    fields = {
+        "duration": 13,
+        "fabric": fabric,
+        "cluster": {"analyzers": 1},
+        "events": [GEAR[0] | {"switch": "*"}, link],
+    }
+    assert Simulation(Scenario.model_validate(fields)).run().firing

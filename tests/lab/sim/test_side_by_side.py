@@ -1,5 +1,7 @@
 """Two causes at once, of which one was put on the wrong switch or the wrong part."""
 
+from functools import cache
+
 from hopsight.lab.drill.record import Record
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim.findings import findings_of
@@ -80,3 +82,30 @@ def test_black_holes_for_replies_at_all_tors_of_a_pod_are_both_named() -> None:
     hole = {"at": 3, "kind": "blackhole", "direction": "up"}
     holes = hole | {"switch": "tor-0-1", "rate": 0.1}, hole | {"switch": "tor-0-0", "rate": 0.02}
     assert not findings_of(run(14, *holes, tors_per_pod=2)).problems
+
+
+@cache
+def dead_uplink_without_a_mirror() -> Record:
+    uplink = {"at": 5, "kind": "loss", "switch": "tor-0-1", "peer": "leaf-0-0", "rate": 1, "direction": "up"}
+    return run(15, uplink | {"stage": "egress"}, unmirrored=["tor-0-1"])
+
+
+def test_no_leaf_is_named_for_the_replies_that_a_tor_without_a_mirror_drops() -> None:
+    """A few of those probes lack the leaf's copy by chance."""
+    record = dead_uplink_without_a_mirror()
+    assert not peers_named(record, "leaf-0-1")
+    assert not [problem for problem in findings_of(record).problems if problem.check == "alert_evidence"]
+
+
+def test_that_tor_gets_a_notice() -> None:
+    assert any(("unobserved_loss", "tor-0-1") in each.notices for each in dead_uplink_without_a_mirror().coverage)
+
+
+def test_a_link_whose_far_end_is_in_maintenance_does_not_keep_a_mended_switchs_alert_open() -> None:
+    events = [
+        {"at": 0, "for": 3, "kind": "loss", "switch": "tor-0-1", "rate": 0.005, "direction": "down", "stage": "egress"},
+        {"at": 2, "kind": "maintenance", "switch": "leaf-0-0"},
+        {"at": 4, "kind": "loss", "switch": "leaf-0-0", "rate": 0.05, "peer": "tor-0-1", "stage": "egress"},
+    ]
+    resolved = [alert for alert in run(42, *events).alerts if alert.state == "resolved" and alert.seen_at < 42]
+    assert [alert.switch for alert in resolved] == ["tor-0-1"]

@@ -6,6 +6,7 @@ from hopsight import messages
 from hopsight.jit import hot, inner, kernel
 from hopsight.localizer.evidence.baseline import Baselines
 from hopsight.localizer.evidence.flows import Flows
+from hopsight.localizer.evidence.gaps import Gaps
 from hopsight.localizer.evidence.history import History
 from hopsight.localizer.evidence.known import ANY, Known, explain
 from hopsight.localizer.evidence.links import Links, State, worst_link
@@ -15,6 +16,7 @@ from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, SIDE, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
 from hopsight.localizer.evidence.starved import StarvedRacks
+from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
 from hopsight.localizer.tuning import FEW, SILENT_S, TEST_RATE
 from hopsight.messages import LARGE, SILENT_HOST, UNMARKED
@@ -44,11 +46,13 @@ class Evidence:
         self.refusing: list[int] = []  # switches that loopbacks reach, and never leave upwards
         self._has_vanished = np.zeros(site.nodes, bool)
         # For each node: a ToR that has vanished where no loopback could show it, or that copies loopbacks and nothing
-        # for its hosts. Their silence is then evidence.
+        # for its hosts. Their silence is then evidence. Or a switch above that is dead where no loopback gets.
         self.is_missed = np.zeros(site.nodes, bool)
         self._short_since = np.full(site.nodes, -np.inf)  # each ToR's first such probe since its last copy
         self.starved = StarvedRacks(self.mirrors, self.links.reached_at)
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
+        self._gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
+        self._unplaced = Unplaced(self.places, now)
         self.avoided_at = np.full(site.nodes, -np.inf)  # when routing was last seen to go round each node
 
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
@@ -57,7 +61,7 @@ class Evidence:
         self.mirrors.add(look.tallies, sent_at)
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         shares, sent_by = self.mirrors.shares, sent_at + look.seconds
-        losses = self._uplinks.name(look.losses, self.can_loop, now)
+        losses = self._gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
         rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by)
         if now - sent_by > SPAN_S and (losses["nic"] >= 0).any():
             then = self.mirrors.shares_when(sent_at, sent_by, np.unique(rows["path"]["node"]))
@@ -66,6 +70,7 @@ class Evidence:
         self.links.add(look.looped, rows, sent_at, self._has_vanished)
         if len(rows):
             self.policers.add(rows)
+            self._unplaced.allow_for(rows, now)
             explain(self.known, rows)
             self.flows.add(rows)
             self._background[0] += np.count_nonzero((rows["loss"]["flags"] == UNMARKED) & (rows["explained"] == 0))
@@ -183,7 +188,8 @@ class Evidence:
             self.can_loop = open_ports(self.site.graph, np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))[1]
         self.is_missed = self._has_vanished & ~self.can_loop & self._has_stayed_away(now)
         self.starved.review(now)
-        self.is_missed[[*self.starved.tors]] = True
+        self._gaps.review(self.can_loop, now)
+        self.is_missed[[*self.starved.tors, *self._gaps.dead]] = True
 
     def _taken_on_way_down(self) -> np.ndarray:
         """For each switch above the racks: about what share of all the probes on their way down it is known to drop."""

@@ -10,8 +10,18 @@ import numpy as np
 
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places, add_crossings
 from hopsight.localizer.tuning import ENOUGH, RECENT_S
-from hopsight.messages import CORRUPTED, CROSSING, PINNED, SORTS, UNMARKED, crossing_key
+from hopsight.messages import CORRUPTED, CROSSING, LARGE, PINNED, SORTS, UNMARKED, crossing_key
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
+
+
+def count_at(places: Places, in_view: np.ndarray, node: int, side: int, losses: np.ndarray, now: float) -> None:
+    """Routed probes that were sent into that side of a switch. The analyzers could not count them there, and it would
+    seem to lose more than it was sent."""
+    crossings, classes = np.zeros(len(losses), CROSSING), places.total.shape[1] // SORTS
+    cells = SORTS * losses["traffic"].astype(int) + LARGE * ((losses["large"] > 0) & (side == UPPER))
+    crossings["key"] = crossing_key(2 * (len(places.graph.peer) + node) + side, 1 - side, 0, classes) + cells
+    crossings["probes"], crossings["runs"] = losses["probes"], losses["runs"]
+    add_crossings(places, crossings, in_view, now)
 
 
 class IdleUplinks:
@@ -43,16 +53,8 @@ class IdleUplinks:
             leaf = self._far_end(node, traffic, lost, now) if lost > ENOUGH / 2 else NONE
             if leaf != NONE and not (can_loop[node] and can_loop[leaf]):
                 losses["path"][those, hop[those] + 1] = leaf
-                self._count_at(leaf, traffic, losses[those], now)
+                count_at(self._places, self._in_view, leaf, LOWER, losses[those], now)
         return losses
-
-    def _count_at(self, leaf: int, traffic: int, losses: np.ndarray, now: float) -> None:
-        """The analyzers could not, and it would seem to lose more than it was sent."""
-        places, crossings = self._places, np.zeros(len(losses), CROSSING)
-        slot, classes = 2 * (len(places.graph.peer) + leaf) + LOWER, places.total.shape[1] // SORTS
-        crossings["key"] = crossing_key(slot, UPPER, SORTS * traffic, classes)
-        crossings["probes"], crossings["runs"] = losses["probes"], losses["runs"]
-        add_crossings(places, crossings, self._in_view, now)
 
     def _far_end(self, node: int, traffic: int, lost: float, now: float) -> int:
         places, routed = self._places, slice(SORTS * traffic, SORTS * traffic + PINNED)

@@ -74,6 +74,7 @@ class Trial:
     aside_aim: Aim | None = None
     second_at: float = -math.inf  # when such another fault last seemed likely
     left_at: float = -math.inf  # when it began to leave a second bad link to that link's far end
+    worked_on: np.void | None = None  # such a link, while its far end is in maintenance
     proof: Proof | None = None  # the latest, until the alert has been compared with it
     kind_checked_at: float = -math.inf  # when its alert's kind was last compared with the evidence
     lost_at: float = -math.inf  # when it last lost a probe

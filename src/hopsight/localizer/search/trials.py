@@ -11,7 +11,7 @@ import structlog
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.losses import EATEN, take
 from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.controls import lost_at_hosts
@@ -204,7 +204,11 @@ class Trials(dict[int, Trial]):
         evidence, node = self._evidence, trial.node
         trial.weighed, trial.weighed_at, trial.wait = evidence.news[node], now, Wait.losses
         work -= PER_WEIGHING + PER_LOGGED * len(logged := evidence.log.since(trial.first_row))
+        if trial.worked_on is not None and not self._leads_to_work(trial.worked_on):
+            trial.worked_on = None
         for rows in samples_near(evidence.known, node, logged):
+            if trial.worked_on is not None:  # or they would keep its own fault's alert open
+                rows = take(rows, np.flatnonzero(~could_lose(evidence.places, trial.worked_on, rows)))
             if trial.aside is not None:
                 rows = rows_elsewhere(evidence.places, trial.aside, rows)
             weighing = self._fault_or_congestion(trial, rows, work)
@@ -248,6 +252,8 @@ class Trials(dict[int, Trial]):
                 trial.wait = wait
             case Proof() as proof if self._is_left_to_far_end(trial, proof.fault, now):
                 trial.wait = Wait.far_end
+                if self._leads_to_work(proof.fault):
+                    trial.worked_on = proof.fault
             case Proof() as proof:
                 self._accept(trial, proof, _aim_at(weighing), now, may_rest=not second and not is_by_size)
         if is_by_size and trial.stage is Stage.proved:
@@ -255,13 +261,17 @@ class Trials(dict[int, Trial]):
         if second and trial.fault is not None and is_narrow(trial.fault):
             self._pursue(trial, second, now)
 
+    def _leads_to_work(self, fault: np.void) -> bool:
+        graph = self._site.graph
+        return is_on_link.py_func(graph, fault) and self._site.name_of(graph.peer[fault["port"]]) in self.in_maintenance
+
     def _is_left_to_far_end(self, trial: Trial, second: np.void, now: float) -> bool:
         """A switch has one alert. To move it from a link that still loses to another would clear the first. So the
         second's far end has a while to name that one. One in maintenance keeps it for as long as that lasts."""
         evidence, graph, first = self._evidence, self._site.graph, trial.fault
         if first is None or first["port"] == second["port"]:
             return False
-        if is_on_link.py_func(graph, second) and self._site.name_of(graph.peer[second["port"]]) in self.in_maintenance:
+        if self._leads_to_work(second):
             return True
         if not (is_on_link.py_func(graph, first) and is_on_link.py_func(graph, second)):
             return False

@@ -1,0 +1,87 @@
+"""Which switch took routed probes that vanished between two levels, where no loopback gets there to show it.
+
+Routing spreads probes evenly over equal switches. One of them stops sending copies. If just then all of its neighbours,
+above and below, begin to lose just its share, while the others go on passing theirs, then it is still sent that share.
+Had it been switched off, or lost only its mirror, they would lose nothing.
+"""
+
+import math
+
+import numpy as np
+
+from hopsight.localizer.evidence.mirrors import Mirrors
+from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
+from hopsight.localizer.evidence.uplinks import count_at
+from hopsight.localizer.tuning import FEW, KNOWN_MARGIN, RECENT_S, SILENT_S
+from hopsight.messages import CORRUPTED, PINNED, UNMARKED
+from hopsight.topology.graph import LOWER, NONE, UPPER, is_above, ports_of
+
+
+class Gaps:
+    def __init__(self, places: Places, mirrors: Mirrors, ancestors: np.ndarray, now: float) -> None:
+        self._places, self._mirrors, self._ancestors, self._reviewed_at = places, mirrors, ancestors, now
+        self._lost = np.zeros(2 * len(places.graph.level))  # for each side of each node: such runs, fading
+        self._calm_at = np.full(len(self._lost), -np.inf)  # when it last lost far less than one link's share
+        self.dead: set[int] = set()
+
+    def name(self, losses: np.ndarray, can_loop: np.ndarray, now: float) -> np.ndarray:
+        """The same losses, with such a switch as their next hop."""
+        if not len(losses) or can_loop.all():
+            return losses
+        graph, hop = self._places.graph, losses["last"].astype(int) >> 1
+        is_whole = (losses["flags"] & (UNMARKED | CORRUPTED) == 0) & (losses["together"] == losses["arrived"])
+        which = np.flatnonzero(is_whole & (losses["nic"] >= 0) & (hop >= 0) & (hop + 1 < losses["hops"]))
+        which = which[(losses["path"][which, hop[which] + 1] == NONE) & (losses["path"][which, hop[which]] != NONE)]
+        outward = losses["outward_hops"][which].astype(int)
+        sides = 2 * losses["path"][which, hop[which]] + np.where(hop[which] < outward, LOWER, UPPER)
+        np.add.at(self._lost, sides, losses["runs"][which])
+        losses, tors = losses.copy() if self.dead else losses, losses["path"][which, outward - 1]
+        for node in self.dead:
+            leads_there = [tor for tor in np.unique(tors) if is_above.py_func(graph, self._ancestors, node, tor)]
+            for side in (UPPER, LOWER):
+                those = which[np.isin(sides, self._facing(node, side)) & np.isin(tors, leads_there)]
+                losses["path"][those, hop[those] + 1] = node
+                count_at(self._places, self._mirrors.in_view, node, side, losses[those], now)
+        return losses
+
+    def review(self, can_loop: np.ndarray, now: float) -> None:
+        if can_loop.all():
+            self.dead, self._lost[:], self._calm_at[:], self._reviewed_at = set(), 0, now, now
+            return
+        graph, lossy = self._places.graph, np.flatnonzero(self._lost > 1)
+        is_calm = np.ones(len(self._lost), bool)
+        is_calm[lossy] = FEW * self._lost[lossy] < self._per_link(lossy, now)
+        self._calm_at[is_calm] = now
+        is_between = (graph.level > 0) & (graph.level < graph.level.max())
+        passed_at = self._mirrors.passed_at  # a copy may come seconds late, so this goes by when its probe was sent
+        is_silent = np.isfinite(passed_at) & (passed_at < now - SILENT_S)
+        self.dead = {
+            node
+            for node in np.flatnonzero(is_silent & is_between).tolist()
+            if not can_loop[graph.peer[ports_of(graph, node, UPPER)]].any() and self._is_still_sent_to(node, now)
+        }
+        self._lost *= math.exp((self._reviewed_at - now) / RECENT_S)
+        self._reviewed_at = now
+
+    def _facing(self, node: int, side: int) -> np.ndarray:
+        """The far side of each link of that side."""
+        return np.asarray(2 * self._places.graph.peer[ports_of(self._places.graph, node, side)] + 1 - side)
+
+    def _per_link(self, sides: np.ndarray, now: float) -> np.ndarray:
+        """The routed runs that have lately left by each link of those sides."""
+        places = self._places
+        rates = places.rates(places.first[sides // 2] + SIDE + 2 * LEAVING + sides % 2, now)
+        is_routed = np.arange(rates.shape[1]) & PINNED == 0
+        return np.asarray(RECENT_S * rates[:, is_routed, RUNS].sum(axis=1) / np.diff(places.graph.sides)[sides].clip(1))
+
+    def _is_still_sent_to(self, node: int, now: float) -> bool:
+        """A twin that was losing before, or that has stopped too, could be taking the same probes."""
+        graph, is_new, above = self._places.graph, node not in self.dead, self._facing(node, UPPER)
+        margin = KNOWN_MARGIN if is_new else FEW
+        for sides in (above, self._facing(node, LOWER)):
+            lost, share = self._lost[np.unique(sides)].sum(), self._per_link(sides, now).sum()
+            if not share / margin < lost < share * margin or lost < 2 * FEW * is_new:
+                return False
+        twins = np.setdiff1d(graph.peer[ports_of(graph, above[0] // 2, LOWER)], node)
+        is_at_once = abs(np.median(self._calm_at[above]) - self._mirrors.passed_at[node]) < SILENT_S / FEW
+        return not is_new or bool(is_at_once and (self._mirrors.passed_at[twins] > now - SILENT_S / 2).all())

@@ -1,0 +1,37 @@
+"""Routed probes that vanish at or beyond a ToR that makes no copy of them.
+
+They may have been lost anywhere on the way home, so they are not weighed. But a few of them also lack the leaf's copy
+by chance. With nothing left to show where the rest went, those would seem to have been dropped by the leaf.
+"""
+
+import numpy as np
+
+from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.places import PROBES, WAY, Places
+from hopsight.localizer.tuning import FEW, KNOWN_MARGIN, RECENT_S, SURE
+from hopsight.messages import PINNED, SILENT_HOST, UNMARKED
+from hopsight.topology.graph import DOWN
+
+
+class Unplaced:
+    def __init__(self, places: Places, now: float) -> None:
+        self._places = places
+        self._lost, self._lost_at = np.zeros(len(places.graph.level)), np.full(len(places.graph.level), now)  # fading
+
+    def allow_for(self, rows: np.ndarray, now: float) -> None:
+        """Raises the `beyond` of such rows to the rate at which their rack's losses leave those copies."""
+        losses, at_tor = rows["loss"], rows["loss"]["outward_hops"]
+        is_short = (losses["nic"] >= 0) & (losses["flags"] & (UNMARKED | SILENT_HOST) == 0) & (rows["seen_at"] < at_tor)
+        if not len(short := np.flatnonzero(is_short)):
+            return
+        hops, is_unplaced = rows["path"][short, at_tor[short]], rows["beyond"][short] >= 1
+        tors, places = hops["node"], self._places
+        self._lost[tors] *= np.exp((self._lost_at[tors] - now) / RECENT_S)
+        self._lost_at[tors] = now
+        np.add.at(self._lost, tors, losses["probes"][short] * is_unplaced)
+        is_routed = np.arange(places.total.shape[1]) & PINNED == 0
+        probed = RECENT_S * places.rates(places.first[tors] + WAY + DOWN, now)[:, is_routed, PROBES].sum(axis=1)
+        shares = np.minimum(KNOWN_MARGIN * self._lost[tors] / (probed + 1), SURE)
+        # Where the leaf's mirror misses many copies, a loss without one already counts for the hops beyond it too.
+        is_echo = (rows["seen_at"][short] + 1 < at_tor[short]) & (hops["weights"][:, EATEN] < 1 / FEW)
+        rows["beyond"][short] = np.maximum(rows["beyond"][short], shares * hops["weights"][:, EATEN] * is_echo)
