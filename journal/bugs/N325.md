@@ -1,15 +1,25 @@
 # N325: On new seeds, two sound switches are named and two faulty ones read healthy
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** none: the seeds have not been traced or cut down
+- **Test:** those of the bugs below. What is left has none: its seeds were not recorded, and no later run has shown it
 - **Found by:** a sweep of new seeds
-- **Known issue:** In 64 new simulated working days, two named a sound switch, two let a faulty one read healthy, one gave a false all-clear, and four kept an alert open for too long.
+- **Known issue:** In 64 simulated working days, one alert resolved while its fault went on. That was not traced, and may still happen.
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.
 In 4500031 a due fault reads healthy, and 4500041 fails `never_falsely_healthy`, as it did at d24d86c. Four runs have an alert that does not resolve
 in time, where d24d86c had one; four an alert of the wrong kind, where it had two; and one a false all-clear, where it had none.
 
-**Cause.** Not traced. The fix for [N302](N302.md) keeps more alerts open, and may be behind that rise.
+**Cause.** It is now one bug for each:
 
-**Tried.** Nothing yet.
+| what was wrong | bug |
+| --- | --- |
+| a sound switch was named | [N400](N400.md) and [N410](N410.md) in 4500047; [N401](N401.md) in 4500039 |
+| a faulty one read healthy | [N402](N402.md) in 4500041; [N403](N403.md) in 4500031 |
+| an alert stayed open | [N404](N404.md), [N405](N405.md), [N409](N409.md) |
+| a kind | [N406](N406.md), [N408](N408.md) |
+
+The four seeds were run again from their start, with all of those fixes but N410's. Only 4500047 had a wrong answer, which is N410. Three of them still have alerts that are late or missing ([N5](N5.md)).
+
+**What is left.** The false all-clear was not traced, and the other 60 seeds were not run again. So it is not known whether these are all the causes of the wrong kinds and of the alerts that stayed open.
+Six new seeds had no wrong answer: `production:6300000-6300001` and `beside-loud:6300000-6300003`.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** those of the bugs below. What is left has none: no seed shows it on the present code
+- **Test:** those of the bugs below. What is left of the rates is expected to fail: `tests/localizer/test_rise_to_critical.py::test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds[2000]`. The false notices have none: no seed shows them on the present code
 - **Known issue:** On new simulated working days an alert still has a false detail now and then, or a notice is false for a moment.
 
 **How it showed.** On ee956b2, in 56 new seeds from 3700000. It is now one bug for each cause:
@@ -24,3 +24,6 @@ In 3700011 the page still comes after 10.5 s.
 
 **What is left.** Every set of new seeds has shown new causes. Six more, from 4300000, gave [N250](N250.md) to [N252](N252.md). They also had a `warning` at a quarter of its fault's rate
 (4300002) and a page at five times (4300005), and an alert that stayed open for over 60 s (4300004). Those three were not traced, and do not recur on later code.
+
+`production:3700000`, `3700003`, `4300002`, `4300004`, `4300005` and `beside-loud:3700010` have since been run in full once more. None of their wrong answers came back, and 3700000 had a new one, [N411](N411.md).
+A page at several times its fault's rate can come by chance: see [N260](N260.md).

@@ -4,6 +4,7 @@ import pytest
 
 from hopsight.localizer.alerting import DOWN_S
 from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.places import BY_PORT, LEAVING
 from hopsight.localizer.evidence.policers import LOOPBACKS
@@ -13,7 +14,7 @@ from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.records import AlertEvent
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
 SEEDS = range(20)
 
@@ -159,6 +160,20 @@ def test_east_west_probes_alone_show_no_direction_on_a_link(bench) -> None:
     assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "up"
     proof.extent.lost[[BOUNCE, ACROSS]] = proof.extent.lost[[ACROSS, BOUNCE]]
     assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "any"
+
+
+def test_a_tor_that_drops_all_on_and_off_is_not_told_by_a_few_stray_replies(bench) -> None:
+    """Its links seem dead for now, as they do where a switch ends no IP-in-IP. But loopbacks have just passed."""
+    tor = "tor-1-1"
+    bench.drop(tor, 0.1, behind="leaf-*", ahead="leaf-*")
+    bench.probe(bench.loopbacks("tor-1-*"))
+    proof = bench.verdict(tor)
+    bench.drop(tor, 0.001, behind="host")
+    bench.probe(bench.to_hosts(tor), 1)
+    proof.rows["is_on_dead_link"] = True
+    bench.evidence.links.table["state"][ports_of(bench.site.graph, bench.number[tor], UPPER)] = State.dead
+    event = Events(bench.evidence).of(proof, Aim(DOWN, 0), bench.now)
+    assert event.loss.estimate > 0.05 and {probe.leg for probe in event.evidence} == {"probe"}
 
 
 @pytest.mark.parametrize("is_going_up", [False, True])

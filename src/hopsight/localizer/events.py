@@ -26,7 +26,7 @@ from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
-from hopsight.localizer.tuning import FEW, FULL_SHARE, PRECISE_ODDS, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import FEW, FULL_SHARE, LOUD, PRECISE_ODDS, RECENT_S, SILENT_S
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, WHOLE_RUN
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
@@ -193,6 +193,9 @@ class Events:
             min(lately @ losses["probes"][own] / fault["probed"], 1),
             max(lately @ losses["events"][own], FEW - 1),
         )
+        looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node, side)].max()
+        if fault["rate"] < LOUD and looped_at > now - SILENT_S:
+            return None  # it does end IP-in-IP, and so few are strays that lack their last copies
         return fault, take(routed, own[-2 * FEW :]), routed["seen_at"][own[-2 * FEW :]]
 
     def _listed(self, proof: Proof, now: float) -> tuple[np.ndarray, np.ndarray]:
