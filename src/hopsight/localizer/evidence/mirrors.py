@@ -38,6 +38,7 @@ class Mirrors:
         self._sums = np.stack([np.full_like(self.shares, FEW), FEW * self.shares], axis=-1)
         self.shares[: len(site.fabric)][site.fabric.erspan == 0] = 1
         self.in_view = np.ones((site.nodes, 2))  # by size: the share of probes that no policer leaves uncopied
+        self.is_flickering = np.zeros(site.nodes, bool)  # it has lately been dark, and has copied again since
         self.tallies = np.zeros((site.nodes, TALLIES))  # since whoever reads a column last cleared it
         self.copied_at, self.passed_at = np.full((2, site.nodes), -np.inf)  # the latter when a probe was sent that did
         self.working_at = self.copied_at.copy()  # like `copied_at`, but a gap of hopsight's own does not age it
@@ -46,7 +47,7 @@ class Mirrors:
 
     def add(self, tallies: np.ndarray, sent_at: float) -> None:
         _note_passed(tallies, self.passed_at, sent_at, self.tallies, self._sums, self.shares)
-        _add(tallies, self.tallies, self._sums, self.shares, self.in_view)
+        _add(tallies, self.tallies, self._sums, self.shares, self.in_view, self.is_flickering)
         span = int(sent_at / SPAN_S)
         if self._spans[slot := span % len(self._spans)] < span:
             self._spans[slot], self._by_span[slot] = span, 0
@@ -87,6 +88,10 @@ class Mirrors:
         if copies.any() and HEALTH_S < now - last_at < np.inf:
             self.working_at[self.working_at > last_at - 1.5 * HEALTH_S] += now - last_at - HEALTH_S
         self.copied_at[: len(copies)][copies > 0] = self.working_at[: len(copies)][copies > 0] = now
+        is_late = self._spans * SPAN_S > now - SILENT_S
+        due, missed = np.moveaxis(self._by_span[:, :, ANY_COPY][is_late][np.argsort(self._spans[is_late])], -1, 0)
+        was_dark = np.logical_or.accumulate((missed > DARK_SHARE * due) & (due > FEW**2))
+        self.is_flickering[:] = (was_dark & (due - missed > due / FEW + FEW)).any(axis=0)
 
     def take_over(self, were_working: np.ndarray, since: float) -> None:
         """From another localizer, for the switches that have sent no copy `since` this one began."""
@@ -114,8 +119,9 @@ def _note_passed(tallies, passed_at, sent_at, totals, sums, shares):
 
 
 @hot
-def _add(tallies, totals, sums, shares, in_view):
-    """Each share is of the last few copies, or of all in this look. So a whole comes before its part."""
+def _add(tallies, totals, sums, shares, in_view, is_flickering):
+    """Each share is of the last few copies, or of all in this look. So a whole comes before its part. Behind a mirror
+    that has stopped, only its neighbours' copies place losses, and all probes count; but not in one of its gaps."""
     for is_part in range(2):
         for tally in tallies:
             node, what = divmod(signed(tally["key"]), TALLIES)
@@ -131,7 +137,8 @@ def _add(tallies, totals, sums, shares, in_view):
                     own[is_part] += tally["probes"]
                     shares[node, size, ratio] = own[1] / own[0]
                     by_policer = shares[node, size, ANY_COPY] - shares[node, size, LONE_COPY]
-                    in_view[node, size] = 1 - by_policer * (1 / FEW < by_policer < 1 - 1 / FEW**2)
+                    is_stopped = by_policer >= 1 - 1 / FEW**2 and not is_flickering[node]
+                    in_view[node, size] = 1 if by_policer <= 1 / FEW or is_stopped else max(1 - by_policer, 1 / FEW**2)
 
 
 @hot

@@ -168,7 +168,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     if np.isfinite(evidence.policers.limits[COPIES]).any():  # then many runs lack their last copies
         rate *= weighing.unseen
     critical_odds = -math.inf if is_congestion else _critical_odds(site.alerting.critical, rate, events)
-    is_covered = _is_covered(evidence, int(fault["node"]), now)
+    is_covered = _is_covered(evidence, int(fault["node"]), fault["mode"] == SHOWN, now)
     return Proof(
         _widened(evidence, weighing, now),
         take(rows, best),
@@ -627,9 +627,10 @@ def _doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wai
     return Wait.link if evidence.links.is_unsettled(peer) else None
 
 
-def _is_covered(evidence: Evidence, node: int, now: float) -> bool:
+def _is_covered(evidence: Evidence, node: int, is_shown: bool, now: float) -> bool:
     """A dead switch takes its mirror with it. One whose mirror had stopped before, while it still passed probes, was
-    not covered. Loopbacks may have been going round it, so the first of them to die can be seconds late."""
+    not covered. Loopbacks may have been going round it, so the first of them to die can be seconds late. A gap
+    in a mirror takes nothing from the losses that its own copies have shown."""
     links, mirrors = evidence.links, evidence.mirrors
     if evidence.is_missed[node]:
         return True
@@ -638,4 +639,5 @@ def _is_covered(evidence: Evidence, node: int, now: float) -> bool:
     if len(into):
         looped_at = links.table["passed_at"][ports_of(evidence.site.graph, node)].max()
         since, worked_at = min(since, max(looped_at, mirrors.passed_at[node])), mirrors.working_at[node]
-    return bool(worked_at > since - SILENT_S / 2 and mirrors.shares[node, 0, ANY_COPY] < DARK_SHARE)
+    is_lit = mirrors.shares[node, 0, ANY_COPY] < DARK_SHARE or (is_shown and mirrors.is_flickering[node])
+    return bool(worked_at > since - SILENT_S / 2 and is_lit)

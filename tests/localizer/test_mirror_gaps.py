@@ -1,0 +1,51 @@
+"""A mirror that is dark most of the time, as when its analyzer is paused again and again."""
+
+import numpy as np
+import pytest
+
+from hopsight.localizer.inference.proof import Proof
+
+LEAF = "leaf-0-0"
+
+
+def flicker(bench, seconds: int) -> None:
+    """It ends in a gap."""
+    for _ in range(seconds):
+        for missing, lasts in ((0, 0.25), (1, 0.75)):
+            bench.missing[LEAF] = missing
+            bench.probe(bench.loopbacks(LEAF) + bench.loopbacks("leaf-*-1", "tor-0-*"), lasts, rate=48_000)
+
+
+def test_the_probes_of_its_gaps_do_not_dilute_a_switchs_loss(bench):
+    flicker(bench, 2)
+    own = bench.evidence.places.own(bench.number[LEAF])
+    own[:] = 0
+    bench.probe(bench.loopbacks(LEAF), 0.25)
+    in_gap, bench.missing[LEAF] = own.sum(), 0
+    bench.probe(bench.loopbacks(LEAF), 0.25)
+    assert in_gap < (own.sum() - in_gap) / 10
+
+
+def test_a_fault_that_its_copies_have_shown_is_named_in_a_gap_too(bench):
+    bench.drop(LEAF, 0.002)
+    flicker(bench, 5)
+    assert bench.named().keys() == {LEAF} and bench.named()[LEAF].is_critical
+
+
+@pytest.mark.parametrize("eats_copy", [False, True])
+def test_loss_that_never_pages_does_not_page_there(bench, eats_copy: bool):
+    bench.drop(LEAF, 0.0002, behind="spine-*", eats_copy=eats_copy)
+    for _ in range(12):
+        flicker(bench, 1)
+        for missing in (1, 0):
+            bench.missing[LEAF] = missing
+            bench.probe(bench.loopbacks(LEAF), 0.125)
+            assert not (isinstance(proof := bench.verdict(LEAF), Proof) and proof.is_covered and proof.is_critical)
+
+
+def test_a_mirror_that_has_stopped_once_has_no_gaps(bench):
+    bench.drop(LEAF, 0.002)
+    bench.probe(bench.loopbacks(LEAF), 2)
+    bench.missing[LEAF] = 1
+    bench.probe(bench.loopbacks(LEAF), 1)
+    assert not bench.named() and not np.any(bench.evidence.mirrors.is_flickering)
