@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
+from hopsight.localizer.evidence.losses import EATEN, SHOWN
+from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.proof import Proof
+from hopsight.localizer.inference.weigh import best_weighing
 
 LEAF = "leaf-0-0"
 
@@ -49,3 +52,13 @@ def test_a_mirror_that_has_stopped_once_has_no_gaps(bench):
     bench.missing[LEAF] = 1
     bench.probe(bench.loopbacks(LEAF), 1)
     assert not bench.named() and not np.any(bench.evidence.mirrors.is_flickering)
+
+
+def test_what_a_switch_eats_with_the_copy_does_not_read_higher_for_its_gaps(bench):
+    bench.drop(LEAF, 0.001, behind="spine-*", eats_copy=True)
+    flicker(bench, 8)
+    weighing = best_weighing(bench.evidence.known, bench.number[LEAF], bench.rows_near(LEAF))
+    fault = np.array([weighing.fault])[0]
+    fault["mode"] = EATEN
+    eaten, fault["mode"] = probed_by(bench.evidence.places, fault), SHOWN
+    assert eaten > 2 * probed_by(bench.evidence.places, fault) and weighing.fault["rate"] < 0.0013

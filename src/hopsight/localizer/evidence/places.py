@@ -40,10 +40,14 @@ class Places(NamedTuple):
     updated_at: np.ndarray
     is_tried: np.ndarray
     by_way: np.ndarray  # by node, way, cell and unit, since it was last cleared
+    left_out: np.ndarray  # by node and cell: the probes that are not in `total`, since its mirror was not copying
 
     def own(self, node: int) -> np.ndarray:
         """That node's part of `total`."""
         return self.total[self.first[node] : self.first[node + 1]]
+
+    def forget(self, node: int) -> None:
+        self.own(node)[:] = self.left_out[node] = 0
 
     def rates(self, places: np.ndarray, now: float) -> np.ndarray:
         """A second, lately, by cell and unit."""
@@ -81,6 +85,7 @@ def build_places(site: Site) -> Places:
     return Places(
         graph, first, of_port, of_layer.reshape(-1, 2, 2), spread, share, total, recent, np.zeros(count),
         np.zeros(site.nodes, bool), np.zeros((site.nodes, WAYS, cells, 2), np.float32),
+        np.zeros((site.nodes, cells), np.float32),
     )  # fmt: skip
 
 
@@ -208,6 +213,8 @@ def add_crossings(places, crossings, in_view, now):
         probes, runs = crossing["probes"], crossing["runs"]
         for stage in stages:
             add_at(places, node, way, stage, port, cell, probes, runs, in_view[node, cell & LARGE], now)
+            if places.is_tried[node] and stage == ENTERING:
+                places.left_out[node, cell] += probes * (1 - in_view[node, cell & LARGE])
             places.by_way[node, way, cell, PROBES] += probes * (stage == ENTERING)
             places.by_way[node, way, cell, RUNS] += runs * (stage == ENTERING)
 

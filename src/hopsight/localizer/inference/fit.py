@@ -7,7 +7,7 @@ import numpy as np
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import ANY, FAULT, acts_at, is_hit
 from hopsight.localizer.evidence.losses import EATEN, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
-from hopsight.localizer.evidence.places import BY_CHIP, BY_LAYER, BY_PORT, BY_SIDE, LEAVING, PROBES, Places, total_at
+from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_LAYER, BY_PORT, BY_SIDE, LEAVING, PROBES, Places, total_at
 from hopsight.localizer.inference.patterns import QUEUE, RANDOM, unit_of
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, NARROW_COST
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SORTS
@@ -46,11 +46,14 @@ def size_of(loss, pattern):
 
 @kernel
 def probed_by(places, fault):
-    """Since its trial began."""
-    probed = 0.0
+    """Since its trial began. What it eats with the copy is placed by the hop before, so the probes that its own mirror
+    did not copy count too."""
+    probed, node = 0.0, signed(fault["node"])
     for cell in range(places.total.shape[1]):
         if is_hit(fault, cell):
-            probed += total_at(places, fault["place"], cell, unit_of(fault["pattern"], cell & PINNED != 0))
+            left_out = places.left_out[node, cell] / (places.total[places.first[node] + ALL, cell, PROBES] + 1e-9)
+            total = total_at(places, fault["place"], cell, unit_of(fault["pattern"], cell & PINNED != 0))
+            probed += total * (1 + left_out * (fault["mode"] == EATEN))
     return probed
 
 

@@ -10,7 +10,7 @@ import numpy as np
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit
 from hopsight.localizer.evidence.losses import EATEN, HOST, near_hops, take
-from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
+from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_CHIP, place_of
 from hopsight.localizer.inference.fit import hop_hit
 from hopsight.localizer.inference.patterns import ANY_FAULT, QUEUE, RANDOM
@@ -28,15 +28,13 @@ def set_aside(known: Known, fault: np.void, rows: np.ndarray) -> tuple[np.ndarra
         return rows, 1.0
     if known.missing[[node, *peers[peers < len(known.missing)]], :, ANY_COPY].max() <= 1 / FEW:
         return rows, 1.0
-    is_uncopied, claimed, missing, own_missing = sort_out(known, fault, rows)
+    is_uncopied, claimed, missing = sort_out(known, fault, rows)
     if missing <= 1 / FEW or not (uncopied := rows["loss"]["probes"][is_uncopied].sum()):
         return rows, 1.0
     rows, expected = take(rows, np.arange(len(rows))), claimed * missing / (1 + 1 / FEW**2 - missing)
     for field in ("probes", "runs", "events"):
         rows["loss"][field][is_uncopied] *= max(1 - COPY_MARGIN**2 * expected / uncopied, 0)
-    # The count already allows for a policer at its own mirror.
-    in_view = claimed / (claimed + min(uncopied, expected)) / max(1 - own_missing, 1 / FEW**2)
-    return rows, min(in_view, 1.0) if fault["mode"] == EATEN else 1.0
+    return rows, claimed / (claimed + min(uncopied, expected)) if fault["mode"] == EATEN else 1.0
 
 
 def copied_rows(known: Known, node: int, rows: np.ndarray) -> np.ndarray:
@@ -75,16 +73,14 @@ def _may_be_its_hop(places, fault, behind, hop):
 @kernel
 def sort_out(known, fault, rows):
     """Which rows those are; the probes that it may claim; and for these, the share of copies that are missed at the
-    mirror that places them, and by a policer at its own."""
-    is_uncopied, claimed, missing, own_missing = np.zeros(len(rows), np.bool_), 1e-9, 0.0, 0.0
+    mirror that places them."""
+    is_uncopied, claimed, missing = np.zeros(len(rows), np.bool_), 1e-9, 0.0
     for number, row in enumerate(rows):
         path, probes, hit = row["path"], row["loss"]["probes"], hop_hit(known.places, fault, row)
         if hit != NONE:
             if path[hit]["weights"][fault["mode"]] >= 0.5 and row["seen_at"] > 0:
                 size, claimed = path[hit]["cell"] & LARGE, claimed + probes
                 missing += probes * known.missing[path[row["seen_at"]]["node"], size, ANY_COPY]
-                own = known.missing[fault["node"], size]
-                own_missing += probes * max(own[ANY_COPY] - own[LONE_COPY], 0.0)
             continue
         may_be_its = may_be_hosts = False
         for at in near_hops(row):
@@ -95,4 +91,4 @@ def sort_out(known, fault, rows):
             elif hop["weights"][fault["mode"]] >= 0.5 and fault["mode"] != EATEN and at > row["seen_at"]:
                 may_be_its |= _may_be_its_hop(known.places, fault, path[at - 1], hop)
         is_uncopied[number] = may_be_its and not may_be_hosts and not row["is_deniable"]
-    return is_uncopied, claimed, missing / claimed, own_missing / claimed
+    return is_uncopied, claimed, missing / claimed

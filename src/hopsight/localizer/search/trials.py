@@ -137,12 +137,8 @@ class Trials(dict[int, Trial]):
         evidence, node, trial.tally_before = self._evidence, trial.node, self.tally_of(trial)
         trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
         trial.probed, trial.share_at_fault = (0.0, trial.probed[1]), 1.0
-        self[node], evidence.places.is_tried[node], evidence.places.own(node)[:], evidence.news[node] = (
-            trial,
-            True,
-            0,
-            0,
-        )
+        self[node], evidence.places.is_tried[node], evidence.news[node] = trial, True, 0
+        evidence.places.forget(node)
 
     def end(self, node: int) -> None:
         if self.pop(node).fault is not None:
@@ -505,7 +501,7 @@ class Trials(dict[int, Trial]):
         is_unseen = trial.is_corrupting and not self._evidence.mirrors.is_heard(now, trial.node)
         is_unseen = is_unseen or self._evidence.has_no_copies(now)
         if is_unseen or self._evidence.is_drained(trial.node, int(trial.fault["port"]), now):
-            self._evidence.places.own(trial.node)[:] = 0  # these died on a shut link, or may have been lost unseen
+            self._evidence.places.forget(trial.node)  # these died on a shut link, or may have been lost unseen
             trial.probed, trial.odds, trial.clean = (0.0, trial.probed[1]), 0.0, 0.0
         looks_shut = self._evidence.only_looks_shut(trial.fault)
         if (
