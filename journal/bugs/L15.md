@@ -22,4 +22,13 @@ made three working days no better.
 
 **Fixes.** [N460](N460.md) places the losses of a switch whose mirror is overrun, and [N461](N461.md) wastes fewer of a suspect's copies. Both tests above still fail.
 
-**Not tried.** Keeping learned limits over restarts, and for longer than 60 s, should spare a pod its false suspects.
+**Later attempts that failed.** The first 16 s of six new working days with every mirror policed (`production:6100001`, `13`, `28`, `38`, `47` and `59`) have 36 due faults, and 12 had no page.
+Each of the 12 was of about 0.1%, and the ten that we followed had 400 to 4,000 probes a second.
+
+- A mirror that is overrun tenfold shows few tails, so its limit is learned late or never. Learning it from the misses alone worked within a second, but in the two such runs 8 faults were missed, against 7.
+- With that, and with the trials that lead their rivals served first and nearly in full, 15 of the 36 were late or missed. What one suspect gains, another loses.
+- [N464](N464.md) is about policers of IP-in-IP.
+
+With egress copies, a probe that crosses a switch east-west costs its mirror six. At 10,000 a second that leaves 1,600 probes, and a page needs 7 s of those with the mirror to itself.
+
+**Not tried.** Marking only one leg of a loopback would cost a third of the copies. Keeping learned limits over restarts, and for longer than 60 s, should spare a pod its false suspects.

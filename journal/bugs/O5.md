@@ -24,4 +24,9 @@ analyzer made no alert late. `test_tors_whose_copies_a_stuttering_analyzer_has_n
 instead. Such an analyzer could stop answering its health check, so that its copies go to the others. That was not tried: it must never
 leave no analyzer, and only real processes can test it.
 
+**Second fix, in the localizer.** In that test the probes of the gaps counted as spared, so 0.1% read as half of that or less; and a proof that came during a gap was thrown away.
+A mirror that has been dark and has copied again within 3 s now counts as having gaps. Their probes count a sixteenth, and a fault that the switch's own copies have shown may be named
+during one (`tests/localizer/test_mirror_gaps.py`). In two new seeds of the test's case, 3 of 6 faults paged in time and one late, against none at all. The test still fails: a
+fifth of the probes show about four losses a second, and the rate still reads a third too low. See also [N463](N463.md).
+
 A store leader that stutters is [O8](O8.md).

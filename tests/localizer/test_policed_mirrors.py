@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from hopsight.localizer.evidence.policers import COPIES
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.messages import DUE, HEALTH_S, MISSED
-from hopsight.plan import SWITCHES
+from hopsight.plan import RUN, SWITCHES
 from hopsight.topology.graph import DOWN
 
 LEAF = "leaf-0-0"
@@ -46,3 +46,12 @@ def test_a_suspects_probes_are_large_and_its_controls_go_round_it(new_bench):
     own, beside = (streams[is_so] for is_so in (streams["first"] == node, streams["first"] != node))
     assert np.average(own["large"], weights=own["runs"] * own["run"]) > 0.75 and own["visits"].max() == 1
     assert any(bench.site.name_of(first).startswith("leaf") for first in beside["first"])
+
+
+def test_a_limit_on_loopbacks_is_near_what_passed_when_it_was_met(bench):
+    policers, node = bench.evidence.policers, bench.number[LEAF]
+    for _ in bench.rounds(0.25):
+        bench.send(bench.loopbacks(LEAF), 12)
+        policers.note_policing(node)
+    passed = 2 * 12 * RUN / 0.125  # each comes by twice
+    assert 0.7 * passed < policers.limits[LOOPBACKS, node] < passed

@@ -44,6 +44,11 @@ def test_a_sound_fabric_with_policers_reads_healthy() -> None:
     assert not findings_of(run([DECAP, MIRRORS], 16)).problems
 
 
+def test_sound_switches_read_healthy_while_a_fault_waits_for_its_copies() -> None:
+    events = [MIRRORS | {"per_second": 10_000, "burst": 250}, EATS | {"switch": "leaf-0-1", "direction": "down"}]
+    assert "healthy_when_quiet" not in {problem.check for problem in findings_of(run(events, 11.5)).problems}
+
+
 @pytest.mark.parametrize(
     "seed",
     [

@@ -7,7 +7,17 @@ import numpy as np
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import ANY, FAULT, acts_at, is_hit
 from hopsight.localizer.evidence.losses import EATEN, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
-from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_LAYER, BY_PORT, BY_SIDE, LEAVING, PROBES, Places, total_at
+from hopsight.localizer.evidence.places import (
+    ALL,
+    BY_CHIP,
+    BY_LAYER,
+    BY_PORT,
+    BY_SIDE,
+    LEAVING,
+    PROBES,
+    Places,
+    total_at,
+)
 from hopsight.localizer.inference.patterns import QUEUE, RANDOM, unit_of
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, NARROW_COST
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SORTS
