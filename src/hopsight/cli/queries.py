@@ -54,9 +54,9 @@ def connect(apis: list[str] | None, config_file: Path) -> Iterator["Client"]:
     if not (token.isascii() and token.isprintable()):
         raise BadInput(f"${TOKEN_VARIABLE}: is not a token")
     if apis:
-        client = Client(apis, token, Path(authority) if authority else None)
+        client = Client(apis, token, Path(authority) if authority else None, patient=True)
     else:
-        client = Client.of(load_config(config_file), token)
+        client = Client.of(load_config(config_file), token, patient=True)
     with client:
         try:
             yield client

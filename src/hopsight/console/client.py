@@ -1,4 +1,4 @@
-"""The HTTP API's client. It moves to the next API node when one is dead, paused or cut off from the ledger."""
+"""The HTTP API's client. It moves to the next API node when one is dead, paused, cut off or refuses the token."""
 
 import queue
 import threading
@@ -38,7 +38,8 @@ ALERT_POLL_S, STOP_CHECK_S = 5.0, 0.25
 # How long past its due time an answer may be, before the next node is asked.
 PATIENCE_S, BULK_PATIENCE_S = 0.5, 1.0
 MAX_PATIENCE_S = 8.0
-RETRY_PAUSE_S = 0.1
+SLOW_PATH_PATIENCE_S = 4.0  # chosen: for a connection, TLS and the answer, over a bad VPN
+RETRY_PAUSE_S, DENIED_PAUSE_S = 0.1, 1.0
 NO_ALERT_SEQ = 2**62  # which leaves it to the API to say why nothing can be acknowledged
 # Seals never stop coming, so a follower that did not rest would cost the API a request for each.
 OUTCOME_REST_S = 0.4
@@ -51,6 +52,10 @@ class ApiUnavailable(Exception):
 
 class Refused(Exception):
     """The API said no: an unknown switch or probe, no alert to acknowledge, a bad cursor, or the wrong token."""
+
+
+class Denied(Refused):
+    """A node refused the token, and no other took it. Each has its own copy of the tokens file."""
 
 
 class Lost(Refused):
@@ -84,18 +89,23 @@ Page = TypeVar("Page", AlertPage, OutcomePage)
 class Client:
     """Thread-safe. A call tries each node once, starting with the last that answered, then raises ApiUnavailable."""
 
-    def __init__(self, addresses: Iterable[str], token: str | None = None, authority: Path | None = None) -> None:
-        """With an `authority`, that alone is trusted."""
+    def __init__(
+        self, addresses: Iterable[str], token: str | None = None, authority: Path | None = None, patient: bool = False
+    ) -> None:
+        """With an `authority`, that alone is trusted.
+
+        `patient` is for a caller that asks only once: if no node answers, the silent ones get a second, longer try.
+        """
         self._urls = [_url_of(address, token, authority) for address in addresses]
         self._client_of = partial(Client, token=token, authority=authority)
-        self._preferred = 0
+        self._preferred, self._is_patient = 0, patient
         self._stretched_s: dict[str, float] = {}  # by path: the patience for the next try
         headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._http = httpx.Client(trust_env=False, headers=headers, verify=tls.trusting(authority))
 
     @classmethod
-    def of(cls, config: Config, token: str | None = None) -> Self:
-        return cls(config.api_urls, token, config.security.https.authority if config.security.https else None)
+    def of(cls, config: Config, token: str | None = None, patient: bool = False) -> Self:
+        return cls(config.api_urls, token, config.security.https.authority if config.security.https else None, patient)
 
     def __enter__(self) -> Self:
         return self
@@ -193,7 +203,8 @@ class Client:
                 cursor = _tell(news, on_going_back)
 
     def _race_for_alerts(self, cursor: str, stop: threading.Event | None) -> Iterator[AlertEvent]:
-        race = _AlertRace([self._client_of([url]) for url in self._urls], cursor)
+        nodes = [self._client_of([url]) for url in self._urls]
+        race = _AlertRace(nodes, partial(self._client_of, self._urls, patient=True), cursor)
         try:
             while stop is None or not stop.is_set():
                 try:
@@ -257,21 +268,28 @@ class Client:
         **request: Any,
     ) -> httpx.Response:
         patience_s = self._stretched_s.pop(path, patience_s)
-        first, second_best, problems, timeouts = self._preferred, None, [], 0
-        for turn in range(len(self._urls)):
-            node = (first + turn) % len(self._urls)
+        first, second_best, denial, problems = self._preferred, None, None, {}
+        tries = [((first + turn) % len(self._urls), patience_s) for turn in range(len(self._urls))]
+        silent_s, is_token_good = 0.0, False
+        for node, allowed_s in tries:
             try:
-                reply = self._http.request(method, self._urls[node] + path, timeout=wait_s + patience_s, **request)
+                reply = self._http.request(method, self._urls[node] + path, timeout=wait_s + allowed_s, **request)
             except httpx.TransportError as error:
-                timeouts += isinstance(error, httpx.TimeoutException)
-                problems.append(f"{self._urls[node]}: {error}")
+                problems[node] = str(error)
+                if isinstance(error, httpx.TimeoutException):
+                    silent_s = allowed_s
+                    if self._is_patient and allowed_s < SLOW_PATH_PATIENCE_S:
+                        tries.append((node, SLOW_PATH_PATIENCE_S))
                 continue
             if reply.is_server_error:
-                problems.append(f"{self._urls[node]}: {_detail(reply)}")
+                problems[node] = _detail(reply)
+                is_token_good |= reply.status_code == 503 and reply.headers.get("content-type") in MEDIA_TYPES
+            elif reply.status_code in (401, 403):
+                problems[node] = denial = _detail(reply)
             elif reply.is_client_error:
                 raise _refusal(reply)
             elif reply.status_code != 204 and reply.headers.get("content-type") not in MEDIA_TYPES:
-                problems.append(f"{self._urls[node]}: its answer is not an API node's")  # a proxy's login page, say
+                problems[node] = "its answer is not an API node's"  # a proxy's login page, say
             elif good(reply):
                 self._preferred = node
                 return reply
@@ -279,9 +297,11 @@ class Client:
                 second_best = reply
         if second_best is not None:
             return second_best
-        if timeouts:  # the nodes may only be slow, and asking as briefly again would never succeed
+        if silent_s:  # the nodes may only be slow, and asking as briefly again would never succeed
             self._stretched_s[path] = min(2 * patience_s, MAX_PATIENCE_S)
-        raise ApiUnavailable("; ".join(problems))
+        if denial is not None and not is_token_good and not 0 < silent_s < SLOW_PATH_PATIENCE_S:
+            raise Denied(denial)
+        raise ApiUnavailable("; ".join(f"{self._urls[node]}: {problem}" for node, problem in problems.items()))
 
 
 def _url_of(address: str, token: str | None, authority: Path | None) -> str:
@@ -325,10 +345,10 @@ def _detail(reply: httpx.Response) -> str:
 class _AlertRace:
     """Keeps a poll waiting at every node. A paused node looks like a quiet one, so waiting at one would be late."""
 
-    def __init__(self, nodes: list[Client], cursor: str) -> None:
+    def __init__(self, nodes: list[Client], client_of_all: Callable[[], Client], cursor: str) -> None:
         self.pages: queue.SimpleQueue[AlertPage | Refused] = queue.SimpleQueue()
         self.over = threading.Event()
-        self._cursor, self._lock = cursor, threading.Lock()
+        self._cursor, self._lock, self._client_of_all = cursor, threading.Lock(), client_of_all
         for node in nodes:
             threading.Thread(target=self._poll, args=(node,), name="alert-poll", daemon=True).start()
 
@@ -337,7 +357,7 @@ class _AlertRace:
             while not self.over.is_set():
                 cursor = self._cursor
                 try:
-                    self._offer(cursor, node.alert_page(cursor, ALERT_POLL_S))
+                    self._offer(cursor, self._next_page(node, cursor))
                 except ApiUnavailable:
                     self.over.wait(RETRY_PAUSE_S)
                 except WentBack as news:
@@ -345,6 +365,13 @@ class _AlertRace:
                 except Refused as refusal:
                     self.pages.put(refusal)
                     return
+
+    def _next_page(self, node: Client, cursor: str) -> AlertPage:
+        with suppress(Denied):
+            return node.alert_page(cursor, ALERT_POLL_S)
+        self.over.wait(DENIED_PAUSE_S)
+        with self._client_of_all() as everyone:  # the race goes on if any of them takes the token
+            return everyone.alert_page(cursor)
 
     def _offer(self, asked_from: str, page: AlertPage | WentBack) -> None:
         """Only the first answer for a cursor counts. A node that lost asks again from the winner's end."""

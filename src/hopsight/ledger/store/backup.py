@@ -24,7 +24,7 @@ from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Report, heard
 from hopsight.ledger.store.wal import LOG_BYTES
 from hopsight.ledger.transport import CallFailed, credentials
-from hopsight.records import LostWrites, epoch_of
+from hopsight.records import EPOCHS, LostWrites, epoch_of
 from hopsight.security import tls
 
 READ_S, SNAPSHOT_S, START_S, POLL_S = 2.0, 600.0, 60.0, 0.05
@@ -120,17 +120,26 @@ def _make_copy(config: Config, name: str, file: Path, work: Path, generation: in
     for member, node in nodes.items():
         _unpack(local, member, file, node.data_dir, generation)
     try:
-        with restores.open("a+") as earlier:
+        with restores.open("a+", errors="replace") as earlier:
             earlier.seek(0)
-            known = max([epoch_of(after_probe), *map(int, earlier)])
+            known = max([epoch_of(after_probe), *_epochs_in(notes := earlier.read(), restores)])
             known += epochs.SKIPPED * (known > epochs.by_calendar())  # which then does not cover those taken since
             last = _amend(nodes, name, {peer_url(local, store): peer_url(config, store) for store in nodes}, known)
-            earlier.write(f"{last}\n")
+            earlier.write(f"{last}\n" if notes.endswith("\n") or not notes else f"\n{last}\n")
         sync(restores)
     except OSError as error:
         raise BadInput(f"{restores}: {error.strerror}; a restore is noted there, for the next one") from error
     Copy(work / name).begin_generation(generation)
     return last
+
+
+def _epochs_in(notes: str, restores: Path) -> list[int]:
+    """A line that cannot be read may have held the highest, so it is not passed over."""
+    lines = [line.strip() for line in notes.splitlines()]
+    for number, line in enumerate(lines, 1):
+        if line and not (line.isdecimal() and len(line) <= len(str(EPOCHS)) and int(line) < EPOCHS):
+            raise BadInput(f"{restores}: line {number} is not an epoch: mend it, or delete it and give --after-probe")
+    return [int(line) for line in lines if line]
 
 
 def _refuse_if_running(config: Config) -> list[Report]:
