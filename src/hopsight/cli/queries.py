@@ -207,7 +207,9 @@ def query(
         print(f"warning: {asked.caveat}", file=sys.stderr)
     for hole in asked.holes:
         print(f"incomplete: {hole}", file=sys.stderr)
-    raise typer.Exit(3 if asked.holes else 0)
+    for folder in asked.damaged_folders:
+        print(f"incomplete: the archive's folder {folder} cannot be read from its disk", file=sys.stderr)
+    raise typer.Exit(3 if asked.holes or asked.damaged_folders else 0)
 
 
 @app.command(rich_help_panel=PANEL)

@@ -53,6 +53,10 @@ class Query:
         return [hole for _, hole in sorted(self._scan.holes.items())] if self._scan else []
 
     @property
+    def damaged_folders(self) -> list[str]:
+        return sorted(self._scan.damaged_folders) if self._scan else []
+
+    @property
     def caveat(self) -> str | None:
         return self._scan.caveat if self._scan else None
 

@@ -3,6 +3,7 @@
     outcomes/DAY/TIME-FIRST-LAST.parquet    the seals at those positions
     identity/ID/POSITION                    empty: this is the archive with that ID, written up to that position
     identity/ID/clock.MILLISECONDS          empty: the archive's clock, when a file was last dropped for its age
+    spare/outcomes/...                      as the first, where the file system has damaged the usual place
 
 The second tells the archive from a bare mount point, from another machine's own folder and from an old copy.
 The third outlasts a restore, which brings back the ledger's entries for such files and sets that clock back.
@@ -17,7 +18,7 @@ import os
 import re
 import time
 import uuid
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -33,7 +34,8 @@ from hopsight.records import Seal, epoch_of
 
 SECONDS_PER_DAY = 86_400
 DAMAGE = {errno.EIO, errno.EUCLEAN, errno.EBADMSG}  # of the disk, or of what the file system knows of one file
-_CLOCK = "clock."
+_BAD_PLACE = {*DAMAGE, errno.ENOTDIR, errno.EEXIST}  # a damaged folder may read as a file
+_CLOCK, _SPARE = "clock.", "spare/"
 _FILE_TIME = "%Y-%m-%d/%H%M%S"
 _FILE_NAME = re.compile(r"outcomes/(\d{4}-\d\d-\d\d/\d{6})-(\d+)-(\d+)\.parquet$")
 
@@ -103,8 +105,8 @@ def _raise_unless_missing(error: OSError) -> None:
 class Archive:
     """Thread-safe. Its methods raise ArchiveUnavailable."""
 
-    def __init__(self, settings: config.Archive) -> None:
-        self.location = settings.url or str(settings.path.absolute())
+    def __init__(self, settings: config.Archive, on_damaged_folder: Callable[[str], object] = lambda _: None) -> None:
+        self.location, self._on_damaged_folder = settings.url or str(settings.path.absolute()), on_damaged_folder
 
     @functools.cached_property
     def _store(self) -> tuple[pyarrow.fs.FileSystem, str]:
@@ -131,7 +133,13 @@ class Archive:
     def write(self, identity: str, segment: Segment, seals: Iterable[Seal]) -> None:
         """Returns once the whole file is durable and has been read back. No reader ever sees a part of it."""
         positions = range(segment.first, segment.last + 1)
-        self._put(identity, segment.file, archive_format.encode(segment.file, positions, segment.archived_at, seals))
+        data = archive_format.encode(segment.file, positions, segment.archived_at, seals)
+        try:
+            self._put(identity, segment.file, data)
+        except OSError as error:
+            if error.errno not in _BAD_PLACE:
+                raise
+            self._put(identity, _SPARE + segment.file, data)  # its name is agreed, so no later file could be written
         try:
             self.read(segment)
         except Hole as hole:
@@ -144,12 +152,20 @@ class Archive:
     @_as_archive_trouble
     def read(self, segment: Segment) -> bytes:
         """The file, exactly as it was written. Raises Hole if this place does not have that."""
+        try:
+            return self._read(segment, segment.file)
+        except Hole:
+            with contextlib.suppress(Hole):
+                return self._read(segment, _SPARE + segment.file)
+            raise
+
+    def _read(self, segment: Segment, name: str) -> bytes:
         files, root = self._store
         try:
-            with files.open_input_file(f"{root}/{segment.file}") as file:
+            with files.open_input_file(f"{root}/{name}") as file:
                 data = file.read()
         except OSError as error:
-            if not (isinstance(error, FileNotFoundError) or error.errno in DAMAGE):
+            if not (isinstance(error, FileNotFoundError | NotADirectoryError) or error.errno in DAMAGE):
                 raise
             state = "cannot be read from its disk" if error.errno in DAMAGE else "is missing"
             raise Hole(segment.first, segment.last, f"{segment.file} {state}") from error
@@ -160,11 +176,12 @@ class Archive:
     @_as_archive_trouble
     def remove(self, segment: Segment) -> None:
         """One that the file system has damaged cannot be deleted, and must not keep all later ones too."""
-        try:
-            self._delete(segment.file)
-        except OSError as error:
-            if error.errno not in DAMAGE - {errno.EIO}:
-                raise
+        for name in (segment.file, _SPARE + segment.file):
+            try:
+                self._delete(name)
+            except OSError as error:
+                if error.errno not in _BAD_PLACE:  # if that passes, the sweep for unlisted files drops it
+                    raise
 
     @_as_archive_trouble
     def note_clock(self, identity: str, now: float) -> None:
@@ -185,8 +202,16 @@ class Archive:
 
     @_as_archive_trouble
     def segments(self) -> list[Segment]:
-        """The files that are there, as far as their names describe them."""
-        names = (name.groups() for path in self._list("outcomes") if (name := _FILE_NAME.search(path.as_posix())))
+        """The files that are there, as far as their names describe them. `on_damaged_folder` hears of the rest."""
+
+        def pass_over(error: OSError) -> None:
+            if error.errno in DAMAGE:
+                self._on_damaged_folder(Path(error.filename).relative_to(self._store[1]).as_posix())
+            else:
+                _raise_unless_missing(error)
+
+        paths = [*self._list("outcomes", pass_over), *self._list(_SPARE + "outcomes", pass_over)]
+        names = dict.fromkeys(name.groups() for path in paths if (name := _FILE_NAME.search(path.as_posix())))
         return [
             Segment(first=int(first), last=int(last), archived_at=calendar.timegm(time.strptime(moment, _FILE_TIME)))
             for moment, first, last in names
@@ -195,10 +220,10 @@ class Archive:
     def _marks(self, identity: str) -> list[int]:
         return [int(path.name) for path in self._list(f"identity/{identity}") if path.name.isdigit()]
 
-    def _list(self, folder: str) -> list[Path]:
+    def _list(self, folder: str, on_error: Callable[[OSError], None] = _raise_unless_missing) -> list[Path]:
         files, root = self._store
         if isinstance(files, pyarrow.fs.LocalFileSystem):  # Arrow looks at each file, and fails if one is damaged
-            walk = os.walk(Path(root, folder), onerror=_raise_unless_missing, followlinks=True)
+            walk = os.walk(Path(root, folder), onerror=on_error, followlinks=True)
             return [Path(parent, name) for parent, _, names in walk for name in names]
         everything = pyarrow.fs.FileSelector(f"{root}/{folder}", allow_not_found=True, recursive=True)
         return [Path(file.path) for file in files.get_file_info(everything)]
@@ -225,5 +250,5 @@ class Archive:
             draft.replace(path)
         finally:
             draft.unlink(missing_ok=True)
-        for folder in path.parents[:4]:  # up to the archive's parent: any of them may be new
+        for folder in path.parents[: 4 + name.startswith(_SPARE)]:  # up to the archive's parent: any of them may be new
             sync(folder)

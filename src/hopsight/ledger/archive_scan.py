@@ -1,5 +1,6 @@
 """The whole archive as one table, for SQL. Each file is checked as the scan comes to it."""
 
+import calendar
 import contextlib
 import itertools
 import math
@@ -17,7 +18,7 @@ import pyarrow.parquet as pq
 from hopsight.config import Config
 from hopsight.inputs import BadInput
 from hopsight.ledger import archive_clock
-from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole, Segment
+from hopsight.ledger.archive import SECONDS_PER_DAY, Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive_format import SCHEMA
 from hopsight.ledger.archive_index import ArchiveIndex, Expired
 from hopsight.ledger.client import Ledger, LedgerUnavailable
@@ -32,7 +33,7 @@ NO_LEDGER = (
 
 
 class Scan:
-    """`table` leaves out what is lost. Once it has been read, `holes` says what that was.
+    """`table` leaves out what is lost. Once it has been read, `holes` and `damaged_folders` say what that was.
 
     A ledger that was restored from a backup does not list the files written after that, and archives some of their
     batches again. Those files are read too. A batch that two files hold counts in the listed or the later one, unless
@@ -42,7 +43,8 @@ class Scan:
     def __init__(self, config: Config, stack: contextlib.ExitStack) -> None:
         self.holes: dict[int, Hole] = {}  # by first position
         self.caveat: str | None = None  # what could not be checked, as a sentence
-        archive = Archive(config.archive)
+        self.damaged_folders: set[str] = set()  # they may hold files of which the ledger knows nothing
+        archive = Archive(config.archive, (unlistable := list[str]()).append)
         present, listed, self._read = archive.segments(), [], archive.read
         self._retention_days, self._clock = config.archive.retention_days, 0.0
         try:
@@ -69,14 +71,17 @@ class Scan:
         if self.caveat:  # otherwise the ledger lists every position, up to those of the unlisted files
             self._find_gaps(ordered)
         self._find_gaps_before_unlisted(ordered)
+        expired_before = time.time() - self._retention_days * SECONDS_PER_DAY
+        days = {folder: day for folder in unlistable if (day := _day_of(folder))[1] > expired_before}
+        spans = {s.file: (int(s.archived_at), int(s.archived_at) + 1) for s in ordered} | days
         opener, self._let_go = _Opener(self._open), threading.Event()
         weakref.finalize(opener, self._let_go.set)
         self.table = ds.FileSystemDataset.from_paths(
-            [segment.file for segment in ordered],
+            list(spans),
             SCHEMA,
             ds.ParquetFileFormat(),
             pyarrow.fs.PyFileSystem(opener),
-            partitions=[_its_second(segment) for segment in ordered],
+            partitions=[_between(*span) for span in spans.values()],
         )
         stack.callback(self._close)
 
@@ -111,8 +116,9 @@ class Scan:
 
     def _open(self, file: str) -> pa.NativeFile:
         content = pa.BufferOutputStream()  # Arrow's own memory, which its threads can free without Python
-        data = self._read_or_note(segment := self._segments[file])
-        if data is None:
+        if (segment := self._segments.get(file)) is None:
+            self.damaged_folders.add(file)
+        if segment is None or (data := self._read_or_note(segment)) is None:
             pq.write_table(SCHEMA.empty_table(), content)
         elif (repeated := self._repeated(segment, data)) or segment.written_to:
             rows = pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False)
@@ -165,10 +171,19 @@ def _order_of(segment: Segment) -> tuple[bool, float, int]:
     return bool(segment.spans), segment.archived_at, segment.first
 
 
-def _its_second(segment: Segment) -> ds.Expression:
+def _day_of(folder: str) -> tuple[int, int]:
+    """The times of the files in it. The folder of all days has any."""
+    try:
+        start = calendar.timegm(time.strptime(folder.rpartition("/")[2], "%Y-%m-%d"))
+    except ValueError:
+        return 0, int(time.time()) + SECONDS_PER_DAY
+    return start, start + SECONDS_PER_DAY
+
+
+def _between(first_s: int, last_s: int) -> ds.Expression:
     """Lets a query that bounds `archived_at` pass over the file without reading it."""
-    column, second = ds.field("archived_at"), int(segment.archived_at)
-    start, end = (pa.scalar(1000 * at, SCHEMA.field("archived_at").type) for at in (second, second + 1))
+    column = ds.field("archived_at")
+    start, end = (pa.scalar(1000 * at, SCHEMA.field("archived_at").type) for at in (first_s, last_s))
     return (column >= start) & (column <= end)
 
 
