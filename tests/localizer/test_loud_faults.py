@@ -178,3 +178,15 @@ def test_two_lossy_links_into_one_tor_are_named(new_bench):
     bench.drop("leaf-1-[01]", 0.04, ahead=TOR)
     bench.probe(bench.to_hosts("tor-1-*") + bench.loopbacks("tor-1-*"))
     assert {"leaf-1-0", "leaf-1-1"} <= set(bench.named())
+
+
+@pytest.mark.parametrize(("behind", "peer"), [(LEAF, LEAF), ("leaf-*", None)])
+def test_loopbacks_that_are_not_yet_weighed_do_not_turn_a_dead_link_into_the_whole_tor(bench, behind, peer):
+    """They die in the ToR, so its uplink may be shut, until that passes another. Their crossings count at once."""
+    bench.drop(TOR, 1 if peer else 0.5, behind=behind, shape="whole")
+    for _ in bench.rounds(2):
+        bench.send(bench.to_hosts(TOR), 40, run=2)
+        bench.send(bench.loopbacks(TOR, LEAF), 100, run=2)
+    alert = Events(bench.evidence).of(bench.verdict(TOR), Aim(DOWN, 0), bench.now)
+    assert alert.peer == peer
+    assert alert.loss.estimate == pytest.approx(1 if peer else 0.5, rel=0.25)

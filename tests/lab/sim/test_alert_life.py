@@ -169,3 +169,58 @@ def test_no_all_clear_is_given_for_the_port_of_a_host_that_is_off_below_a_leaf_w
     )
     states = [event.state for at, event in alerts if at < 50 and event.switch == "tor-1-1"]
     assert states[0] == "firing" and "resolved" not in states
+
+
+UPLINK = {"at": 0, "kind": "loss", "switch": "tor-0-1", "peer": "leaf-0-0", "direction": "up", "stage": "egress"}
+NO_BUSY_HOSTS = {name: value for name, value in NOISE.items() if name != "busy_hosts"}
+NO_IP_IN_IP = {"at": 5, "kind": "decap_limit", "switch": "leaf-0-0", "per_second": 0}
+
+
+def test_small_replies_give_no_all_clear_for_an_uplink_that_loses_large_packets() -> None:
+    alerts = told(42, UPLINK | {"rate": 0.05, "min_bytes": 1000}, NO_IP_IN_IP)
+    assert [event.state for at, event in alerts if at < 42 and event.state != "updated"] == ["firing"]
+
+
+def test_nor_for_large_packets_on_links_that_are_named_from_their_tors() -> None:
+    large, events = UPLINK | {"at": 3, "rate": 0.05, "min_bytes": 1000}, []
+    for tor, leaf in (("tor-0-1", "leaf-0-0"), ("tor-1-1", "leaf-1-1")):
+        events += [large | {"switch": tor, "peer": leaf}, NO_IP_IN_IP | {"at": 12, "switch": leaf}]
+    alerts = told(62, *events, noise=NO_BUSY_HOSTS)
+    said = sorted((event.switch, event.state) for at, event in alerts if at < 62 and event.state != "updated")
+    assert said == [("tor-0-1", "firing"), ("tor-1-1", "firing")]
+
+
+def test_but_they_do_for_one_that_lost_replies_too() -> None:
+    alerts = told(45, UPLINK | {"rate": 0.05, "for": 8}, NO_IP_IN_IP)
+    assert [event.state for at, event in alerts if at < 45 and event.state != "updated"] == ["firing", "resolved"]
+
+
+@pytest.mark.parametrize(
+    ("fault", "states"),
+    [
+        pytest.param({"rate": 1}, ["firing"], id="dead"),
+        pytest.param({"kind": "blackhole", "rate": 0.2}, ["firing"], id="a black hole"),
+        pytest.param({"kind": "blackhole", "rate": 0.2, "for": 9}, ["firing", "resolved"], id="mended"),
+    ],
+)
+def test_an_uplink_to_a_leaf_that_goes_dark_is_cleared_only_if_mended(fault: dict, states: list) -> None:
+    eaten = UPLINK | {"switch": "leaf-0-0", "peer": "tor-0-1", "stage": "ingress", "eats_mirror": True}
+    alerts = told(52, eaten | fault, NO_IP_IN_IP, {"at": 7, "kind": "mirror_off", "switch": "leaf-0-0"})
+    assert {alerts[0][1].switch, alerts[0][1].peer} == {"leaf-0-0", "tor-0-1"}
+    assert [event.state for at, event in alerts if at < 52 and event.state != "updated"] == states
+
+
+@pytest.mark.parametrize(
+    ("lasts", "states"), [({}, ["firing"]), ({"for": 9}, ["firing", "resolved"])], ids=["bad", "mended"]
+)
+def test_so_is_a_black_hole_that_is_named_from_that_leaf(lasts: dict, states: list) -> None:
+    """The replies that it loses are then last seen at the ToR, and only those that get through name the leaf."""
+    alerts = told(
+        58,
+        UPLINK | {"at": 3, "kind": "blackhole", "rate": 0.2} | lasts,
+        NO_IP_IN_IP | {"at": 7},
+        {"at": 10, "kind": "mirror_off", "switch": "leaf-0-0"},
+        noise=NO_BUSY_HOSTS,
+    )
+    assert (alerts[0][1].switch, alerts[0][1].peer) == ("leaf-0-0", "tor-0-1")
+    assert [event.state for at, event in alerts if at < 58 and event.state != "updated"] == states

@@ -21,7 +21,7 @@ from hopsight.localizer.evidence.uplinks import IdleUplinks
 from hopsight.localizer.tuning import FEW, SILENT_S, TEST_RATE
 from hopsight.messages import LARGE, SILENT_HOST, UNMARKED
 from hopsight.site import Site
-from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, ports_of
+from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
 from hopsight.topology.routes import open_ports
 
 ROWS_KEPT = 1 << 15
@@ -123,14 +123,30 @@ class Evidence:
         graph = self.site.graph
         return port != NONE and graph.far_port[port] == NONE and port in graph.nic_port[self.baselines.silent_nics(now)]
 
+    def can_loop_at(self, fault: np.void) -> bool:
+        """Whether loopbacks can cross its switch, and its link if it is on one."""
+        graph, port = self.site.graph, int(fault["port"])
+        is_on_link = port != NONE and graph.far_port[port] != NONE
+        return bool(self.can_loop[fault["node"]] and (not is_on_link or self.can_loop[graph.peer[port]]))
+
+    def lost_below(self, fault: np.void, first_row: int) -> np.ndarray:
+        """The replies that may have been going up to it when they were lost, and whose next hop no copy showed."""
+        graph, rows, port = self.site.graph, self.log.since(first_row), int(fault["port"])
+        ports = ports_of(graph, int(fault["node"]), LOWER)
+        last = rows["path"][np.arange(len(rows)), rows["seen_at"]]
+        is_so = np.isin(last["node"], graph.peer[[port] if port in ports else ports])
+        return take(rows, np.flatnonzero(is_so & (last["way"] == UP) & (last["ports"][:, LEAVING] == NONE)))
+
     def only_looks_shut(self, fault: np.void) -> bool:
         """Whether it is on a link that loopbacks seem to die on, since one end lets none through. Their losses are not
-        weighed, so they cannot show that the fault has ended."""
+        weighed, so they cannot show that the fault has ended. Those that die on their way down are counted as coming
+        back up too."""
         graph, port = self.site.graph, int(fault["port"])
-        if port == NONE or graph.far_port[port] == NONE or self.can_loop[[fault["node"], graph.peer[port]]].all():
+        if port == NONE or graph.far_port[port] == NONE or self.can_loop_at(fault):
             return False
         leaving = port if fault["slot"] & 1 == LEAVING else graph.far_port[port]
-        return self.links.table["state"][leaving] in (State.blocked, State.shut)
+        down = port if side_of(graph, port) == LOWER else graph.far_port[port]
+        return bool(np.isin(self.links.table["state"][[leaving, down]], (State.blocked, State.shut)).any())
 
     def _leads_nowhere(self, node: int, now: float) -> bool:
         """All its links downwards are shut, so only loopbacks that turn at it still come."""

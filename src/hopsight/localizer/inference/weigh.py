@@ -1,6 +1,7 @@
 """Sets a supposed fault beside its rivals, and shares out the losses among them."""
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -17,11 +18,12 @@ from hopsight.localizer.evidence.places import (
     PROBES,
     RUNS,
     WAY,
+    Places,
     place_of,
     total_at,
 )
 from hopsight.localizer.inference.explain import Mixture, compare
-from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_by, size_of
+from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_at_port, probed_by, size_of
 from hopsight.localizer.inference.last_uplink import last_uplink, loses_alike_at_hosts, on_uplink, on_way
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS, is_on_link, list_rivals, probed_at
@@ -91,6 +93,8 @@ def best_weighing(
     if weighing and not is_congestion and work[0] > 0 and (damaging := _place_of_damage(known, weighing)):
         found = weigh(known, damaging[0], rows, work)
         weighing = found if found and found.margin > RIVAL_ODDS else weighing
+    if weighing and weighing.margin >= RIVAL_ODDS and not is_congestion and (link := _dead_way_in(known, weighing)):
+        weighing = weighing._replace(fault=link[0])
     if not (first and weighing) or weighing.margin >= RIVAL_ODDS or is_congestion or work[0] <= 0:
         return weighing
     if part := _telling_part(known, first):
@@ -133,6 +137,38 @@ def _place_of_damage(known: Known, weighing: Weighing) -> list[np.void]:
     damaged, node = take(rows, np.flatnonzero(is_damaged)), int(fault["node"])
     [narrow] = best_fault(known.places, node, damaged, _floors(known, node, damaged), False)
     return [narrow] * bool(narrow["slot"] >= BY_CHIP and narrow["place"] != fault["place"] and narrow["odds"] > 0)
+
+
+def _dead_way_in(known: Known, weighing: Weighing) -> list[np.void]:
+    """The one link by which a whole switch's losses came in, if most routed probes die there and none that came by the
+    others. Loopbacks that die whole are counted at once, but weighed only when no link can be shut, and so the link
+    fits worse than a way that they do not take. Routed probes have no such wait. No far end can have lost these."""
+    fault, places, rows = np.array([weighing.fault])[0], known.places, weighing.rows
+    ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops, ENTERING]
+    is_routed, events = rows["loss"]["nic"] >= 0, rows["loss"]["events"]
+    if fault["slot"] >= BY_CHIP or fault["mode"] != SHOWN or not (is_routed & (ports != NONE)).any():
+        return []
+    graph, port = places.graph, int(np.bincount(ports[ports != NONE]).argmax())
+    is_there = is_routed & (ports == port)
+    elsewhere, unknown = events @ ((ports != port) & (ports != NONE)), events @ (ports == NONE)
+    if graph.far_port[port] == NONE or _is_to_prober(graph, port) or elsewhere > events.sum() / ENOUGH:
+        return []
+    side = np.array(ports_of(graph, int(fault["node"]), side_of(graph, port)))
+    own, unit = max(_routed_into(places, fault, port, probed_by), 1), "probes" if fault["pattern"] == RANDOM else "runs"
+    others = sum(_routed_into(places, fault, each, probed_at_port) for each in side[side != port].tolist())
+    rate = (rows["loss"][unit] * weighing.shares) @ (is_routed & np.isin(ports, (port, NONE))) / own
+    odds = min(events @ is_there - unknown, ENOUGH) * math.log1p(others / own)
+    fault["slot"], fault["port"], fault["place"] = BY_PORT + ENTERING, port, places.of_port[port, 0] + ENTERING
+    fault["rate"], fault["probed"], fault["precise"] = min(rate, 1), own, odds
+    return [fault] * bool(rate > 1 / 2 and odds > RIVAL_ODDS)
+
+
+def _routed_into(places: Places, fault: np.void, port: int, count: Callable[[Places, np.void], float]) -> float:
+    """The routed probes that came in by that port, of those that the fault hits."""
+    every, looped = np.array([fault, fault])
+    every["place"] = looped["place"] = places.of_port[port, 0] + ENTERING
+    looped["sort"] |= PINNED
+    return count(places, every) - count(places, looped)
 
 
 def _telling_part(known: Known, weighing: Weighing) -> list[np.void]:

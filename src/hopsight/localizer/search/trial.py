@@ -83,6 +83,7 @@ class Trial:
     clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
     broken_spell: tuple[float, float] = (0.0, -math.inf)  # the last long `clean_s`, and when unproved losses ended it
     is_corrupting: bool = False  # which it may take the switch's own copies to show
+    takes_small: bool = False  # it has been shown to lose small probes too
     needs_proof: bool = False  # anew, before it may explain others' losses again: it has been gone for long
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
     probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew

@@ -12,7 +12,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, take
-from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
+from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.controls import lost_at_hosts
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, rows_elsewhere, weigh_elsewhere
@@ -354,6 +354,8 @@ class Trials(dict[int, Trial]):
                 "proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds
             )
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
+        takes_small = proof.extent.lost[..., 0].sum() >= FEW / 2 and not fault["sort"] & LARGE
+        trial.takes_small = bool(takes_small or (trial.takes_small and not is_news and not fault["sort"] & LARGE))
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
         trial.needs_proof, trial.broken_spell = False, (0.0, -math.inf)
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
@@ -491,11 +493,31 @@ class Trials(dict[int, Trial]):
         ports = 1 if port == NONE else max(width(graph, fault["node"], side_of(graph, port)) / 2, 1)
         return min(max(rate / 2, SOUGHT[QUIETER]), ports * self._site.promise.loss / 2)
 
+    def _telling(self, trial: Trial, fault: np.void) -> np.void:
+        """The fault, narrowed to the probes that can show its end. Without loopbacks only replies go up, which are
+        small, and it may have been shown on large probes alone."""
+        telling = np.array([fault])[0]
+        if not trial.takes_small and not self._evidence.can_loop_at(fault):
+            telling["sort"] |= (trial.fault_aim or trial.aim).cell & LARGE
+        return telling
+
+    def _may_go_on_unnamed(self, trial: Trial, fault: np.void, probed: float, now: float) -> bool:
+        """Without loopbacks, what a switch eats on its way up is last seen below it, and no copy says where it went
+        next. Those losses are never weighed against it, while the replies that get through are counted for it."""
+        is_from_below = (trial.fault_aim or trial.aim).way >> 1 == LOWER and fault["slot"] != BY_ALL
+        if fault["mode"] != EATEN or not is_from_below or self._evidence.can_loop_at(fault):
+            return False
+        rows = self._evidence.lost_below(fault, trial.first_row)
+        events = float(rows["loss"]["events"].sum())
+        is_beyond_chance = events > 1.5 and odds_against(events / max(probed, events), BACKGROUND, events) > CLEAR_ODDS
+        return bool(is_beyond_chance and now - rows["at"][-1] < RECENT_S)
+
     def _follow(self, trial: Trial, now: float) -> None:
         """A cumulative-sum test of whether its fault has ended."""
         if trial.aside is not None and trial.clean_s > ACTIVE_S and trial.clean > 2 * CLEAR_ODDS:
             trial.fault, trial.fault_aim, trial.aim = trial.aside, trial.aside_aim, trial.aside_aim or trial.aim
             trial.aside, trial.clean, trial.clean_s = None, 0.0, min(trial.clean_s, QUIET_S / 2)
+            trial.takes_small = False
             self.count_afresh(trial, now)
         assert trial.fault is not None
         is_unseen = trial.is_corrupting and not self._evidence.mirrors.is_heard(now, trial.node)
@@ -511,13 +533,13 @@ class Trials(dict[int, Trial]):
         ):
             trial.fault = np.array([trial.fault])[0]
             trial.fault["sort"] &= ~PINNED  # routed probes must do
-        known, before, probed = self._evidence.known, trial.odds, probed_by(self._evidence.places, trial.fault)
+        known, before, telling = self._evidence.known, trial.odds, self._telling(trial, trial.fault)
+        probed = probed_by(self._evidence.places, telling)
         if self._evidence.has_silent_host(int(trial.fault["port"]), now):  # it may be off, and then carries nothing
-            probed = probed_at_port(self._evidence.places, trial.fault)
+            probed = probed_at_port(self._evidence.places, telling)
         if looks_shut:
-            looped = np.array([trial.fault])[0]
-            looped["sort"] |= PINNED
-            probed -= probed_by(self._evidence.places, looped)
+            telling["sort"] |= PINNED
+            probed -= probed_by(self._evidence.places, telling)
         if probed > trial.probed[0]:
             trial.clean_s, trial.probed = trial.clean_s + min(now - trial.probed[1], 1), (probed, now)
         sought = self.sought_of(trial.fault)
@@ -532,6 +554,8 @@ class Trials(dict[int, Trial]):
                 trial.broken_spell = trial.clean_s, now
             trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
             trial.was_seen |= is_going_on and not trial.is_explained
+        if self._may_go_on_unnamed(trial, trial.fault, probed, now):
+            trial.clean_s = trial.clean = 0.0
         # A neighbour's new fault on their link would seem to be this one's return, and be hidden by it.
         trial.needs_proof |= trial.clean_s > 2 * ACTIVE_S and not trial.is_active(now)
         if (explains := trial.is_active(now) and not trial.needs_proof) != bool(known.faults[trial.node]["rate"]):
