@@ -19,3 +19,7 @@ webhook's record in the ledger has two new fields.
 **What is left.** With nothing to repeat, or after those 10 minutes, it is as before. So it is if the receiver answers a repeat without asking the
 backend that is down. From its answers such a receiver cannot be told from one that crashes on that event, which must hold back no other: one of the
 two promises has to give.
+
+**Attacked.** A second tester's receivers had two backends that came back one by one, and 3 of 6 lost the firing: one 500 after an accepted repeat
+counted as a rejection. Now it takes six, and the 30 s begin again if a repeat had failed too
+(`test_a_receiver_whose_two_backends_come_back_one_by_one_gets_everything`). That was not rerun on real processes.

@@ -15,3 +15,6 @@ after the resolution.
 fail without the fix.
 
 **Cost.** Where a request takes over 2.75 s, true blindness pages later: after 21 s at most.
+
+**Attacked.** It still paged where only the node that saw had the slow path. So that node now dates its heartbeat ahead by the allowance, and the
+blind one makes none. The test has both cases.

@@ -11,3 +11,5 @@
 **Cause.** None of these was thought of.
 
 **Fix.** They are `null`, a string, seconds, all whole digits, and one line with exit code 2.
+
+**Attacked.** The same values inside lists and maps, huge sums and nanosecond timestamps were still wrong, and are mended too.

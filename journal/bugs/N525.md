@@ -13,3 +13,6 @@
 after a day. The test fails without the fix.
 
 **Cost.** A receiver that crashes on that message alone counts as failing until the next alert.
+
+**Attacked.** The first case is mended on real processes. A receiver that was only half back could still lose the message, so it now has six more
+tries.

@@ -58,6 +58,8 @@ def test_a_probe_id_in_json_is_exact_under_any_name_and_a_missing_one_is_null(de
 def test_odd_values_are_json_and_no_digit_is_lost(desk):
     odd = "SELECT 0 / 0 a, 1 / 0 b, {'probe_id': 7} c, INTERVAL 90500 MILLISECOND d"
     assert rows(desk, odd) == [(None, None, {"probe_id": "7"}, 90.5)]
+    nested = "SELECT [INTERVAL 1 MINUTE] a, MAP {'x': 0 / 0} b, sum(1152921504606846977) c"
+    assert rows(desk, nested) == [([60.0], [["x", None]], "1152921504606846977")]
     assert query(desk, "SELECT 1799123456::DOUBLE")[1].split() == ["1799123456"]
 
 

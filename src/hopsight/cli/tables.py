@@ -43,6 +43,8 @@ def show_json_rows(rows: Iterable[Row]) -> None:
 def _exact(value: object, is_probe_id: bool) -> object:
     if isinstance(value, float) and not math.isfinite(value):  # JSON has no such numbers
         return None
+    if isinstance(value, Decimal) and value == int(value):
+        value = int(value)
     if isinstance(value, dict):
         return {name: _exact(item, str(name).endswith("probe_id")) for name, item in value.items()}
     if isinstance(value, list):
@@ -59,6 +61,6 @@ def _cell(value: object) -> str:
 
 
 def _plain(value: object) -> object:
-    if isinstance(value, Decimal):  # as sums of integers are
-        return int(value) if value == int(value) else float(value)
+    if isinstance(value, Decimal):
+        return float(value)
     return value.isoformat() if isinstance(value, datetime) else str(value)

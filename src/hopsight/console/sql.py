@@ -9,6 +9,7 @@ import re
 from collections.abc import Generator, Iterable
 from contextlib import ExitStack
 from importlib.resources import files
+from typing import Any
 
 import duckdb
 import pyarrow as pa
@@ -45,7 +46,7 @@ class Query:
                 result = database.sql(self._sql)  # None for a statement that has no rows to give
                 for batch in () if result is None else result.to_arrow_reader(ROWS_PER_BATCH):
                     yield from map(_in_seconds, batch.rename_columns(_told_apart(batch.schema.names)).to_pylist())
-        except (duckdb.Error, pa.ArrowException, OSError, OverflowError, LedgerUnavailable) as error:
+        except (duckdb.Error, pa.ArrowException, OSError, OverflowError, ValueError, LedgerUnavailable) as error:
             raise BadInput(f"query: {' '.join(str(error).partition('LINE ')[0].split())}") from error
 
     @property
@@ -61,12 +62,13 @@ class Query:
         return self._scan.caveat if self._scan else None
 
 
-def _in_seconds(row: dict[str, object]) -> dict[str, object]:
-    """An interval, with a month of 30 days as DuckDB counts it."""
-    for name, value in row.items():
-        if isinstance(value, pa.MonthDayNano):
-            row[name] = (30 * value.months + value.days) * 86_400 + value.nanoseconds / 1e9
-    return row
+def _in_seconds(value: Any) -> Any:
+    """Each interval in it, with a month of 30 days as DuckDB counts it."""
+    if isinstance(value, pa.MonthDayNano):
+        return (30 * value.months + value.days) * 86_400 + value.nanoseconds / 1e9
+    if isinstance(value, dict):
+        return {name: _in_seconds(item) for name, item in value.items()}
+    return [*map(_in_seconds, value)] if isinstance(value, list | tuple) else value
 
 
 def _told_apart(names: list[str]) -> list[str]:

@@ -1,8 +1,9 @@
 """Webhooks that are slow to fail, picky, or limited in rate, on a made-up clock."""
 
 import base64
+import itertools
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import SimpleNamespace
 
 import pytest
@@ -124,3 +125,27 @@ def test_news_of_lost_writes_outlasts_a_spell_of_500s(run, events):
 def test_a_receiver_that_crashes_on_that_news_gets_its_alerts_and_is_not_called_failing(run):
     world = run(ONE_ALERT, lambda _, event: 500 if event == "ledger news" else 204, lost=True)
     assert world.accepted["b resolved"] < 40 and not world.courier.trouble
+
+
+@pytest.mark.parametrize("lost", [False, True])
+def test_a_receiver_whose_two_backends_come_back_one_by_one_gets_everything(run, lost):
+    for back_at, turn in itertools.product(range(40, 80, 3), (0, 1)):
+        turns = itertools.count(turn)
+
+        def answer(world: Run, _: str, back_at: int = back_at, turns: Iterator[int] = turns) -> int:
+            is_down = (lost or world.now > 4) and world.now < (back_at if next(turns) % 2 else 170)
+            return 500 if is_down else 204
+
+        accepted = run(ONE_ALERT, answer, lost=lost, until=250).accepted
+        assert "ledger news" in accepted if lost else len(accepted) == len(ONE_ALERT)
+
+
+@pytest.mark.parametrize("events", [ONE_ALERT, ONE_ALERT[2:]], ids=["later", "its first"])
+def test_a_limit_that_answers_503_does_not_let_a_crashing_event_hold_back_the_rest(run, events):
+    def answer(world: Run, event: str) -> int:
+        if world.now < world.asked_at + 1:
+            return 503
+        world.asked_at = world.now
+        return 500 if "acknowledged" in event else 204
+
+    assert run(events, answer).accepted["b resolved"] < 90

@@ -104,8 +104,9 @@ def test_the_page_goes_out_on_time_though_each_step_waits_for_the_ledger(monkeyp
     assert paged_at[0] == pytest.approx(saw_at + BLIND_FOR_S, abs=0.1)
 
 
+@pytest.mark.parametrize("is_slow_for_both", [True, False])
 @pytest.mark.parametrize("request_s", [2.6, 4.0, 4.9])
-def test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind(monkeypatch, request_s):
+def test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind(monkeypatch, request_s, is_slow_for_both):
     """The seeing node's heartbeats land at the end of each request, and the blind one reads them at any moment."""
     clock = SimpleNamespace(now=100.0, monotonic=lambda: clock.now, time=lambda: clock.now)
     monkeypatch.setattr(alertmanager, "time", clock)
@@ -129,6 +130,7 @@ def test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind(monkeypatch, requ
     seeing, cut_off = courier([]), courier(["no ledger"])
     while clock.now < 200:
         seeing._step()
+    request_s *= is_slow_for_both
     for tenth in range(1200, 1900):
         clock.now = tenth / 10
         assert not alertmanager._named(alertmanager.BLIND, cut_off._own_health(*cut_off._read_peer()))

@@ -43,7 +43,8 @@ SHORTEST_KEY_BYTES = 24
 REJECTIONS = {400, 406, 409, 412, 413, 415, 417, 422, 424, 451}
 CRASH, CRASHING_FOR_S = 500, 30.0  # this may be about either, so the event first gets some time
 DOWN_FOR_S = 600.0  # and so much, if the repeat gets it too: some receivers crash on any repeat
-TOO_MANY = 429
+TOO_MANY, BUSY, LIMITED_S = 429, 503, 1.1  # either may be a limit on its rate, commonly of one a second
+LAST_TRIES = 6  # once the receiver has taken something else: a part of it may still be down
 # A receiver that knows only alerts may answer so to news of the ledger. After a mere outage, no page waits long.
 UNKNOWN_TYPE, RECOVERED_TRIED_S = {404, 405, CRASH, 501}, 1.5
 RETRY_REJECTED_S = 10.0
@@ -73,6 +74,8 @@ class WebhookCourier(Courier):
         self._tried_after: int | None = None  # the position after which this node last tried
         self._crashed_at, self._crashing_s = math.inf, 0.0  # its last answer there if CRASH, and how long those stood
         self._wants_repeat = self._took_repeat = False  # there, to learn whether the receiver is up
+        self._was_down = self._was_busy = False  # by its answers there: to a repeat, and to the last new event
+        self._crashes_since_repeat, self._tries_left = 0, math.inf  # the latter for news of lost writes
         self._put_off_until: float | None = None  # news of lost writes that keeps getting CRASH lets events pass
         self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
         self._leading_to: tuple[int, int] | None = None  # the position reached, and that of the event to be sent
@@ -92,7 +95,7 @@ class WebhookCourier(Courier):
             self._clear_trouble()  # another node got it through, or it was given up
         self._reached = reached
         if not untold(progress, lineage):
-            self._put_off_until = None
+            self._put_off_until, self._tries_left = None, math.inf
         if progress.claimed and time.monotonic() - self._seen_at < CLAIM_S:
             self._stopped.wait(CLAIM_POLL_S)
         elif (begun := untold(progress, lineage)) and time.monotonic() >= (self._put_off_until or 0):
@@ -106,9 +109,11 @@ class WebhookCourier(Courier):
             except Undelivered as error:
                 if error.status == TOO_MANY:  # or those that lead would use up its limit every time
                     self._led_by = led_by
+                self._was_busy = error.status == BUSY
                 raise
             if self._leading_to != (progress.position, due[0]):
                 self._led_by = led_by | {due[0]}
+                self._stopped.wait(LIMITED_S * self._was_busy)
 
     def _begin(self, lineage: Lineage) -> None:
         """It may only seem new, because the ledger has lost its record. So it is told of a loss that is recent."""
@@ -135,9 +140,11 @@ class WebhookCourier(Courier):
             was_put_off = is_in_doubt and self._put_off_until is not None
             if not (error.status in REJECTIONS or was_put_off or self._keeps_answering(error, statuses, for_s)):
                 raise
-            if is_in_doubt and not (was_put_off and progress.accepted) and time.time() - message.at < LOSS_TOLD_S:
+            self._tries_left = min(self._tries_left - 1, LAST_TRIES if was_put_off and progress.accepted else math.inf)
+            if is_in_doubt and self._tries_left > 0 and time.time() - message.at < LOSS_TOLD_S:
                 self._put_off_until = time.monotonic() + RETRY_REJECTED_S
-                self._note_trouble(error)
+                if math.isinf(self._tries_left):
+                    self._note_trouble(error)
                 return
             self.counters["failed"] += 1
             log.error(f"webhook {self.name} rejected {message.type}, so it may hold alerts that are lost: {error}")
@@ -145,10 +152,11 @@ class WebhookCourier(Courier):
         finally:
             self._deliveries.release(self.name, claim, {"told": reached.told, "closed": reached.closed, "accepted": 0})
         self._forget_crashes()
-        self._put_off_until = None
+        self._put_off_until, self._tries_left = None, math.inf
 
     def _forget_crashes(self) -> None:
-        self._crashed_at, self._crashing_s, self._wants_repeat, self._took_repeat = math.inf, 0.0, False, False
+        self._crashed_at, self._crashing_s = math.inf, 0.0
+        self._wants_repeat = self._took_repeat = self._was_down = False
 
     def _repeat(self, progress: Progress, generation: int) -> None:
         event = self._history.alerts(progress.accepted - 1, limit=1).events[0]
@@ -158,11 +166,15 @@ class WebhookCourier(Courier):
             self._send(Message.of(event, generation))
         except Undelivered as error:
             if error.status not in REJECTIONS:
-                self._wants_repeat = error.status == TOO_MANY
+                self._wants_repeat = error.status in (TOO_MANY, BUSY)
+                self._was_down |= not self._wants_repeat
                 raise
         finally:
             self._deliveries.release(self.name, claim, {})
-        self._wants_repeat, self._took_repeat = False, True
+        if self._was_down:  # so the 500s until now said nothing about the event, and a part of it may be down still
+            self._forget_crashes()
+        else:
+            self._wants_repeat, self._took_repeat, self._crashes_since_repeat = False, True, 0
 
     def _alerts_at(self, position: int) -> AlertState:
         alerts = AlertState()
@@ -212,6 +224,10 @@ class WebhookCourier(Courier):
             if is_in_doubt and not is_retry and accepted and self._crashing_s < DOWN_FOR_S:
                 self._wants_repeat = True
                 self._note_trouble(error)
+                return
+            self._crashes_since_repeat += 1
+            if error.status == CRASH and not (is_retry or is_in_doubt) and self._crashes_since_repeat < LAST_TRIES:
+                self._stopped.wait(LIMITED_S)
                 return
             if not is_retry:
                 log.warning(f"webhook {self.name} rejected event {event.seq} of {event.switch}: {error}")
