@@ -28,6 +28,28 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 1d6fff3, against de23a80
+
+The same 96 unused seeds, from 6400000; every run ended. Each commit ran in its own lab, which differ only by the check of [N500](bugs/N500.md).
+The fixes for N411, N427, N428, N463, N480, O5 and N560 to N562 came later. Over thirty fixes in the localizer mend their own cases, but here the
+difference is within chance, either way: most misses are behind policers ([L15](bugs/L15.md)). The wrong answers are in [N325](bugs/N325.md).
+
+| campaign | runs | clean | wrong | due | in time | late | never | read healthy | sound named | false alerts | cpu s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| production old | 48 | 9 | 35 | 878 | 86.45% | 28 | 91 | 1 | 0 | 0 | 169 |
+| production new | 48 | 8 | 36 | 878 | 87.13% | 31 | 82 | 2 | 0 | 1 | 179 |
+| innocent old | 24 | 15 | 1 | 0 | - | 0 | 0 | 0 | 0 | 0 | 90 |
+| innocent new | 24 | 15 | 1 | 0 | - | 0 | 0 | 0 | 0 | 0 | 102 |
+| beside-loud old | 24 | 12 | 4 | 24 | 87.50% | 0 | 3 | 0 | 0 | 1 | 94 |
+| beside-loud new | 24 | 14 | 1 | 24 | 95.83% | 0 | 1 | 0 | 0 | 0 | 104 |
+
+Runs in which each check failed, old/new:
+
+- production: every_fault_alerted 32/34, alerts_in_time 37/36, healthy_when_quiet 22/24, every_alert_precise 4/6, alert_details_true 3/0, overdue_never_healthy 1/2,
+  no_false_alerts 0/1, no_host_alerts 0/1, alert_evidence 0/1, and 1/1 each of alert_kinds_true, notices_true, alerts_resolve and noise_bit.
+- innocent: healthy_when_quiet 6/5, notices_in_time 3/3, notices_true 1/1.
+- beside-loud: healthy_when_quiet 10/10, every_fault_alerted 3/1, alerts_in_time 3/1, no_false_alerts 1/0, no_host_alerts 1/0.
+
 ### dda208e, against d24d86c
 
 The same 96 unused seeds, from 4500000; every run ended. The fixes for N319's second case, N322, N324 and N353 came later.

@@ -2,9 +2,9 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** those of the bugs below. What is left has none: its seeds were not recorded, and no later run has shown it
+- **Test:** those of the bugs below. What is left has none: it has not been traced or cut down
 - **Found by:** a sweep of new seeds
-- **Known issue:** In 64 simulated working days, one alert resolved while its fault went on. That was not traced, and may still happen.
+- **Known issue:** Each new set of simulated working days has a few wrong answers that are not yet traced. The last 48 had one false alert, two faulty switches that read healthy, one alert with wrong evidence and one that stayed open; the 64 before had a false all-clear.
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.
 In 4500031 a due fault reads healthy, and 4500041 fails `never_falsely_healthy`, as it did at d24d86c. Four runs have an alert that does not resolve
@@ -23,3 +23,6 @@ The four seeds were run again from their start, with all of those fixes but N410
 
 **What is left.** The false all-clear was not traced, and the other 60 seeds were not run again. So it is not known whether these are all the causes of the wrong kinds and of the alerts that stayed open.
 Six new seeds had no wrong answer: `production:6300000-6300001` and `beside-loud:6300000-6300003`.
+
+**The next seeds.** At 1d6fff3, `production:6400015` had a faulty switch that read healthy, as it did at de23a80. `production:6400032-6400047` had another, and a false alert,
+which de23a80 did not have on those seeds. See [the scoreboard](../scoreboard.md#scores).

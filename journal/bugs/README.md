@@ -3,55 +3,47 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (43)
+## Open, or partly fixed (35)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
-| [I22](I22.md) | Loss at the only ToR below the only leaf is not always alerted | late or missed | `localizer/test_loud_faults.py` |
-| [L13](L13.md) | Quiet loss is missed beside a prober that loses probes | late or missed | `lab/sim/test_stutters.py` |
-| [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never | late or missed | `lab/sim/test_policed_fabrics.py` |
-| [L16](L16.md) | Too few sound switches read healthy | other | `lab/sim/test_policed_fabrics.py` |
-| [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet | late or missed | `localizer/test_notices.py` |
+| [L13](L13.md) | Quiet loss is missed beside a prober that loses probes (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
+| [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
+| [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
+| [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
 | [L19](L19.md) | A switch that has been switched off is paged (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py`, `localizer/test_loud_neighbours.py` |
-| [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | wrong answer | see its file |
+| [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_policed_fabrics.py` |
-| [N24](N24.md) | Two lossy links into one ToR are alerted late | late or missed | `localizer/test_loud_faults.py` |
-| [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine | late or missed | `lab/sim/test_total_loss.py` |
+| [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [N27](N27.md) | Without IP-in-IP, a leaf that cuts off its whole pod is not alerted | late or missed | `lab/sim/test_total_loss.py` |
-| [N97](N97.md) | While api nodes are cut off in turn, the other one is at times blind (partly fixed) | late or missed | `ledger/test_slow_ledger.py` |
 | [N110](N110.md) | Below leaves that end no IP-in-IP, large packets are not tested on their way up | late or missed | `lab/sim/test_look_alikes.py` |
 | [N115](N115.md) | A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N116](N116.md) | Outages are not alerted at a switch whose deep queues are full too | late or missed | `lab/sim/test_look_alikes.py` |
 | [N121](N121.md) | With ERSPAN I, quiet loss on the way to stalled hosts is never alerted | late or missed | `lab/sim/test_stalled_hosts.py` |
-| [N122](N122.md) | A ToR that eats everything for its hosts is taken for a rack that is off | late or missed | `lab/sim/test_simulation.py` |
-| [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link (partly fixed) | wrong answer | `lab/sim/test_hidden_faults.py`, `lab/sim/test_claims.py` |
+| [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link (partly fixed) | wrong answer | `lab/sim/test_hidden_faults.py`, `lab/sim/test_side_by_side.py`, `lab/sim/test_claims.py` |
 | [N124](N124.md) | Sound switches read partial beside a dead spine, or among many faults | late or missed | `lab/sim/test_simulation.py` |
 | [N200](N200.md) | In a fabric of two levels, racks that are switched off page (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py` |
-| [N227](N227.md) | A ToR that drops all that leaves it, on and off, is alerted late or never | late or missed | `lab/sim/test_working_day.py` |
 | [N228](N228.md) | Sprayed replies that a ToR loses are not pinned on it | late or missed | `lab/sim/test_working_day.py` |
-| [N229](N229.md) | An early alert lists probes that were not its switch's | wrong answer | `localizer/test_what_is_said.py` |
-| [N248](N248.md) | A sound ToR is paged for two faults in its two leaves | wrong answer | `lab/sim/test_claims.py` |
-| [N260](N260.md) | At full size on a full machine, one alert gave a wrong rate | wrong answer | none |
+| [N260](N260.md) | A page's first rate is several times too high, and is not put right (partly fixed) | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N318](N318.md) | In single seconds the fleet gets more probes than `probing.budget` | other | `prober/test_followup.py` |
-| [N321](N321.md) | A mended link's alert stays open if its far end has lost its mirror and ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
-| [N323](N323.md) | An etcd that hangs on a damaged database keeps the two sound stores out for minutes | late or missed | `ledger/test_one_damaged_disk.py` |
-| [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy | wrong answer | none |
-| [N332](N332.md) | `HopsightBlind` does not keep to its 12 s | other | `console/notify/test_restarted_peer.py` |
-| [N333](N333.md) | Behind the lab's relay, the cluster does not come back after 17 s without a quorum | late or missed | `ledger/test_slow_ledger.py` |
-| [N334](N334.md) | A busy host is called silent just after the stores had no quorum | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
-| [N354](N354.md) | A ToR without IP-in-IP that drops everything on one uplink is never alerted | late or missed | `lab/sim/test_no_ip_in_ip.py` |
-| [N355](N355.md) | A leaf is paged when its last spine dies just as its own mirror stops | wrong answer | `lab/sim/test_sound_switches.py` |
+| [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy (partly fixed) | wrong answer | see its file |
+| [N429](N429.md) | A ToR without a mirror that drops all replies on one uplink gets no notice | late or missed | `lab/sim/test_side_by_side.py` |
+| [N454](N454.md) | The stores do not go on while one that was given up is paused or hung (partly fixed) | crash or hang | `ledger/test_given_up_but_running.py` |
+| [N464](N464.md) | A policer of IP-in-IP is taken to allow a third of what it does | late or missed | `localizer/test_policed_mirrors.py` |
+| [N480](N480.md) | Without IP-in-IP, a dead spine, or a dead link above the leaves, is not alerted (partly fixed) | late or missed | `lab/sim/test_no_ip_in_ip.py` |
+| [N516](N516.md) | Without root, an analyzer's UDP capture overflows in a burst or a pause (partly fixed) | late or missed | `wire/test_spool.py` |
+| [N517](N517.md) | While just two analyzers are cut off from each other, sound switches read `partial` | other | `lab/sim/test_stutters.py` |
+| [N519](N519.md) | A webhook that is down with slow 500s loses `alert.firing` (partly fixed) | lost data | `console/notify/test_awkward_receivers.py` |
+| [N527](N527.md) | A top switch that eats probes is not paged beside a prober that loses more | late or missed | `lab/sim/test_side_by_side.py` |
+| [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted | late or missed | `lab/sim/test_side_by_side.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
-| [W13](W13.md) | An open alert for one port hides a fault of the whole switch (partly fixed) | wrong answer | `lab/sim/test_two_faults.py` |
-| [X2](X2.md) | Outcomes were once 22 s late in an audit | late or missed | `ledger/test_slow_ledger.py` |
 | [X5](X5.md) | Congestion, a deep queue or a flapping link pages or warns as loss (partly fixed) | wrong answer | see its file |
-| [X6](X6.md) | A fault that is due a page stays a warning (partly fixed) | late or missed | `localizer/test_crowding.py`, `localizer/test_rise_to_critical.py` |
-| [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_policed_fabrics.py` |
+| [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py` |
 
-## Fixed (288)
+## Fixed (382)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -121,6 +113,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [I18](I18.md) | False sentences in the documents, and a traceback from `found-ledger` | other | `test_careless_commands.py` |
 | [I19](I19.md) | The only prober's own loss gets no notice | late or missed | `lab/sim/test_what_is_told.py` |
 | [I21](I21.md) | With one of two probers down, a top switch's loss towards the other is never alerted | late or missed | `lab/sim/test_lone_prober.py` |
+| [I22](I22.md) | Loss at the only ToR below the only leaf is not always alerted | late or missed | `localizer/test_loud_faults.py` |
 | [I23](I23.md) | import-netbox accepted the loss of any number of cables, and of a tenth of the hosts in every round | lost data | `topology/test_removals.py` |
 | [I24](I24.md) | `check` accepted a mark equal to a DSCP, two nodes on one port, and hosts at 0.0.0.0 or 224.0.0.1 | other | `test_careless_commands.py` |
 | [I25](I25.md) | `check` said that a switch with hosts of its own leads to no rack with a host | wrong answer | `test_careless_commands.py` |
@@ -168,6 +161,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N21](N21.md) | While work is short, a loud fault waits behind the neighbours that it makes suspects of | late or missed | `localizer/test_bounded_work.py` |
 | [N22](N22.md) | A prober's link is a stronger rival than it should be | late or missed | `localizer/test_loud_faults.py` |
 | [N23](N23.md) | Most of what enters a ToR without egress copies is lost, and it is never alerted | late or missed | `localizer/test_loud_faults.py` |
+| [N24](N24.md) | Two lossy links into one ToR are alerted late | late or missed | `localizer/test_loud_faults.py` |
 | [N25](N25.md) | A switch's loss is put on one link if its other neighbour on that side has no mirror | wrong answer | `lab/sim/test_simulation.py` |
 | [N40](N40.md) | A sweep left out the runs that did not end | other | `lab/test_sweep.py` |
 | [N41](N41.md) | The checker wanted stalled hosts to delay probes that never reached them | other | `lab/drill/test_checks.py` |
@@ -181,6 +175,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N94](N94.md) | Under a probe budget, loss far above a switch's floor is alerted late or never | late or missed | `lab/sim/test_probe_budget.py` |
 | [N95](N95.md) | A busy host is called silent just after its prober fails | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [N96](N96.md) | A link's alert gives the wrong direction | wrong answer | `localizer/test_what_is_said.py` |
+| [N97](N97.md) | While api nodes are cut off in turn, the other one is at times blind | late or missed | `ledger/test_slow_ledger.py`, `ledger/test_kept_connections.py` |
 | [N100](N100.md) | One flipped bit in one store empties the archive, or ends probing or the feeds for good | lost data | `ledger/test_damaged_numbers.py` |
 | [N101](N101.md) | A reader or an archiver that is behind on large seals never catches up | crash or hang | `ledger/test_passing_trouble.py` |
 | [N102](N102.md) | `check` refuses api nodes that listen alike on different machines | other | `test_careless_commands.py` |
@@ -191,6 +186,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N113](N113.md) | Two links that flap, or one above hosts that drop much, still page | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N114](N114.md) | A faulty leaf gets an all-clear once all its links downwards are shut | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N120](N120.md) | A black hole or outages at a ToR's host ports are never alerted while its hosts are stalled | late or missed | `lab/sim/test_stalled_hosts.py`, `analyzer/test_evidence.py` |
+| [N122](N122.md) | A ToR that eats everything for its hosts is taken for a rack that is off | late or missed | `lab/sim/test_simulation.py`, `lab/sim/test_two_causes_or_one.py` |
 | [N130](N130.md) | The advice can be to give up the sound store and go on from the damaged one | wrong answer | `ledger/test_store_rules.py` |
 | [N131](N131.md) | A line chip that drops everything and its copies is missed, and sound leaves are paged | wrong answer | `lab/sim/test_cut_seeds.py` |
 | [N132](N132.md) | Congestion on a leaf's link to a stalled rack pages as loss | wrong answer | `localizer/test_like_for_like.py` |
@@ -206,6 +202,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N224](N224.md) | A link that is shut holds back the alert for a black hole two hops away | late or missed | `lab/sim/test_working_day.py` |
 | [N225](N225.md) | A trial looks elsewhere, or ends, while the baseline shows its switch's fault | late or missed | `localizer/test_search.py` |
 | [N226](N226.md) | Bit errors that are due a page are settled as a warning | late or missed | `localizer/test_search.py` |
+| [N227](N227.md) | A ToR that drops all that leaves it, on and off, is alerted late or never | late or missed | `lab/sim/test_working_day.py` |
+| [N229](N229.md) | An early alert lists probes that were not its switch's | wrong answer | `localizer/test_what_is_said.py` |
 | [N240](N240.md) | A ToR that loses on its last hop reads healthy for seconds after its hosts' stall | wrong answer | `lab/sim/test_cut_seeds.py` |
 | [N241](N241.md) | A warning is said again, for a new kind, while its fault is overdue for a page | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N242](N242.md) | A link's alert says `down` for loss on the way up, or across | wrong answer | `localizer/test_what_is_said.py` |
@@ -214,6 +212,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N245](N245.md) | A loud black hole is called `loss` | wrong answer | `localizer/test_what_is_said.py` |
 | [N246](N246.md) | A chip's alert goes to and fro between the chip and the whole switch | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N247](N247.md) | An update can list the probes of a switch's earlier alert | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N248](N248.md) | A sound ToR is paged for two faults in its two leaves | wrong answer | `lab/sim/test_claims.py` |
 | [N249](N249.md) | A switch reads healthy though its link loses 20%, and no alert names that link | wrong answer | `lab/sim/test_hidden_faults.py` |
 | [N250](N250.md) | An alert for total loss goes to and fro between `loss` and `blackhole` | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N251](N251.md) | A switch that passes probes is called down | wrong answer | `localizer/test_what_is_said.py` |
@@ -250,14 +249,98 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N317](N317.md) | `HopsightBlind` pages after 8 s of blindness, and not 12 | wrong answer | `console/notify/test_restarted_peer.py` |
 | [N319](N319.md) | Two groups of nodes that reach the ledger but not each other both work | wrong answer | `test_split.py` |
 | [N320](N320.md) | A sound prober stands down again and again while its racks are off | late or missed | `lab/sim/test_partial_cuts.py` |
+| [N321](N321.md) | A mended link's alert stays open if its far end has lost its mirror and ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
 | [N322](N322.md) | A store that is killed as its restore begins to serve throws the restore away | crash or hang | `ledger/test_restore_races.py` |
+| [N323](N323.md) | An etcd that hangs on a damaged database keeps the two sound stores out for minutes | late or missed | `ledger/test_one_damaged_disk.py` |
 | [N324](N324.md) | Alerts are resolved while no copy arrives | wrong answer | `lab/sim/test_alert_life.py` |
 | [N330](N330.md) | A switch reads healthy just after its maintenance is confirmed | wrong answer | `console/test_coverage_at_once.py` |
 | [N331](N331.md) | A switch is not yet faulty at one api node when a reader already has its alert | wrong answer | `console/test_coverage_at_once.py` |
+| [N332](N332.md) | `HopsightBlind` does not keep to its 12 s | other | `console/notify/test_restarted_peer.py` |
+| [N333](N333.md) | Behind the lab's relay, the cluster does not come back after 17 s without a quorum | late or missed | `ledger/test_slow_ledger.py`, `ledger/test_kept_connections.py` |
+| [N334](N334.md) | A busy host is called silent just after the stores had no quorum | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [N350](N350.md) | Loss at a ToR with no mirror gets no notice if its trial begins again | late or missed | `localizer/test_notices.py` |
 | [N351](N351.md) | An alert is updated to a rate that its fault never had, just after the fault ends | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N352](N352.md) | A leaf's alert goes to and fro between two bad links | wrong answer | `lab/sim/test_simulation.py` |
 | [N353](N353.md) | Leaves are paged for a border's losses just after the spines' mirrors mend | wrong answer | `lab/sim/test_sound_switches.py` |
+| [N354](N354.md) | A ToR without IP-in-IP that drops everything on one uplink is never alerted | late or missed | `lab/sim/test_no_ip_in_ip.py` |
+| [N355](N355.md) | A leaf is paged when its last spine dies just as its own mirror stops | wrong answer | `lab/sim/test_sound_switches.py` |
+| [N400](N400.md) | A sound spine is paged for a leaf's fault, because its twin once had a loud one | wrong answer | `localizer/test_loud_neighbours.py`, `localizer/test_all_clear.py` |
+| [N401](N401.md) | A sound spine gets a warning from two losses that stand for a loud border's | wrong answer | `localizer/test_loud_neighbours.py` |
+| [N402](N402.md) | A ToR that eats replies reads healthy while a prober loses probes | wrong answer | `localizer/test_healthy.py` |
+| [N403](N403.md) | A ToR that loses in bursts reads healthy on lucky marked probes, against its unmarked ones | wrong answer | `localizer/test_healthy.py` |
+| [N404](N404.md) | A mended leaf's alert is held open by its ToRs' policers | wrong answer | `localizer/test_all_clear.py` |
+| [N405](N405.md) | A congestion warning stays open for 77 s behind a policed mirror | wrong answer | `localizer/test_all_clear.py` |
+| [N406](N406.md) | A loud black hole is called loss beside policers | wrong answer | `localizer/test_black_holes.py` |
+| [N407](N407.md) | The alert for a host's port resolves once that host is switched off | wrong answer | `lab/sim/test_alert_life.py` |
+| [N408](N408.md) | A black hole is called loss because of repeats that something else took | wrong answer | `localizer/test_black_holes.py` |
+| [N409](N409.md) | A mended switch's alert is held open by a neighbour's new fault | wrong answer | `localizer/test_all_clear.py` |
+| [N410](N410.md) | A sound spine is paged for a leaf's fault, on losses whose egress copies went missing | wrong answer | `localizer/test_loud_neighbours.py` |
+| [N411](N411.md) | A ToR that drops all on and off is paged for 0.04%, with probes that it did not drop | wrong answer | `localizer/test_what_is_said.py` |
+| [N420](N420.md) | A dead ToR below a dead spine is paged as a black hole on one link | wrong answer | `lab/sim/test_side_by_side.py` |
+| [N421](N421.md) | An open alert moves to a link whose far end is in maintenance | wrong answer | `lab/sim/test_side_by_side.py` |
+| [N422](N422.md) | Sound top switches are paged when every prober loses nearly all of its probes | wrong answer | `lab/sim/test_side_by_side.py` |
+| [N423](N423.md) | The sound neighbours of a switch that the topology lacks are paged for its loss | wrong answer | `lab/sim/test_unlisted_switch.py` |
+| [N424](N424.md) | A switch that was off beside its dead twin is paged when it is back | wrong answer | `lab/sim/test_side_by_side.py` |
+| [N425](N425.md) | An alert's rate can still fall as its fault ends | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N426](N426.md) | Loud random loss is called a black hole | wrong answer | `localizer/test_black_holes.py` |
+| [N427](N427.md) | A sound leaf is paged when a ToR with no working mirror has a dead uplink | wrong answer | `lab/sim/test_side_by_side.py` |
+| [N428](N428.md) | A mended ToR's alert stays open while its leaf, in maintenance, loses on their link | wrong answer | `lab/sim/test_side_by_side.py` |
+| [N440](N440.md) | A damaged store that restarts speaks against the sound one | lost data | `ledger/test_spreading_damage.py` |
+| [N441](N441.md) | Stores whose disks were full never ask again for a damaged store's last entries | crash or hang | `ledger/test_one_damaged_disk.py` |
+| [N442](N442.md) | One stuck read of the archive bars the files that are in memory too | late or missed | `ledger/test_hung_archive.py` |
+| [N443](N443.md) | A new topology moves a relative archive to the new release's folder | other | `security/test_switched_folder.py` |
+| [N444](N444.md) | After the upgrade, old probes are put on the wrong hosts | wrong answer | `test_plan.py` |
+| [N445](N445.md) | The upgrade resolves the alert of a bad link that is shut | wrong answer | `localizer/test_new_topology.py` |
+| [N446](N446.md) | Stores with full disks are taken for damaged, and their guards crash | wrong answer | `ledger/test_passing_trouble.py` |
+| [N447](N447.md) | A store whose disk hangs says that it is serving | crash or hang | `ledger/test_failing_disk.py` |
+| [N448](N448.md) | A log that the disk cannot read ends its guard again and again | crash or hang | `ledger/test_failing_disk.py` |
+| [N449](N449.md) | A damaged folder ends its store's guard again and again, and the ledger waits for a person | crash or hang | `ledger/test_damaged_folders.py` |
+| [N450](N450.md) | No backup can be made while the first store's disk hangs | other | `ledger/test_failing_disk.py` |
+| [N451](N451.md) | A disk that fails while a guard reads its log or database ends the guard | crash or hang | `ledger/test_failing_disk.py` |
+| [N452](N452.md) | A store that was given up comes back with its etcd running, and overwrites the new ledger | lost data | `ledger/test_given_up_but_running.py` |
+| [N453](N453.md) | A store that was cut off during a restore never rejoins, and reads as up | crash or hang | `ledger/test_given_up_but_running.py` |
+| [N455](N455.md) | On a starved machine the only sound store is taken for damaged | wrong answer | `ledger/test_slow_start.py` |
+| [N456](N456.md) | `query` says that outcomes are lost when they have only expired | wrong answer | `ledger/test_retention.py` |
+| [N457](N457.md) | Holes whose files were put back close only one at a time | other | `ledger/test_archive_loss.py` |
+| [N458](N458.md) | A restore fails if its store's peer address is taken for a moment | other | `ledger/test_restore_races.py` |
+| [N459](N459.md) | A paused api node repeats `ledger.recovered` after later alerts | wrong answer | `console/notify/test_late_news.py` |
+| [N460](N460.md) | A switch whose mirror is overrun is never named, however much it loses | late or missed | `localizer/test_uncopied.py`, `lab/sim/test_policed_fabrics.py` |
+| [N461](N461.md) | A trial wastes the few copies that a policer allows | late or missed | `localizer/test_policed_mirrors.py`, `localizer/test_uncopied.py` |
+| [N462](N462.md) | East-west corruption is said to be on the way down | wrong answer | `localizer/test_uncopied.py` |
+| [N463](N463.md) | Loss of 0.02% pages if it takes its copies too and its switch's mirror has gaps | wrong answer | `lab/sim/test_mirror_gaps.py`, `localizer/test_mirror_gaps.py` |
+| [N481](N481.md) | A ToR without egress copies is not alerted while one of its two uplinks is shut | late or missed | `lab/sim/test_two_causes_or_one.py` |
+| [N482](N482.md) | Without IP-in-IP, a switch that eats most packets one way is called down | wrong answer | `lab/sim/test_two_causes_or_one.py` |
+| [N500](N500.md) | The drill takes two congested ToRs for the two ends of one link | other | `lab/drill/test_checks.py` |
+| [N501](N501.md) | A webhook that answers 500 to everything for 30 s loses `alert.firing` | lost data | `console/notify/test_lost_pages.py` |
+| [N502](N502.md) | `HopsightReceiverFailing` stays silent for a receiver that answers 500, or while one api node is cut off | late or missed | `console/notify/test_lost_pages.py` |
+| [N503](N503.md) | A request that waited behind a thousand connections at a paused api node undoes later changes | wrong answer | `console/test_given_up_requests.py` |
+| [N504](N504.md) | A resolved alert pages again if one api node has a slow path to Alertmanager | wrong answer | `console/notify/test_lost_pages.py` |
+| [N505](N505.md) | A webhook that is newer than the backup is not told of a restore | lost data | `console/notify/test_after_a_loss.py` |
+| [N506](N506.md) | A missing archive file from between a backup and its restore is not told | lost data | `ledger/test_archive_loss.py` |
+| [N507](N507.md) | An alert for corruption is resolved when its switch's mirror stops | wrong answer | `lab/sim/test_alert_life.py` |
+| [N508](N508.md) | An alert is resolved when its ToR's hosts are taken out of the topology | wrong answer | `topology/test_reload.py` |
+| [N509](N509.md) | A prober that is cut off from only some nodes leaves racks unprobed | late or missed | `prober/test_whole_probers.py` |
+| [N510](N510.md) | After a restore, `query` gives other outcomes for probes that it had already reported | wrong answer | `ledger/test_going_back.py` |
+| [N511](N511.md) | Under a small probe budget, busy hosts are called silent | wrong answer | `lab/sim/test_probe_budget.py`, `lab/sim/test_busy_hosts_at_a_failover.py` |
+| [N512](N512.md) | A request that offers HTTP/2 is served without its body | other | `console/test_strangers.py` |
+| [N513](N513.md) | An archive file with a damaged inode stops the feed, every query and retention | crash or hang | `ledger/test_archive_loss.py` |
+| [N514](N514.md) | The alert of a shut link ends as if mended when the link leaves the topology, or its far end is renamed | wrong answer | `localizer/test_new_topology.py` |
+| [N515](N515.md) | An analyzer that reaches the probers and the ledger, but no other analyzer, keeps its share of the copies | late or missed | `test_split.py` |
+| [N518](N518.md) | One rejected event blocks a webhook that is limited in rate | lost data | `console/notify/test_awkward_receivers.py` |
+| [N520](N520.md) | After a short outage, a webhook that once rejected an event is called failing for good | wrong answer | `console/notify/test_awkward_receivers.py` |
+| [N521](N521.md) | With a slow Alertmanager, `HopsightBlind` pages while one api node sees, or again once it is over | wrong answer | `console/notify/test_restarted_peer.py` |
+| [N522](N522.md) | An offer of HTTP/2 on a connection that closes loses the request's body | other | `console/test_strangers.py` |
+| [N523](N523.md) | `hopsight query` prints odd values wrongly, or ends in a traceback | other | `console/test_sql_answers.py` |
+| [N524](N524.md) | A webhook that is slow to connect to gets one event over and over, and no later one | lost data | `console/notify/test_lost_pages.py` |
+| [N525](N525.md) | A webhook that answers 500 for 45 s around a loss of writes keeps the lost alert open for ever | lost data | `console/notify/test_awkward_receivers.py` |
+| [N526](N526.md) | A ToR's dead uplink is never alerted if the leaf at its far end has no IP-in-IP | late or missed | `lab/sim/test_no_ip_in_ip.py` |
+| [N560](N560.md) | An uplink that still loses large packets is resolved once its leaf ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
+| [N561](N561.md) | A bad uplink that is named from its leaf is resolved once that leaf loses IP-in-IP and its mirror | wrong answer | `lab/sim/test_alert_life.py` |
+| [N562](N562.md) | The alert of a dead link into a ToR goes to and fro between the link and the whole switch | wrong answer | `localizer/test_loud_faults.py` |
+| [N570](N570.md) | A damaged day folder in the archive stops every query, and archiving too if it is today's | crash or hang | `ledger/test_damaged_day.py` |
+| [N571](N571.md) | The commands always fail over a slow path | other | `console/test_far_and_refusing_nodes.py` |
+| [N572](N572.md) | One api node that refuses a token stops the client, though another would answer | other | `console/test_far_and_refusing_nodes.py` |
+| [N573](N573.md) | A blank line in `hopsight-restores` ends a restore with a traceback | crash or hang | `ledger/test_restores_file.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |
@@ -319,6 +402,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [W10](W10.md) | A black hole stays `loss` at a ToR without egress copies | wrong answer | `lab/sim/test_kinds.py` |
 | [W11](W11.md) | An alert lists only probes that the ToR's policer dropped | wrong answer | `localizer/test_what_is_said.py` |
 | [W12](W12.md) | After maintenance, a lasting fault is slow to be alerted | late or missed | `lab/sim/test_alert_life.py` |
+| [W13](W13.md) | An open alert for one port hides a fault of the whole switch | wrong answer | `lab/sim/test_two_faults.py` |
 | [W14](W14.md) | A flapping link pages, though routing avoids it and only loopbacks die | wrong answer | `lab/sim/test_sound_switches.py` |
 | [W15](W15.md) | An alert is still open after 60 s under policed mirrors | wrong answer | `localizer/test_all_clear.py` |
 | [W16](W16.md) | A dead ToR's alert lists loopbacks that its leaves dropped | wrong answer | `lab/sim/test_what_is_told.py` |
@@ -335,8 +419,10 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [W27](W27.md) | The checker forbade `down` for a black hole that takes everything | other | `lab/drill/test_checks.py` |
 | [W29](W29.md) | The checker demanded an all-clear for a part that no probe can cross | other | `lab/drill/test_checks.py` |
 | [X1](X1.md) | The localizer takes a minute for one second's work | crash or hang | `localizer/test_bounded_work.py` |
+| [X2](X2.md) | Outcomes were once 22 s late in an audit | late or missed | `ledger/test_slow_ledger.py`, `ledger/test_kept_connections.py` |
 | [X3](X3.md) | Stalled hosts and a lossy mirror page a sound ToR | wrong answer | `localizer/test_stalled_rack_lossy_mirror.py`, `lab/sim/test_sound_switches.py` |
 | [X4](X4.md) | Beside a dead or very lossy switch, its sound neighbours are paged | wrong answer | `localizer/test_loud_neighbours.py`, `localizer/test_policed_echoes.py` |
+| [X6](X6.md) | A fault that is due a page stays a warning | late or missed | `localizer/test_crowding.py`, `localizer/test_rise_to_critical.py` |
 | [X7](X7.md) | Loss and black holes are taken for each other | wrong answer | `localizer/test_black_holes.py` |
 | [X8](X8.md) | Evidence that the wire does not bear out | wrong answer | `lab/sim/test_what_is_told.py` |
 | [X9](X9.md) | False notices | wrong answer | `lab/sim/test_what_is_told.py`, `localizer/test_notices.py` |
