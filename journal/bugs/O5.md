@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_stutters.py::test_the_racks_of_a_prober_that_stutters_are_alerted_in_time`; what is left: `tests/lab/sim/test_stutters.py::test_tors_whose_copies_a_stuttering_analyzer_has_no_room_for_are_alerted_in_time`
+- **Test:** `tests/lab/sim/test_stutters.py::test_the_racks_of_a_prober_that_stutters_are_alerted_in_time`, `tests/lab/sim/test_stutters.py::test_tors_whose_copies_a_stuttering_analyzer_has_no_room_for_are_alerted_in_time`; what is left: `tests/lab/sim/test_stutters.py::test_and_so_they_are_on_other_seeds`
 - **Known issue:** While an analyzer is paused again and again and its `copies_overflowed` grows, 0.1% loss can take over 10 s to page; stop that analyzer, or raise `net.core.rmem_max`.
 
 **How it showed.** On real processes, 4 of 15 ToRs that lost 0.1% of their replies were late: two beside an analyzer that was paused for
@@ -26,7 +26,7 @@ leave no analyzer, and only real processes can test it.
 
 **Second fix, in the localizer.** In that test the probes of the gaps counted as spared, so 0.1% read as half of that or less; and a proof that came during a gap was thrown away.
 A mirror that has been dark and has copied again within 3 s now counts as having gaps. Their probes count a sixteenth, and a fault that the switch's own copies have shown may be named
-during one (`tests/localizer/test_mirror_gaps.py`). In two new seeds of the test's case, 3 of 6 faults paged in time and one late, against none at all. The test still fails: a
+during one (`tests/localizer/test_mirror_gaps.py`). In two new seeds of the test's case, 3 of 6 faults paged in time and one late, against none at all. The test's own seed now passes, but not all others: a
 fifth of the probes show about four losses a second, and the rate still reads a third too low. See also [N463](N463.md).
 
 A store leader that stutters is [O8](O8.md).

@@ -37,6 +37,12 @@ def test_tors_whose_copies_a_stuttering_analyzer_has_no_room_for_are_alerted_in_
     assert_in_time(*REPLIES_LOST, *gaps)
 
 
+def test_and_so_they_are_on_other_seeds() -> None:
+    gaps = [{"at": at, "for": 0.8, "kind": "mirror_off", "switch": tor} for at in range(3, 14) for tor in TORS]
+    for seed in range(2, 6):
+        assert_in_time(*REPLIES_LOST, *gaps, seed=seed)
+
+
 def test_faults_beside_a_prober_that_loses_probes_are_alerted_in_time_under_policed_mirrors() -> None:
     down = {"at": 3, "kind": "loss", "direction": "down", "stage": "egress"}
     events = (
