@@ -115,3 +115,10 @@ def test_a_store_that_was_given_up_while_it_ran_gives_way_to_the_later_generatio
     reports = {name: Report(state="serving", generation=2) for name in "ab"}
     reports["c"] = Report(state="serving", generation=1)
     assert [is_outvoted(reports, name) for name in "abc"] == [False, False, True]
+
+
+def test_a_history_that_leaves_a_store_out_is_later_than_any_that_this_store_went_on_to():
+    """First c is given up. Then the ledger goes on from c after all, when a is cut off and b has lost its disk."""
+    without_c = {"a": waiting((2, 9), gone=["c"], stopped_at=100), "b": waiting((2, 9), stopped_at=101), "c": None}
+    from_c = {"a": None, "b": waiting(None, stopped_at=200), "c": waiting((2, 5), gone=["a", "b"], stopped_at=50)}
+    assert next_round(from_c).generation > next_round(without_c).generation

@@ -154,6 +154,7 @@ class Guard:
         self._report = Report(
             state="waiting",
             stop=secrets.token_hex(8),
+            stopped_at=new_generation(),
             generation=copy.generation,
             log_end=self._log_before_failures.end if wont_start else copy.log.end,
             damage=copy.log.damage or (f"etcd does not work on {copy.path}" if wont_start else None),

@@ -39,6 +39,7 @@ class Report(BaseModel):
 
     state: Literal["waiting", "starting", "serving"]
     stop: str = ""  # random, and new each time that its etcd has stopped
+    stopped_at: int = 0  # when that was drawn, in milliseconds of Unix time
     generation: int = 0  # of the ledger on its disk; 0 if it has no copy
     log_end: LogEnd | None = None
     damage: str | None = None  # why etcd cannot be started on its disk
@@ -152,7 +153,8 @@ def next_round(reports: Reports) -> Round | None:
     newest, disputed = disks[sound[0]], any(disk.differs_from for disk in disks.values())
     committed, loss = max(report.committed for report in stores.values()), _known_loss(reports, newest)
     # Terms may be used again after a log is left out, so that log must never be compared with the later ones.
-    next_generation = max(newest.generation, committed[0]) + 1
+    # One that is left out may have gone on to later generations. But some store here has stopped since they began.
+    next_generation = max(newest.generation + 1, committed[0] + 1, *(report.stopped_at for report in stores.values()))
     generation = next_generation if loss or gone - set(sound) else newest.generation
     # A difference from a store with a bad record casts no doubt on the other, which may then be copied.
     to_blame = {name for name, disk in disks.items() if disk.has_bad_record}
