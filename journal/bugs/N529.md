@@ -13,5 +13,7 @@ the two came back, and another store restarted, a confirmed write was gone in 3 
 **Fix.** It is at least the time at which the last of the stores that are heard stopped. Any two majorities share a store, so that is later than the
 other history's start. The test fails without the fix.
 
+**Rerun.** In two of the tester's cases, on real processes, the write stood and all three stores served one generation.
+
 **Cost.** As for a restore, this relies on the stores' clocks being closer than the time between the two give-ups. The guards' reports have a new
 field.

@@ -129,13 +129,21 @@ class Evidence:
         is_on_link = port != NONE and graph.far_port[port] != NONE
         return bool(self.can_loop[fault["node"]] and (not is_on_link or self.can_loop[graph.peer[port]]))
 
-    def lost_below(self, fault: np.void, first_row: int) -> np.ndarray:
-        """The replies that may have been going up to it when they were lost, and whose next hop no copy showed."""
+    def may_eat_runs(self, node: int) -> bool:
+        return node < self.site.fabric.first_tor and self._gaps.may_take_runs(node, self.can_loop)
+
+    def lost_below(self, fault: np.void, first_row: int, now: float) -> np.ndarray:
+        """The replies that may have been going up to it when they were lost, and whose next hop no copy showed. Those
+        of a ToR that sends no copies are last seen as probes, just before it."""
         graph, rows, port = self.site.graph, self.log.since(first_row), int(fault["port"])
         ports = ports_of(graph, int(fault["node"]), LOWER)
         last = rows["path"][np.arange(len(rows)), rows["seen_at"]]
-        is_so = np.isin(last["node"], graph.peer[[port] if port in ports else ports])
-        return take(rows, np.flatnonzero(is_so & (last["way"] == UP) & (last["ports"][:, LEAVING] == NONE)))
+        below = graph.peer[[port] if port in ports else ports]
+        is_so = np.isin(last["node"], below) & (last["way"] == UP) & (last["ports"][:, LEAVING] == NONE)
+        turn = rows["loss"]["outward_hops"].astype(int)
+        dark = [node for node in below.tolist() if node < self.site.nodes and not self.mirrors.is_heard(now, node)]
+        is_to_dark = np.isin(rows["path"]["node"][np.arange(len(rows)), turn], dark) & (rows["loss"]["nic"] >= 0)
+        return take(rows, np.flatnonzero(is_so | (is_to_dark & (rows["seen_at"] == turn - 1))))
 
     def only_looks_shut(self, fault: np.void) -> bool:
         """Whether it is on a link that loopbacks seem to die on, since one end lets none through. Their losses are not

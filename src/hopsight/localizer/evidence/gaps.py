@@ -63,6 +63,11 @@ class Gaps:
         self._lost *= math.exp((self._reviewed_at - now) / RECENT_S)
         self._reviewed_at = now
 
+    def may_take_runs(self, node: int, can_loop: np.ndarray) -> bool:
+        """Whether runs keep vanishing on their way down to it, where no loopback gets."""
+        above = self._facing(node, UPPER)
+        return bool(not can_loop[above // 2].any() and self._lost[np.unique(above)].sum() > FEW)
+
     def _facing(self, node: int, side: int) -> np.ndarray:
         """The far side of each link of that side."""
         return np.asarray(2 * self._places.graph.peer[ports_of(self._places.graph, node, side)] + 1 - side)

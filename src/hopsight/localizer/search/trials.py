@@ -507,7 +507,7 @@ class Trials(dict[int, Trial]):
         is_from_below = (trial.fault_aim or trial.aim).way >> 1 == LOWER and fault["slot"] != BY_ALL
         if fault["mode"] != EATEN or not is_from_below or self._evidence.can_loop_at(fault):
             return False
-        rows = self._evidence.lost_below(fault, trial.first_row)
+        rows = self._evidence.lost_below(fault, trial.first_row, now)
         events = float(rows["loss"]["events"].sum())
         is_beyond_chance = events > 1.5 and odds_against(events / max(probed, events), BACKGROUND, events) > CLEAR_ODDS
         return bool(is_beyond_chance and now - rows["at"][-1] < RECENT_S)
@@ -554,7 +554,7 @@ class Trials(dict[int, Trial]):
                 trial.broken_spell = trial.clean_s, now
             trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
             trial.was_seen |= is_going_on and not trial.is_explained
-        if self._may_go_on_unnamed(trial, trial.fault, probed, now):
+        if self._may_go_on_unnamed(trial, trial.fault, probed, now) or self._evidence.may_eat_runs(trial.node):
             trial.clean_s = trial.clean = 0.0
         # A neighbour's new fault on their link would seem to be this one's return, and be hidden by it.
         trial.needs_proof |= trial.clean_s > 2 * ACTIVE_S and not trial.is_active(now)

@@ -1,0 +1,29 @@
+"""No all-clear while the loss goes on where no copy can place it."""
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.simulation import ZERO, Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
+
+
+def states(duration: float, *events: dict) -> list[str]:
+    fields = {"seed": 1, "duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
+    simulation.run()
+    told = [(round(at - ZERO, 1), event.state) for at, event in simulation.ledger.alerts]
+    return [state for at, state in told if at < duration and state != "updated"]
+
+
+def test_an_uplink_to_a_leaf_without_ip_in_ip_is_not_cleared_when_its_tor_goes_dark() -> None:
+    hole = {"at": 2, "kind": "blackhole", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.2, "direction": "up"}
+    no_ip_in_ip = {"at": 6, "kind": "decap_limit", "switch": "leaf-0-0", "per_second": 0}
+    dark = {"at": 8, "kind": "mirror_off", "switch": "tor-0-1"}
+    assert states(48, hole | {"eats_mirror": True}, no_ip_in_ip, dark) == ["firing"]
+
+
+def test_a_dead_spine_that_comes_back_as_a_black_hole_is_not_cleared_without_ip_in_ip() -> None:
+    no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
+    dead = {"at": 3, "for": 7, "kind": "switch_down", "switch": "spine-0-0"}
+    hole = {"at": 10, "kind": "blackhole", "switch": "spine-0-0", "rate": 0.3, "eats_mirror": True}
+    assert states(50, no_ip_in_ip, dead, hole) == ["firing"]
