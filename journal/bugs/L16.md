@@ -18,3 +18,5 @@ those 3 s, and gives no credit for any probe of those seconds; all other losses 
 zigzag counts against every ToR on it. No fix was tried for that, and the audit was not run again.
 Under policed mirrors, what a fault takes from the baseline counts against each switch on those routes until the fault is proved. Marked probes would clear them, but each needs 700 a second, at
 up to six copies each, which is half of such a mirror. In the last test 57% of the undisturbed switches read `partial`. See also [X12](X12.md) and [N124](N124.md).
+
+**On a busy machine.** In the check at 16b72cd, on starved cores, one short overflow at one analyzer made nearly all of 207 switches read `mirror_lossy`, and three runs had medians of 0, 76 and 69% healthy.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (35)
+## Open, or partly fixed (40)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -37,13 +37,18 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N519](N519.md) | A webhook that is down with slow 500s loses `alert.firing` (partly fixed) | lost data | `console/notify/test_awkward_receivers.py` |
 | [N527](N527.md) | A top switch that eats probes is not paged beside a prober that loses more | late or missed | `lab/sim/test_side_by_side.py` |
 | [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted | late or missed | `lab/sim/test_side_by_side.py` |
+| [N530](N530.md) | A black-holed uplink's alert resolves once its leaf has no IP-in-IP and the ToR's mirror stops (partly fixed) | wrong answer | `lab/sim/test_unplaced_loss.py` |
+| [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_unplaced_loss.py` |
+| [N533](N533.md) | Until a dead border is proved, nearly every ToR reads `partial` | other | `lab/sim/test_simulation.py` |
+| [N534](N534.md) | The leading localizer's memory keeps growing among many faults | other | none |
+| [N535](N535.md) | Time without probes makes an all-clear later than 60 s | other | none |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [X5](X5.md) | Congestion, a deep queue or a flapping link pages or warns as loss (partly fixed) | wrong answer | see its file |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py` |
 
-## Fixed (382)
+## Fixed (384)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -334,6 +339,8 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N524](N524.md) | A webhook that is slow to connect to gets one event over and over, and no later one | lost data | `console/notify/test_lost_pages.py` |
 | [N525](N525.md) | A webhook that answers 500 for 45 s around a loss of writes keeps the lost alert open for ever | lost data | `console/notify/test_awkward_receivers.py` |
 | [N526](N526.md) | A ToR's dead uplink is never alerted if the leaf at its far end has no IP-in-IP | late or missed | `lab/sim/test_no_ip_in_ip.py` |
+| [N529](N529.md) | Two histories get the same generation, and the one that was given up comes back | lost data | `ledger/test_store_rules.py` |
+| [N531](N531.md) | Without IP-in-IP, a dead spine that comes back as a black hole gets an all-clear | wrong answer | `lab/sim/test_unplaced_loss.py` |
 | [N560](N560.md) | An uplink that still loses large packets is resolved once its leaf ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
 | [N561](N561.md) | A bad uplink that is named from its leaf is resolved once that leaf loses IP-in-IP and its mirror | wrong answer | `lab/sim/test_alert_life.py` |
 | [N562](N562.md) | The alert of a dead link into a ToR goes to and fro between the link and the whole switch | wrong answer | `localizer/test_loud_faults.py` |

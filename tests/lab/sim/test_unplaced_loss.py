@@ -1,5 +1,7 @@
 """No all-clear while the loss goes on where no copy can place it."""
 
+import pytest
+
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim.simulation import ZERO, Simulation
 
@@ -27,3 +29,19 @@ def test_a_dead_spine_that_comes_back_as_a_black_hole_is_not_cleared_without_ip_
     dead = {"at": 3, "for": 7, "kind": "switch_down", "switch": "spine-0-0"}
     hole = {"at": 10, "kind": "blackhole", "switch": "spine-0-0", "rate": 0.3, "eats_mirror": True}
     assert states(50, no_ip_in_ip, dead, hole) == ["firing"]
+
+
+@pytest.mark.parametrize("seed", [1, 2, 4, 5, 7])
+def test_a_tor_is_not_named_for_a_black_hole_of_a_leaf_without_ip_in_ip(seed: int) -> None:
+    no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "leaf-0-0", "per_second": 0}
+    hole = {"at": 2, "kind": "blackhole", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.2, "direction": "up"}
+    fields = {"seed": seed, "duration": 30, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    fields |= {"probe_budget": 200, "events": [no_ip_in_ip, hole | {"eats_mirror": True}]}
+    firing = Simulation(Scenario.model_validate(fields)).run().firing
+    assert all(alert.switch == "leaf-0-0" or alert.peer == "leaf-0-0" for alert in firing)
+
+
+def test_but_that_leaf_is() -> None:
+    no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "leaf-0-0", "per_second": 0}
+    hole = {"at": 2, "kind": "blackhole", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.2, "direction": "up"}
+    assert states(12, no_ip_in_ip, hole | {"eats_mirror": True}) == ["firing"]

@@ -50,6 +50,11 @@ def is_side_clear(known, shares, fault, hop, events, logged, since):
             is_eaten = known.links[onward]["is_eaten"] or known.links[onward]["eaten"] > FEW  # however runs are sprayed
             by_known += is_eaten / links / width(places.graph, peer, side)
         least = least if known.links[port]["state"] == State.shut else min(least, looped)
+        far_port = places.graph.far_port[port]
+        looks_shut = far_port != NONE and known.links[far_port]["state"] == State.shut
+        looks_shut |= known.links[port]["state"] == State.shut
+        if looks_shut and fault["pattern"] != RANDOM and total_at(places, place, cell & ~PINNED, unit) > events:
+            least = 0.0  # routed probes cross it, so its far end only has no IP-in-IP, and may have taken whole runs
     alike = np.zeros(len(shares))  # such losses at each other switch that leads to the same ones
     for row in logged:
         if row["at"] < since - RECENT_S:
