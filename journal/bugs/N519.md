@@ -23,3 +23,6 @@ two promises has to give.
 **Attacked.** A second tester's receivers had two backends that came back one by one, and 3 of 6 lost the firing: one 500 after an accepted repeat
 counted as a rejection. Now it takes six, and the 30 s begin again if a repeat had failed too
 (`test_a_receiver_whose_two_backends_come_back_one_by_one_gets_everything`). That was not rerun on real processes.
+
+**Second reading.** A receiver that always answered the repeat with 429 or 503 would have been sent nothing else. Repeats now end after 10 minutes
+whatever it answers (`test_and_so_does_one_that_is_always_too_busy_for_a_repeat`).

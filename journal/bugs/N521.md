@@ -14,7 +14,10 @@ after the resolution.
 **Fix.** The 5 s include the requests, and a blind node allows for the time that its own take. It does not post a page that the peer holds. Both tests
 fail without the fix.
 
-**Cost.** Where a request takes over 2.75 s, true blindness pages later: after 21 s at most.
+**Cost.** Where a request takes over 2.75 s, true blindness pages later: after 25 s at most.
 
 **Attacked.** It still paged where only the node that saw had the slow path. So that node now dates its heartbeat ahead by the allowance, and the
 blind one makes none. The test has both cases.
+
+**Second reading.** That alone would page as a peer first turns slow, so the blind node keeps a small allowance of its own
+(`test_the_last_heartbeat_before_the_peer_turned_slow_is_given_longer`).

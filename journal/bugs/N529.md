@@ -17,3 +17,7 @@ other history's start. The test fails without the fix.
 
 **Cost.** As for a restore, this relies on the stores' clocks being closer than the time between the two give-ups. The guards' reports have a new
 field.
+
+**Second reading.** A restore now relies on its machine's clock too, to pass a give-up that it has not heard of. And a store whose clock is far ahead
+puts the generation in the future, where it rises by one again, so this bug can return until that time has come. The search of the rules has no clock,
+and does not cover this.

@@ -12,3 +12,6 @@
 **Fix.** Its clean spell does not begin while runs keep vanishing on their way down to it. The test, which is the tester's, fails without the fix.
 
 **Cost.** Where no loopback gets, a mended switch's alert also stays open while its twin eats runs.
+
+**Second reading.** For a leaf, runs that vanish below its spines in any pod keep its alert open. And the rule needs about eight lost runs a second: a
+smaller black hole was not tried.

@@ -18,3 +18,6 @@ fix. It was not rerun on real processes, and nobody has tried to break it.
 **Cost.** A ToR's own black hole for replies is not alerted either, while one of its leaves has no IP-in-IP.
 
 **What is left.** The leaf is not named. Nothing shows which uplink a run took that was lost whole.
+
+**Second reading.** The rule applies at any switch, and a link that was shut during the trial can count as crossed, so other faults that take whole
+runs may be later too.

@@ -149,3 +149,10 @@ def test_a_limit_that_answers_503_does_not_let_a_crashing_event_hold_back_the_re
         return 500 if "acknowledged" in event else 204
 
     assert run(events, answer).accepted["b resolved"] < 90
+
+
+def test_and_so_does_one_that_is_always_too_busy_for_a_repeat(run):
+    def answer(world: Run, event: str) -> int:
+        return 500 if "acknowledged" in event else 503 if event in world.accepted else 204
+
+    assert run(ONE_ALERT, answer, until=700).accepted["b resolved"] < 660

@@ -145,3 +145,13 @@ def test_blindness_that_the_peer_holds_is_not_posted_again(monkeypatch):
     clock.now, old_beat = 100, node._health_alert(HEARTBEAT, "none", "", 80, HEARTBEAT_LIFE_S)
     (page,) = node._own_health([old_beat], 100)
     assert node._own_health([old_beat, page], 101) == []
+
+
+def test_the_last_heartbeat_before_the_peer_turned_slow_is_given_longer(monkeypatch):
+    """The next one comes after the usual wait and two requests."""
+    monkeypatch.setattr(alertmanager, "time", SimpleNamespace(monotonic=lambda: 100))
+    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"]), saw_at=0)
+    node = alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
+    node._saw_at, node._request_s = 0, 4.5
+    beat = node._health_alert(HEARTBEAT, "none", "", 100 - alertmanager.REPEAT_S - 2 * 4.5, HEARTBEAT_LIFE_S)
+    assert node._own_health([beat], 100) == []

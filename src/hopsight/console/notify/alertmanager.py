@@ -143,8 +143,10 @@ class AlertmanagerCourier(Courier):
         if self._expects_beat and not ages_s:  # the peer has restarted, and a node that sees needs time to tell it
             self._saw_at = now
         beat_age_s, unseen_s = min(ages_s, default=math.inf), now - self._tracker.saw_at
-        self._expects_beat = beat_age_s < BLIND_FOR_S
-        if (left_s := BLIND_FOR_S - min(now - self._saw_at, unseen_s, beat_age_s)) > 0:
+        # The last heartbeat before the peer turned slow has no allowance for that.
+        silent_s = beat_age_s - max(0.0, REPEAT_S + 2 * self._request_s + 1 - BLIND_FOR_S)
+        self._expects_beat = silent_s < BLIND_FOR_S
+        if (left_s := BLIND_FOR_S - min(now - self._saw_at, unseen_s, silent_s)) > 0:
             self._pages_at = now + left_s
             # A node that was cut off before this one went blind can learn only here when it did.
             is_news = unseen_s < min(beat_age_s - SAME_MOMENT_S, BLIND_FOR_S)

@@ -76,6 +76,7 @@ class WebhookCourier(Courier):
         self._wants_repeat = self._took_repeat = False  # there, to learn whether the receiver is up
         self._was_down = self._was_busy = False  # by its answers there: to a repeat, and to the last new event
         self._crashes_since_repeat, self._tries_left = 0, math.inf  # the latter for news of lost writes
+        self._repeats_until = math.inf
         self._put_off_until: float | None = None  # news of lost writes that keeps getting CRASH lets events pass
         self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
         self._leading_to: tuple[int, int] | None = None  # the position reached, and that of the event to be sent
@@ -96,6 +97,7 @@ class WebhookCourier(Courier):
         self._reached = reached
         if not untold(progress, lineage):
             self._put_off_until, self._tries_left = None, math.inf
+        self._wants_repeat &= time.monotonic() < self._repeats_until
         if progress.claimed and time.monotonic() - self._seen_at < CLAIM_S:
             self._stopped.wait(CLAIM_POLL_S)
         elif (begun := untold(progress, lineage)) and time.monotonic() >= (self._put_off_until or 0):
@@ -155,7 +157,7 @@ class WebhookCourier(Courier):
         self._put_off_until, self._tries_left = None, math.inf
 
     def _forget_crashes(self) -> None:
-        self._crashed_at, self._crashing_s = math.inf, 0.0
+        self._crashed_at, self._crashing_s, self._repeats_until = math.inf, 0.0, math.inf
         self._wants_repeat = self._took_repeat = self._was_down = False
 
     def _repeat(self, progress: Progress, generation: int) -> None:
@@ -172,7 +174,7 @@ class WebhookCourier(Courier):
         finally:
             self._deliveries.release(self.name, claim, {})
         if self._was_down:  # so the 500s until now said nothing about the event, and a part of it may be down still
-            self._forget_crashes()
+            self._crashed_at, self._crashing_s, self._wants_repeat, self._was_down = math.inf, 0.0, False, False
         else:
             self._wants_repeat, self._took_repeat, self._crashes_since_repeat = False, True, 0
 
@@ -221,11 +223,12 @@ class WebhookCourier(Courier):
                 raise
             was_in_doubt = Rejected(position, event.switch, True) in rejected and accepted < position
             is_in_doubt = error.status == CRASH and (was_in_doubt if is_retry else not self._took_repeat)
-            if is_in_doubt and not is_retry and accepted and self._crashing_s < DOWN_FOR_S:
+            if is_in_doubt and not is_retry and accepted and time.monotonic() < self._repeats_until:
+                self._repeats_until = min(self._repeats_until, time.monotonic() + DOWN_FOR_S - CRASHING_FOR_S)
                 self._wants_repeat = True
                 self._note_trouble(error)
                 return
-            self._crashes_since_repeat += 1
+            self._crashes_since_repeat += not is_retry
             if error.status == CRASH and not (is_retry or is_in_doubt) and self._crashes_since_repeat < LAST_TRIES:
                 self._stopped.wait(LIMITED_S)
                 return

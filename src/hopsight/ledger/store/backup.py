@@ -29,7 +29,7 @@ from hopsight.security import tls
 
 READ_S, SNAPSHOT_S, START_S, POLL_S = 2.0, 600.0, 60.0, 0.05
 FAILED_START_S, RETRY_S = 15.0, 1.0
-UNSEEN_GENERATIONS = 1000  # a ledger goes on to the next at each loss
+UNSEEN_GENERATIONS = 1000  # beyond the latest that is known; one that is not known is passed only by the clock
 NEWEST_FILES = 4  # of the archive: each has a batch of every prober that was running
 RESTORED = "the ledger was restored from a backup, without what was written after that"
 RESTORES_FILE = "hopsight-restores"  # beside the backups: the last epoch that each restore skipped
