@@ -13,7 +13,11 @@ from hopsight.ledger.rollback import in_generation
 class Rejected(NamedTuple):
     position: int
     switch: str
-    is_in_doubt: bool = False  # the receiver may only have been down
+    is_in_doubt: bool = False  # the receiver has shown no sign of being up since
+    crashed: bool = False  # it got 500, which may not be about the event
+    holds_back: bool = False  # its switch's later events
+    tries_left: int | None = None  # counted once the receiver has accepted a new event
+    passed_by: int = 0  # the newest event of its switch that was accepted before it
 
 
 class Behind(NamedTuple):
@@ -24,8 +28,9 @@ class Behind(NamedTuple):
 
 
 class Progress(BaseModel, frozen=True):
-    position: int  # of the last event that the receiver accepted or rejected
+    position: int  # of the last event that the receiver accepted or rejected, or that is held
     rejected: tuple[Rejected, ...] = ()  # events up to there that are still to be tried again, the oldest first
+    held: tuple[tuple[int, str], ...] = ()  # the position and switch of those that wait, untried, behind one of these
     accepted: int = 0  # of the event that it accepted last, if that may be repeated
     told: int = 0  # the last generation of the ledger that the receiver was told of
     closed: tuple[str, ...] = ()  # the switches whose lost alerts were resolved since
@@ -53,7 +58,10 @@ class Deliveries:
             keys.name_in(keys.DELIVERY, entry.key): Progress.model_validate_json(entry.value) for entry in stored
         }
         end = times_written(counter)
-        return {webhook: Behind(end - done.position, len(done.rejected)) for webhook, done in progress.items()}
+        return {
+            webhook: Behind(end - done.position + len(done.held), len(done.rejected))
+            for webhook, done in progress.items()
+        }
 
     def begin(self, webhook: str, position: int, generation: int | None = None, told: int | None = None) -> None:
         """Does nothing if the webhook has begun already, or the position's generation is over."""

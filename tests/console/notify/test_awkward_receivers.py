@@ -15,13 +15,14 @@ from hopsight.ledger.deliveries import Progress
 from hopsight.records import AlertEvent
 
 ONE_ALERT = [(0, "a", "firing"), (5, "b", "firing"), (6, "b", "acknowledged"), (20, "b", "resolved")]
+UPDATED = [*ONE_ALERT[:2], (6, "b", "updated"), (20, "b", "resolved")]
 
 
 class Run:
     """It is the courier's clock, ledger and receiver. `answer` gives the status for an event, and may `wait`."""
 
-    def __init__(self, courier: Callable, events: list[tuple], answer: Callable, until: float, has_lost_writes: bool):
-        self._has_lost_writes = has_lost_writes
+    def __init__(self, courier: Callable, events: list[tuple], answer: Callable, until: float, losses: list[bool]):
+        self._generations = [SimpleNamespace(id=1, alerts=0, lost=lost) for lost in losses]
         self.now, self._until, self._answer, self.progress = 0.0, until, answer, Progress(position=0)
         self._events = [
             AlertEvent(switch=switch, seq=seq, state=state, kind="loss", at=at)
@@ -29,6 +30,7 @@ class Run:
         ]
         self.monotonic = self.time = lambda: self.now
         self.accepted: dict[str, float] = {}  # first, in that order
+        self.last_accepted: str | None = None
         self.asked_at = -1.0
         self.courier = courier(self)
         self.courier._stopped, self.courier._post = self, self._post
@@ -41,8 +43,7 @@ class Run:
         return self.now > self._until
 
     def lineage(self) -> SimpleNamespace:
-        lost = [SimpleNamespace(id=1, alerts=0, lost=True)] * self._has_lost_writes
-        return SimpleNamespace(writer_of=lambda *_: SimpleNamespace(id=0), after=lambda told: lost[told:])
+        return SimpleNamespace(writer_of=lambda *_: SimpleNamespace(id=0), after=lambda told: self._generations[told:])
 
     def alerts(self, cursor: int, wait_s: float = 0, limit: int = 1) -> SimpleNamespace:
         self.wait(0.01 + max(0, min([wait_s, *(event.at - self.now for event in self._events[cursor:])])))
@@ -61,6 +62,7 @@ class Run:
         if (status := self._answer(self, event)) != 204:
             raise Undelivered(f"it answers {status}", status)
         self.accepted.setdefault(event, self.now)
+        self.last_accepted = event
         self.courier._clear_trouble()
 
 
@@ -73,7 +75,10 @@ def run(tmp_path, monkeypatch):
         monkeypatch.setattr(webhooks, "time", world)
         return webhooks.WebhookCourier("hook", hook, world, world)
 
-    return lambda events, answer, until=200, lost=False: Run(courier, events, answer, until, lost)
+    def start(events: list[tuple], answer: Callable, until: float = 200, lost=False, recovered=False) -> Run:
+        return Run(courier, events, answer, until, [lost] * (lost or recovered))
+
+    return start
 
 
 @pytest.mark.parametrize("events", [ONE_ALERT, ONE_ALERT[1:]], ids=["later", "its first"])
@@ -156,3 +161,91 @@ def test_and_so_does_one_that_is_always_too_busy_for_a_repeat(run):
         return 500 if "acknowledged" in event else 503 if event in world.accepted else 204
 
     assert run(ONE_ALERT, answer, until=700).accepted["b resolved"] < 660
+
+
+def down_until(back_at: float, knows_repeats: bool = False) -> Callable[[Run, str], int]:
+    """From second 4, with slow 500s. One that `knows_repeats` answers those without its backend."""
+
+    def answer(world: Run, event: str) -> int:
+        is_down = 4 < world.now < back_at and not (knows_repeats and event in world.accepted)
+        world.wait(3 * is_down)
+        return 500 if is_down else 204
+
+    return answer
+
+
+def names(events: list[tuple]) -> list[str]:
+    return [f"{switch} {state}" for _, switch, state in events]
+
+
+@pytest.mark.parametrize("events", [ONE_ALERT, UPDATED])
+def test_one_that_is_down_for_over_ten_minutes_gets_every_event_in_order(run, events):
+    for back_at in range(590, 720, 2):
+        assert list(run(events, down_until(back_at), until=800).accepted) == names(events)
+
+
+def test_so_does_one_that_is_down_for_over_a_day_and_over_a_hundred_alerts(run):
+    events = [(5 + n, f"tor-{n // 2}", "resolved" if n % 2 else "firing") for n in range(240)]
+    world = run(events, down_until(88_000), until=88_200)
+    assert sorted(world.accepted, key=lambda name: int(name.split()[0][4:])) == names(events)
+    assert not (world.progress.rejected or world.progress.held or world.courier.trouble)
+
+
+NEVER_SURE = pytest.mark.parametrize(
+    ("events", "knows_repeats"), [(UPDATED, True), (ONE_ALERT[2:], False)], ids=["it takes repeats", "acknowledgement"]
+)
+
+
+@NEVER_SURE
+def test_an_event_that_was_overtaken_as_the_receiver_came_back_is_not_lost(run, events, knows_repeats):
+    for back_at in range(30, 200):
+        world = run(events, down_until(back_at, knows_repeats), until=300)
+        assert (world.accepted.keys(), world.last_accepted) == (set(names(events)), "b resolved")
+
+
+@NEVER_SURE
+def test_nor_does_it_come_late(run, events, knows_repeats):
+    for back_at in range(30, 200):
+        assert list(run(events, down_until(back_at, knows_repeats), until=300).accepted) == names(events)
+
+
+def test_a_first_event_that_crashes_the_receiver_holds_back_its_own_switch_only_until_another_is_accepted(run):
+    world = run([*UPDATED[1:], (100, "c", "firing")], lambda _, event: 500 if event == "b firing" else 204, until=300)
+    assert list(world.accepted) == ["c firing", "b updated", "b resolved"]
+    assert world.accepted["c firing"] < 101 and world.accepted["b resolved"] < 170
+    assert not (world.progress.rejected or world.progress.held or world.courier.trouble)
+
+
+def test_an_event_that_was_held_back_and_crashes_the_receiver_does_not_hold_back_the_rest(run):
+    world = run(UPDATED[1:], lambda world, event: 500 if world.now < 60 or event == "b updated" else 204)
+    assert world.accepted["b resolved"] < 130
+
+
+def test_one_that_crashes_on_two_events_of_a_switch_is_not_flooded(run):
+    asked = []
+
+    def answer(_: Run, event: str) -> int:
+        asked.append(event)
+        return 204 if "firing" in event else 500
+
+    run(UPDATED, answer, until=130)
+    assert len(asked) < 70
+
+
+@pytest.mark.parametrize("status", [404, 500])
+@pytest.mark.parametrize("lost", [False, True])
+def test_news_of_the_ledger_outlasts_a_receiver_that_is_down_for_over_a_day(run, lost, status):
+    world = run([], lambda world, _: status if world.now < 90_000 else 204, 90_030, lost, recovered=True)
+    assert "ledger news" in world.accepted and not world.courier.trouble
+
+
+@pytest.mark.parametrize("status", [404, 500])
+def test_a_receiver_that_knows_only_alerts_is_neither_held_up_by_a_recovery_nor_called_failing(run, status):
+    def answer(world: Run, event: str) -> int:
+        if event == "ledger news":
+            world.asked_at = world.now
+        return status if event == "ledger news" else 204
+
+    assert not run([], answer, recovered=True).courier.trouble
+    world = run(ONE_ALERT, answer, recovered=True)
+    assert world.accepted["a firing"] < 2.5 and world.asked_at < 90

@@ -3,6 +3,7 @@
 import base64
 import itertools
 import time
+from collections import deque
 from collections.abc import Iterable
 from contextlib import suppress
 from types import SimpleNamespace
@@ -12,28 +13,41 @@ import pytest
 from hopsight.config import Webhook
 from hopsight.console.notify import webhooks
 from hopsight.console.notify.courier import Undelivered
+from hopsight.ledger.deliveries import Progress
 from hopsight.records import AlertEvent
 
 
 @pytest.fixture
 def set_aside_after_s(tmp_path, monkeypatch):
-    """Tries one event at the slowest pace of retries, and gets those answers."""
+    """Tries one event at the slowest pace of retries, and gets those answers. If an event was `accepted` before it,
+    that one's repeats get `repeats`."""
     (tmp_path / "secret").write_bytes(b"whsec_" + base64.b64encode(bytes(32)))
     hook = Webhook.model_validate({"url": "http://127.0.0.1:1", "secret_file": tmp_path / "secret"})
-    event = AlertEvent(switch="tor", seq=1, state="firing", kind="loss", at=time.time())
+    events = [AlertEvent(switch=name, seq=1, state="firing", kind="loss", at=time.time()) for name in ("leaf", "tor")]
     clock = SimpleNamespace(now=0.0, time=time.time, monotonic=lambda: clock.now)
     monkeypatch.setattr(webhooks, "time", clock)
 
-    def run(statuses: Iterable[int]) -> float | None:
-        courier = webhooks.WebhookCourier("hook", hook, None, SimpleNamespace(release=lambda *_: None))
-        for status in statuses:
+    def run(statuses: Iterable[int], accepted: int = 0, repeats: int = 204) -> float | None:
+        answers, changed = deque(statuses), {}
+        lineage = SimpleNamespace(after=lambda _: [], writer_of=lambda *_: SimpleNamespace(id=0))
+        ledger = SimpleNamespace(
+            lineage=lambda: lineage,
+            alerts=lambda cursor, *_, limit: SimpleNamespace(events=events[cursor:][:limit]),
+            read=lambda _: Progress(position=1, accepted=accepted),
+            claim=lambda _, seen: seen,
+            release=lambda _, __, changes: changed.update(changes),
+        )
 
-            def refuse(*_, status=status) -> None:
+        def answer(_url: str, _headers: dict, body: bytes) -> None:
+            if (status := repeats if b'"leaf"' in body else answers.popleft()) != 204:
                 raise Undelivered("no", status)
 
-            monkeypatch.setattr(courier, "_post", refuse)
+        courier = webhooks.WebhookCourier("hook", hook, ledger, ledger)
+        courier._post, courier._stopped = answer, SimpleNamespace(wait=lambda _: None)
+        while answers:
             with suppress(Undelivered):
-                courier._deliver(1, event, SimpleNamespace(position=0, rejected=(), accepted=0))
+                courier._step()
+            if changed.get("rejected"):
                 return clock.now
             clock.now += courier.longest_retry_s
         return None
@@ -48,5 +62,20 @@ def test_an_event_that_keeps_crashing_its_receiver_does_not_hold_back_the_rest_f
     assert took_s and webhooks.CRASHING_FOR_S <= took_s <= 3 * webhooks.CRASHING_FOR_S
 
 
-def test_a_500_on_the_way_down_and_one_on_the_way_up_set_nothing_aside(set_aside_after_s):
-    assert set_aside_after_s([500, *[503] * 100, 500]) is None
+@pytest.mark.parametrize("answers", [(500,), (500, 502), (500, 500, 500, 503)])
+def test_nor_does_it_once_the_receiver_has_accepted_one_and_takes_its_repeat(set_aside_after_s, answers):
+    """The repeat takes a turn, and the last tries follow it."""
+    took_s = set_aside_after_s(itertools.islice(itertools.cycle(answers), 100), accepted=1)
+    last_tries_s = webhooks.LAST_TRIES * webhooks.WebhookCourier.longest_retry_s * len(answers) / answers.count(500)
+    assert took_s and webhooks.CRASHING_FOR_S + last_tries_s <= took_s <= 3 * webhooks.CRASHING_FOR_S + last_tries_s
+
+
+@pytest.mark.parametrize("repeats", [500, 502, 503])
+def test_if_the_repeat_fails_too_the_event_waits_for_ten_minutes(set_aside_after_s, repeats):
+    took_s = set_aside_after_s([500] * 100, accepted=1, repeats=repeats)
+    assert took_s and webhooks.DOWN_FOR_S <= took_s <= webhooks.DOWN_FOR_S + webhooks.CRASHING_FOR_S
+
+
+@pytest.mark.parametrize("accepted", [0, 1])
+def test_a_500_on_the_way_down_and_one_on_the_way_up_set_nothing_aside(set_aside_after_s, accepted):
+    assert set_aside_after_s([500, *[503] * 100, 500], accepted) is None

@@ -4,8 +4,8 @@ An event is sent only once the one before it was accepted or rejected. A rejecte
 a later event of its switch is accepted, so each switch's events still come in order.
 
 A 500 may be about the event or the receiver. So the event that was accepted last is repeated: if that goes through and
-the new one still does not, it is rejected. Without that sign it is set aside in doubt, and has a last try just before
-its switch's next.
+the new one still does not, it is rejected. Without that sign it is set aside in doubt, and its switch's later events
+wait behind it: see `set_aside`.
 
 Any api node may send, after claiming the attempt in the ledger. A node that dies or stalls between sending and saying
 so causes a repeat, with the same `webhook-id`. Where the ledger began a generation, see `recoveries`.
@@ -25,12 +25,14 @@ from pathlib import Path
 import structlog
 
 from hopsight.config import Webhook, read_secret
+from hopsight.console.notify import set_aside
 from hopsight.console.notify.courier import REQUEST_S, Courier, Undelivered
 from hopsight.console.notify.recoveries import Message, next_message, untold
+from hopsight.console.notify.set_aside import LAST_TRIES, MOST_ASIDE
 from hopsight.console.tracker import LostAlert
 from hopsight.inputs import BadInput
 from hopsight.ledger.alert_state import AlertState
-from hopsight.ledger.deliveries import Deliveries, Progress, Rejected
+from hopsight.ledger.deliveries import Deliveries, Progress
 from hopsight.ledger.history import History
 from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.records import AlertEvent
@@ -44,12 +46,10 @@ REJECTIONS = {400, 406, 409, 412, 413, 415, 417, 422, 424, 451}
 CRASH, CRASHING_FOR_S = 500, 30.0  # this may be about either, so the event first gets some time
 DOWN_FOR_S = 600.0  # and so much, if the repeat gets it too: some receivers crash on any repeat
 TOO_MANY, BUSY, LIMITED_S = 429, 503, 1.1  # either may be a limit on its rate, commonly of one a second
-LAST_TRIES = 6  # once the receiver has taken something else: a part of it may still be down
 # A receiver that knows only alerts may answer so to news of the ledger. After a mere outage, no page waits long.
 UNKNOWN_TYPE, RECOVERED_TRIED_S = {404, 405, CRASH, 501}, 1.5
 RETRY_REJECTED_S = 10.0
 LOSS_TOLD_S = 86_400.0
-MOST_REJECTED, REJECTED_KEPT_S = 100, 86_400.0
 
 log = structlog.get_logger()
 
@@ -71,13 +71,14 @@ class WebhookCourier(Courier):
         self._history, self._deliveries, self._lost_alerts = history, deliveries, lost_alerts
         self._seen: Progress | None = None
         self._seen_at, self._reached = 0.0, tuple[object, ...]()
-        self._tried_after: int | None = None  # the position after which this node last tried
+        self._tried_after: tuple[object, ...] | None = None  # the `_place` at which this node last tried
         self._crashed_at, self._crashing_s = math.inf, 0.0  # its last answer there if CRASH, and how long those stood
         self._wants_repeat = self._took_repeat = False  # there, to learn whether the receiver is up
         self._was_down = self._was_busy = False  # by its answers there: to a repeat, and to the last new event
-        self._crashes_since_repeat, self._tries_left = 0, math.inf  # the latter for news of lost writes
+        self._crashes_since_repeat, self._tries_left = 0, math.inf  # the latter for news of the ledger
         self._repeats_until = math.inf
-        self._put_off_until: float | None = None  # news of lost writes that keeps getting CRASH lets events pass
+        self._put_off_until: float | None = None  # news of the ledger that keeps failing lets events pass
+        self._put_off_after = 0  # the event that had been accepted last by then
         self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
         self._leading_to: tuple[int, int] | None = None  # the position reached, and that of the event to be sent
         self._led_by: set[int] = set()  # the rejected events that have just had their try before it
@@ -91,8 +92,8 @@ class WebhookCourier(Courier):
         if progress != self._seen:
             self._seen, self._seen_at = progress, time.monotonic()
         reached = progress.position, progress.told, progress.closed, progress.rejected
-        is_newest_aside = any(old.position == progress.position for old in progress.rejected)
-        if (progress.position != self._tried_after or reached != self._reached) and not is_newest_aside:
+        is_newest_aside = any(old.position == progress.position or old.is_in_doubt for old in progress.rejected)
+        if (_place(progress) != self._tried_after or reached != self._reached) and not is_newest_aside:
             self._clear_trouble()  # another node got it through, or it was given up
         self._reached = reached
         if not untold(progress, lineage):
@@ -102,7 +103,7 @@ class WebhookCourier(Courier):
             self._stopped.wait(CLAIM_POLL_S)
         elif (begun := untold(progress, lineage)) and time.monotonic() >= (self._put_off_until or 0):
             self._tell_of(begun, progress)
-        elif self._wants_repeat and self._tried_after == progress.position and progress.accepted:
+        elif self._wants_repeat and self._tried_after == _place(progress) and progress.accepted:
             self._repeat(progress, lineage.writer_of("alerts", progress.accepted).id)
         elif (due := self._next(progress)) and (claim := self._deliveries.claim(self.name, progress)):
             led_by, self._led_by = self._led_by, set()
@@ -131,28 +132,34 @@ class WebhookCourier(Courier):
             return
         if time.monotonic() - asked_at > CLAIM_S:  # another may have sent this, and then alerts that it would close
             return
-        self._tried_after, reached = progress.position, progress
+        self._tried_after, reached = _place(progress), progress
         try:
             self._send(message)
             reached = sent
         except Undelivered as error:
             statuses = UNKNOWN_TYPE if message.type.startswith("ledger.") else {CRASH}
             for_s = RECOVERED_TRIED_S if message.type == "ledger.recovered" else CRASHING_FOR_S
-            is_in_doubt = error.status == CRASH and message.type != "ledger.recovered"
-            was_put_off = is_in_doubt and self._put_off_until is not None
+            was_put_off = error.status in statuses and self._put_off_until is not None
             if not (error.status in REJECTIONS or was_put_off or self._keeps_answering(error, statuses, for_s)):
                 raise
-            self._tries_left = min(self._tries_left - 1, LAST_TRIES if was_put_off and progress.accepted else math.inf)
-            if is_in_doubt and self._tries_left > 0 and time.time() - message.at < LOSS_TOLD_S:
+            self._put_off_after = self._put_off_after if was_put_off else progress.accepted
+            is_up = progress.accepted != self._put_off_after
+            self._tries_left = min(self._tries_left - 1, LAST_TRIES if is_up else math.inf)
+            if error.status in statuses and self._tries_left > 0:
                 self._put_off_until = time.monotonic() + RETRY_REJECTED_S
-                if math.isinf(self._tries_left):
+                if error.status == CRASH and message.type != "ledger.recovered" and not is_up:
                     self._note_trouble(error)
+                elif not was_put_off:
+                    self._forget_crashes()
+                    self._clear_trouble()
                 return
             self.counters["failed"] += 1
             log.error(f"webhook {self.name} rejected {message.type}, so it may hold alerts that are lost: {error}")
             reached = sent
-        finally:
-            self._deliveries.release(self.name, claim, {"told": reached.told, "closed": reached.closed, "accepted": 0})
+        finally:  # a repeat must not reopen an alert whose end is set aside, and which this has closed
+            accepted = 0 if reached != progress and progress.rejected else progress.accepted
+            changes = {"told": reached.told, "closed": reached.closed, "accepted": accepted}
+            self._deliveries.release(self.name, claim, changes)
         self._forget_crashes()
         self._put_off_until, self._tries_left = None, math.inf
 
@@ -161,7 +168,7 @@ class WebhookCourier(Courier):
         self._wants_repeat = self._took_repeat = self._was_down = False
 
     def _repeat(self, progress: Progress, generation: int) -> None:
-        event = self._history.alerts(progress.accepted - 1, limit=1).events[0]
+        event = self._event_at(progress.accepted)
         if not (claim := self._deliveries.claim(self.name, progress)):
             return
         try:
@@ -184,67 +191,89 @@ class WebhookCourier(Courier):
             alerts = alerts.followed_by(events)
         return alerts
 
+    def _event_at(self, position: int) -> AlertEvent:
+        return self._history.alerts(position - 1, limit=1).events[0]
+
     def _next(self, progress: Progress) -> tuple[int, AlertEvent] | None:
-        """New events come first, but each just after its switch's that are in doubt: the receiver may be back."""
+        """New events come first, but each just after its switch's that got CRASH: the receiver may be back."""
         self._rejected_at = {old.position: self._rejected_at.get(old.position, -math.inf) for old in progress.rejected}
         due = [
             old for old in progress.rejected if time.monotonic() - self._rejected_at[old.position] > RETRY_REJECTED_S
         ]
-        new = self._history.alerts(progress.position, 0 if due else RETRY_REJECTED_S, limit=1).events
+        new = self._first_untried(progress, 0 if due else RETRY_REJECTED_S)
         if not new and not due:
             return None
-        position, switch = (progress.position + 1, new[0].switch) if new else max(due)[:2]
+        position, switch = (new[0], new[1].switch) if new else max(due)[:2]
         if self._leading_to != (progress.position, position):
             self._leading_to, self._led_by = (progress.position, position), set()
         earlier = {
             old.position
             for old in progress.rejected
-            if old.switch == switch and old.position < position and (old.is_in_doubt or not new)
+            if old.switch == switch and old.position < position and (old.crashed or old.is_in_doubt or not new)
         }
         position = min(earlier - self._led_by, default=position)
-        is_new = position > progress.position
-        return position, (new if is_new else self._history.alerts(position - 1, limit=1).events)[0]
+        return new if new and new[0] == position else (position, self._event_at(position))
+
+    def _first_untried(self, progress: Progress, wait_s: float) -> tuple[int, AlertEvent] | None:
+        held_back = set_aside.held_back(progress)
+        if freed := next((position for position, switch in progress.held if switch not in held_back), None):
+            return freed, self._event_at(freed)
+        if len(progress.held) + len(progress.rejected) >= MOST_ASIDE:
+            self._stopped.wait(wait_s)
+            return None
+        events = self._history.alerts(progress.position, wait_s, limit=1).events
+        return (progress.position + 1, events[0]) if events else None
 
     def _deliver(self, position: int, event: AlertEvent, claim: Progress, generation: int = 0) -> None:
-        reached, rejected, accepted = claim.position, claim.rejected, claim.accepted
-        if self._tried_after != reached:
-            self._tried_after = reached
+        if self._tried_after != _place(claim):
+            self._tried_after = _place(claim)
             self._forget_crashes()
+        after = claim
         try:
-            self._send(Message.of(event, generation))
-            reached, accepted = max(reached, position), position
-            if passed := [old.position for old in rejected if old.switch == event.switch and old.position < position]:
-                log.error(f"webhook {self.name} took a later event of {event.switch}, and will not be sent {passed}")
-            rejected = tuple(old for old in rejected if old.switch != event.switch or old.position > position)
-        except Undelivered as error:
-            is_retry = position <= reached
-            keeps_crashing = error.status == CRASH if is_retry else self._keeps_crashing(error)
-            if not (error.status in REJECTIONS or keeps_crashing):
-                raise
-            was_in_doubt = Rejected(position, event.switch, True) in rejected and accepted < position
-            is_in_doubt = error.status == CRASH and (was_in_doubt if is_retry else not self._took_repeat)
-            if is_in_doubt and not is_retry and accepted and time.monotonic() < self._repeats_until:
-                self._repeats_until = min(self._repeats_until, time.monotonic() + DOWN_FOR_S - CRASHING_FOR_S)
-                self._wants_repeat = True
-                self._note_trouble(error)
-                return
-            self._crashes_since_repeat += not is_retry
-            if error.status == CRASH and not (is_retry or is_in_doubt) and self._crashes_since_repeat < LAST_TRIES:
-                self._stopped.wait(LIMITED_S)
-                return
-            if not is_retry:
-                log.warning(f"webhook {self.name} rejected event {event.seq} of {event.switch}: {error}")
-            reached = max(reached, position)
-            rejected = self._set_aside(Rejected(position, event.switch, is_in_doubt), event, rejected)
-            if is_in_doubt:  # it has taken nothing newer, so it may take nothing
-                self._note_trouble(error)
+            if position > claim.position and event.switch in set_aside.held_back(claim):
+                after = set_aside.after_holding(claim, position, event.switch)
             else:
-                self.counters["failed"] += 1
-                if not any(old.is_in_doubt and old.position > accepted for old in rejected):
-                    self._clear_trouble()
+                self._send(Message.of(event, generation))
+                after = set_aside.after_acceptance(claim, position, event.switch)
+        except Undelivered as error:
+            after = self._after_refusal(position, event, claim, error)
         finally:  # released after a failure too: another node may be able to reach the receiver
-            changes = {"position": reached, "rejected": rejected, "accepted": accepted}
+            changes = {field: getattr(after, field) for field in ("position", "rejected", "held", "accepted")}
             self._deliveries.release(self.name, claim, changes)
+        kept = {old.position for old in after.rejected} | {after.accepted}
+        if given_up := sorted({old.position for old in claim.rejected} - kept):
+            log.error(f"webhook {self.name} rejected the events at positions {given_up}, and will not get them again")
+
+    def _after_refusal(self, position: int, event: AlertEvent, claim: Progress, error: Undelivered) -> Progress:
+        """Raises the error if that is about the receiver."""
+        is_retry, crashed = set_aside.entry_at(claim, position) is not None, error.status == CRASH
+        if not (error.status in REJECTIONS or (crashed if is_retry else self._keeps_crashing(error))):
+            raise error
+        is_in_doubt = crashed and not (is_retry or self._took_repeat)
+        if is_in_doubt and claim.accepted and time.monotonic() < self._repeats_until:
+            self._repeats_until = min(self._repeats_until, time.monotonic() + DOWN_FOR_S - CRASHING_FOR_S)
+            self._wants_repeat = True
+            self._note_trouble(error)
+            return claim
+        if not is_retry:
+            self._crashes_since_repeat += 1
+            if crashed and not is_in_doubt and self._crashes_since_repeat < LAST_TRIES:
+                self._stopped.wait(LIMITED_S)
+                return claim
+            log.warning(f"webhook {self.name} rejected event {event.seq} of {event.switch}: {error}")
+        self._rejected_at[position] = time.monotonic()
+        after = set_aside.after_refusal(
+            claim, position, event, crashed=crashed, is_in_doubt=is_in_doubt, now=time.time()
+        )
+        in_doubt = {old.position for old in after.rejected if old.is_in_doubt}
+        if position in in_doubt:  # it has taken nothing since, so it may take nothing
+            self._note_trouble(error)
+        else:
+            self.counters["failed"] += 1
+            leads_new = is_retry and self._leading_to and not set_aside.entry_at(claim, self._leading_to[1])
+            if not (in_doubt or leads_new):  # the new event's own failures count, and slow its retries
+                self._clear_trouble()
+        return after
 
     def _send(self, message: Message) -> None:
         timestamp = datetime.fromtimestamp(message.at, UTC).isoformat()
@@ -260,14 +289,6 @@ class WebhookCourier(Courier):
         self._crashed_at = now if error.status in statuses else math.inf
         return error.status in statuses and self._crashing_s > for_s
 
-    def _set_aside(self, this: Rejected, event: AlertEvent, rejected: tuple[Rejected, ...]) -> tuple[Rejected, ...]:
-        self._rejected_at[this.position] = time.monotonic()
-        kept = sorted([*(old for old in rejected if old.position != this.position), this])
-        given_up = [this] if time.time() - event.at > REJECTED_KEPT_S else kept[:-MOST_REJECTED]
-        for old in given_up:
-            log.error(f"webhook {self.name} will not be sent the event at position {old.position} again")
-        return tuple(old for old in kept if old not in given_up)
-
     def _before_open_alerts(self) -> int:
         """Where a new webhook starts: it hears of every alert that is open, but not of all history."""
         opened_after: dict[str, int] = {}
@@ -280,6 +301,11 @@ class WebhookCourier(Courier):
                     opened_after.pop(event.switch, None)
                 cursor += 1
         return min(opened_after.values(), default=cursor)
+
+
+def _place(progress: Progress) -> tuple[object, ...]:
+    """It changes whenever an event has had its turn."""
+    return progress.position, progress.held
 
 
 def _signed_headers(key: bytes, body: bytes, sent_at: int) -> dict[str, str]:
