@@ -1,7 +1,8 @@
 """What an alert says of a proved fault: no more than was shown."""
 
 import time
-from functools import lru_cache
+import weakref
+from functools import lru_cache, partial
 
 import numpy as np
 
@@ -49,7 +50,8 @@ WIDEST = {"direction": "any", "traffic_class": None, "large_packets": False}
 class Events:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence, self._site = evidence, evidence.site
-        self._servers_below = lru_cache(maxsize=None)(self._count_servers)
+        own = weakref.proxy(self)  # a cycle would keep the evidence long after it was dropped
+        self._servers_below = lru_cache(maxsize=None)(partial(Events._count_servers, own))
 
     def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:
         site, graph, fault, node = self._site, self._site.graph, proof.fault, int(proof.fault["node"])

@@ -1,7 +1,8 @@
 """Keeps streams of marked probes within what the policers on their way let through."""
 
+import weakref
 from collections import Counter, defaultdict
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import numpy as np
 
@@ -22,7 +23,9 @@ class Room:
         site, self._evidence, self._graph = evidence.site, evidence, evidence.site.graph
         self._copies = np.append(1 + (site.fabric.egress == EGRESS_ALL), np.ones(site.nodes - len(site.fabric)))
         self._copies[site.fabric.first_tor :] = 1.5
-        self._above, self._visits = lru_cache(4096)(self._spread_up), lru_cache(4096)(self._count_visits)
+        own = weakref.proxy(self)  # a cycle would keep the evidence long after it was dropped
+        self._above = lru_cache(4096)(partial(Room._spread_up, own))
+        self._visits = lru_cache(4096)(partial(Room._count_visits, own))
         self._left = np.zeros((0, 0))
         self._known_loads: dict[tuple[int, int], tuple[np.ndarray, np.ndarray]] = {}  # since the last reset
 
