@@ -9,7 +9,7 @@ from hopsight.localizer.tuning import BACKGROUND
 from hopsight.plan import RUN
 from hopsight.topology.graph import DOWN, NONE
 
-TOR, LEAF = "tor-3-3", "leaf-3-0"
+TOR, LEAF, SPINE = "tor-3-3", "leaf-3-0", "spine-0-0"
 
 
 def proved(bench, switch: str, routes: list[list[str]], rate: float, **how: object) -> Trial:
@@ -124,3 +124,33 @@ def test_a_fault_that_is_long_over_explains_no_loss_until_it_is_proved_again(new
         bench.probe(routes, seconds=0.125)
         explained.append(bench.evidence.known.faults["rate"][trial.node])
     assert (max(explained) > 0.01) == has_returned
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+@pytest.mark.parametrize(
+    ("switch", "how", "dark"),
+    [
+        pytest.param(LEAF, {"behind": TOR, "eats_copy": True}, [TOR], id="a leaf's, above a dark ToR"),
+        pytest.param(LEAF, {"behind": TOR}, [LEAF], id="a dark leaf's, which copied what it dropped"),
+        pytest.param(SPINE, {"behind": LEAF, "eats_copy": True}, [LEAF], id="a spine's, above a dark leaf"),
+        pytest.param(SPINE, {"behind": LEAF, "eats_copy": True}, [LEAF, TOR], id="and a dark ToR"),
+        pytest.param(TOR, {"ahead": "host"}, [TOR], id="a dark ToR's, towards its hosts"),
+    ],
+)
+def test_a_black_hole_that_no_loopback_and_no_copy_can_place_is_over_only_if_mended(
+    new_bench, switch: str, how: dict, dark: list[str], goes_on: bool
+):
+    """Once it is proved, those mirrors stop; and a switch above the racks stops ending IP-in-IP."""
+    bench = new_bench(searching=True)
+    routes, policers = bench.to_hosts(TOR), bench.evidence.policers
+    first = bench.loopbacks(switch) + bench.loopbacks(TOR) + bench.loopbacks(LEAF) * (switch == SPINE)
+    trial = proved(bench, switch, routes if switch == TOR else first, 0.2, **how)
+    bench.drop(switch, 0.1 * goes_on, shape="whole", **how)  # a routed run has one flow, and loopbacks one each
+    bench.missing = dict.fromkeys(dark, 1.0)
+    for _ in bench.rounds(40):
+        if switch != TOR:
+            policers.limits[LOOPBACKS, trial.node], policers.policed_at[LOOPBACKS, trial.node] = 50, bench.now
+        bench.send(routes, 30)
+        if is_over := trial.is_over(bench.now):
+            break
+    assert is_over != goes_on

@@ -24,6 +24,14 @@ def test_an_uplink_to_a_leaf_without_ip_in_ip_is_not_cleared_when_its_tor_goes_d
     assert states(48, hole | {"eats_mirror": True}, no_ip_in_ip, dark) == ["firing"]
 
 
+@pytest.mark.parametrize(
+    ("lasts", "told"), [({}, ["firing"]), ({"for": 8}, ["firing", "resolved"])], ids=["bad", "mended"]
+)
+def test_a_tors_black_hole_is_cleared_only_if_mended_once_its_mirror_stops(lasts: dict, told: list) -> None:
+    hole = {"at": 1, "kind": "blackhole", "switch": "tor-0-1", "rate": 0.05, "direction": "down", "stage": "egress"}
+    assert states(46, hole | lasts, {"at": 6, "kind": "mirror_off", "switch": "tor-0-1"}) == told
+
+
 def test_a_dead_spine_that_comes_back_as_a_black_hole_is_not_cleared_without_ip_in_ip() -> None:
     no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
     dead = {"at": 3, "for": 7, "kind": "switch_down", "switch": "spine-0-0"}
@@ -44,4 +52,7 @@ def test_a_tor_is_not_named_for_a_black_hole_of_a_leaf_without_ip_in_ip(seed: in
 def test_but_that_leaf_is() -> None:
     no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "leaf-0-0", "per_second": 0}
     hole = {"at": 2, "kind": "blackhole", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.2, "direction": "up"}
-    assert states(12, no_ip_in_ip, hole | {"eats_mirror": True}) == ["firing"]
+    fields = {"seed": 1, "duration": 12, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    fields |= {"events": [no_ip_in_ip, hole | {"eats_mirror": True}]}
+    firing = Simulation(Scenario.model_validate(fields)).run().firing
+    assert [{alert.switch, alert.peer} for alert in firing] == [{"leaf-0-0", "tor-0-1"}]

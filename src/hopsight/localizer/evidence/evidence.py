@@ -52,7 +52,7 @@ class Evidence:
         self.starved = StarvedRacks(self.mirrors, self.links.reached_at)
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
         self._gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
-        self._unplaced = Unplaced(self.places, now)
+        self.unplaced = Unplaced(self.places, now)
         self.avoided_at = np.full(site.nodes, -np.inf)  # when routing was last seen to go round each node
 
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
@@ -70,7 +70,7 @@ class Evidence:
         self.links.add(look.looped, rows, sent_at, self._has_vanished)
         if len(rows):
             self.policers.add(rows)
-            self._unplaced.allow_for(rows, now)
+            self.unplaced.allow_for(rows, now)
             explain(self.known, rows)
             self.flows.add(rows)
             self._background[0] += np.count_nonzero((rows["loss"]["flags"] == UNMARKED) & (rows["explained"] == 0))
@@ -132,18 +132,22 @@ class Evidence:
     def may_eat_runs(self, node: int) -> bool:
         return node < self.site.fabric.first_tor and self._gaps.may_take_runs(node, self.can_loop)
 
-    def lost_below(self, fault: np.void, first_row: int, now: float) -> np.ndarray:
-        """The replies that may have been going up to it when they were lost, and whose next hop no copy showed. Those
-        of a ToR that sends no copies are last seen as probes, just before it."""
-        graph, rows, port = self.site.graph, self.log.since(first_row), int(fault["port"])
-        ports = ports_of(graph, int(fault["node"]), LOWER)
-        last = rows["path"][np.arange(len(rows)), rows["seen_at"]]
-        below = graph.peer[[port] if port in ports else ports]
-        is_so = np.isin(last["node"], below) & (last["way"] == UP) & (last["ports"][:, LEAVING] == NONE)
-        turn = rows["loss"]["outward_hops"].astype(int)
-        dark = [node for node in below.tolist() if node < self.site.nodes and not self.mirrors.is_heard(now, node)]
-        is_to_dark = np.isin(rows["path"]["node"][np.arange(len(rows)), turn], dark) & (rows["loss"]["nic"] >= 0)
-        return take(rows, np.flatnonzero(is_so | (is_to_dark & (rows["seen_at"] == turn - 1))))
+    def lost_below(self, fault: np.void, rows: np.ndarray, now: float) -> np.ndarray:
+        """For each row: whether it may be of a reply on its way up to it, whose next hop no copy showed. The last copy
+        is further back by each switch below it that sends none; if the ToR is one, it is of the probe."""
+        graph, port, every = self.site.graph, int(fault["port"]), np.arange(len(rows))
+        ports, dark = ports_of(graph, int(fault["node"]), LOWER), list[int]()
+        below = graph.peer[[port] if port in ports else ports].tolist()
+        for node in below:  # which grows
+            if node < self.site.nodes and node not in dark and not self.mirrors.is_heard(now, node):
+                dark.append(node)
+                below += graph.peer[ports_of(graph, node, LOWER)].tolist()
+        last, turn, nodes = rows["path"][every, rows["seen_at"]], rows["loss"]["outward_hops"], rows["path"]["node"]
+        left_by, is_routed = last["ports"][:, LEAVING], rows["loss"]["nic"] >= 0
+        is_unseen = (left_by == NONE) | (np.isin(graph.peer[left_by], dark) & is_routed)
+        is_going_up = np.isin(last["node"], below) & (last["way"] == UP)
+        is_to_dark = np.isin(nodes[every, turn], dark) & (rows["seen_at"] < turn) & is_routed
+        return np.asarray(is_unseen & (is_going_up | is_to_dark))
 
     def only_looks_shut(self, fault: np.void) -> bool:
         """Whether it is on a link that loopbacks seem to die on, since one end lets none through. Their losses are not

@@ -1,22 +1,29 @@
 """Routed probes that vanish at or beyond a ToR that makes no copy of them.
 
 They may have been lost anywhere on the way home, so they are not weighed. But a few of them also lack the leaf's copy
-by chance. With nothing left to show where the rest went, those would seem to have been dropped by the leaf.
+by chance. With nothing left to show where the rest went, those would seem to have been dropped by the leaf. And
+while they go on, an open alert on their way cannot be said to be over.
 """
 
 import numpy as np
 
-from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.losses import EATEN, LossLog, take
 from hopsight.localizer.evidence.places import PROBES, WAY, Places
 from hopsight.localizer.tuning import FEW, KNOWN_MARGIN, RECENT_S, SURE
 from hopsight.messages import PINNED, SILENT_HOST, UNMARKED
 from hopsight.topology.graph import DOWN
 
+ROWS_KEPT = 1 << 11
+
 
 class Unplaced:
     def __init__(self, places: Places, now: float) -> None:
-        self._places = places
+        self._places, self._log = places, LossLog(ROWS_KEPT)
         self._lost, self._lost_at = np.zeros(len(places.graph.level)), np.full(len(places.graph.level), now)  # fading
+
+    def since(self, at: float) -> np.ndarray:
+        rows = self._log.since(0)
+        return rows[np.searchsorted(rows["at"], at) :]
 
     def allow_for(self, rows: np.ndarray, now: float) -> None:
         """Raises the `beyond` of such rows to the rate at which their rack's losses leave those copies."""
@@ -25,6 +32,7 @@ class Unplaced:
         if not len(short := np.flatnonzero(is_short)):
             return
         hops, is_unplaced = rows["path"][short, at_tor[short]], rows["beyond"][short] >= 1
+        self._log.add(take(rows, short[is_unplaced]))
         tors, places = hops["node"], self._places
         self._lost[tors] *= np.exp((self._lost_at[tors] - now) / RECENT_S)
         self._lost_at[tors] = now

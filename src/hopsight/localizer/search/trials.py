@@ -502,15 +502,22 @@ class Trials(dict[int, Trial]):
         return telling
 
     def _may_go_on_unnamed(self, trial: Trial, fault: np.void, probed: float, now: float) -> bool:
-        """Without loopbacks, what a switch eats on its way up is last seen below it, and no copy says where it went
-        next. Those losses are never weighed against it, while the replies that get through are counted for it."""
-        is_from_below = (trial.fault_aim or trial.aim).way >> 1 == LOWER and fault["slot"] != BY_ALL
-        if fault["mode"] != EATEN or not is_from_below or self._evidence.can_loop_at(fault):
+        """Where only routed probes can show it, some losses are never weighed against it, while the probes that get
+        through are counted for it: runs that vanish at a ToR that sends no copies, and replies that a switch drops
+        without a copy, since none says where they went next."""
+        evidence, way, can_loop = self._evidence, (trial.fault_aim or trial.aim).way, self._evidence.can_loop_at(fault)
+        if can_loop and (trial.node < self._site.fabric.first_tor or way == BOUNCE):
             return False
-        rows = self._evidence.lost_below(fault, trial.first_row, now)
-        events = float(rows["loss"]["events"].sum())
+        unplaced, logged = evidence.unplaced.since(trial.began_at), evidence.log.since(trial.first_row)
+        is_there, is_below = could_lose(evidence.places, fault, unplaced), np.zeros(len(logged), bool)
+        leaves_no_copy = fault["mode"] == EATEN or not evidence.mirrors.is_heard(now, trial.node)
+        if leaves_no_copy and not can_loop and way >> 1 == LOWER and fault["slot"] != BY_ALL:
+            is_there |= evidence.lost_below(fault, unplaced, now)
+            is_below = evidence.lost_below(fault, logged, now)
+        found = (unplaced, is_there), (logged, is_below)
+        events = sum(float(rows["loss"]["events"] @ is_so) for rows, is_so in found)
         is_beyond_chance = events > 1.5 and odds_against(events / max(probed, events), BACKGROUND, events) > CLEAR_ODDS
-        return bool(is_beyond_chance and now - rows["at"][-1] < RECENT_S)
+        return is_beyond_chance and any((rows["at"][is_so] > now - RECENT_S).any() for rows, is_so in found)
 
     def _follow(self, trial: Trial, now: float) -> None:
         """A cumulative-sum test of whether its fault has ended."""
