@@ -158,6 +158,21 @@ def test_a_standby_keeps_the_clean_spell_unless_it_has_seen_the_fault(new_bench,
     assert trial.clean_s < 9 if has_seen_it else trial.clean_s == 25
 
 
+def test_a_clean_spell_goes_on_under_a_new_topology(new_bench):
+    """Or the all-clear would come 30 s after the change, however long ago the fault had ended."""
+    old, new = new_bench(searching=True, tors_per_pod=5), new_bench(searching=True, borders=3)
+    trials = [followed(old, name) for name in (NEW, "tor-0-4")]  # the second is then taken out
+    for trial in trials:
+        trial.clean_s = 17.0
+    view = old.watch.surveyor.report([trial.node for trial in trials], [], {}, Avoided(), old.now)
+    trial, routes = followed(new, NEW), new.to_hosts(NEW)
+    new.watch.surveyor.take_over(view, new.now)
+    new.probe(routes, seconds=12, rate=2000)
+    assert not trial.is_over(new.now)
+    new.probe(routes, seconds=2, rate=2000)
+    assert trial.is_over(new.now)
+
+
 def test_an_alert_that_lacks_only_probes_resolves_between_two_takeovers(new_bench):
     bench = new_bench(searching=True)
     trial, routes = followed(bench, NEW), bench.to_hosts(NEW)

@@ -59,18 +59,18 @@ class Surveyor:
         """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
         that had not been located keeps its notice until there has been time to see it again. A switch that died
         meanwhile will never show this localizer that its mirror worked."""
+        number, is_new = self._site.fabric.number, now - self._started_at < SILENT_S
+        for name, seconds in view.clean_s.items():
+            if (trial := self._trials.get(number.get(name, -1))) and not trial.is_promising:
+                # A standby knows only of the time since it began, and in that it must not have seen the fault.
+                trial.clean_s = max(trial.clean_s, seconds * (is_new or not trial.was_seen))
         if view.topology != self._site.fabric.fingerprint:
             names, ours = set(view.mirrored_names), self._names(range(len(self._site.fabric)))
             self._evidence.mirrors.take_over(np.array([name in names for name in ours]), self._started_at)
             return
         self._evidence.mirrors.take_over(view.mirrored, self._started_at)
-        number, is_new = self._site.fabric.number, now - self._started_at < SILENT_S
         if is_new:
             self._inherited = [(n.kind, number[n.switch], n.text) for n in view.notices if n.kind in DOUBTS]
-        for name, seconds in view.clean_s.items():
-            if (trial := self._trials.get(number[name])) and not trial.is_promising:
-                # A standby knows only of the time since it began, and in that it must not have seen the fault.
-                trial.clean_s = max(trial.clean_s, seconds * (is_new or not trial.was_seen))
 
     def _names(self, switches: Iterable[int]) -> list[str]:
         """With another address it is another mirror session."""
