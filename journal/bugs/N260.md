@@ -1,10 +1,9 @@
 # N260: A page's first rate is several times too high, and is not put right
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds`; its case of 2,000 probes a second is expected to fail
+- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds`, `tests/localizer/test_rise_to_critical.py::test_nor_is_the_background_that_follows_it`
 - **Found by:** a run of `larkfield` for [X13](X13.md)
-- **Known issue:** A page rests on a few losses, and now and then gives a rate over four times too high. Where only about 2,000 marked probes a second reach the switch, the right rate can come later than 10 s.
 
 **How it showed.** `alerts_precise` failed for one of 184 alerts, for 0.1% on tor-140-30, at 12,000 switches on a full machine. The record was not kept, so it is not certain that
 the cause below was this alert's. `production:4300005` had a page at five times its fault's rate ([N4](N4.md)).
@@ -17,4 +16,6 @@ as a rise is. The test fails without the fix.
 
 **Cost.** Some more marked probes when a fault ends, or pauses, within 15 s of its page.
 
-**What is left.** The fall must show in two counts of about six losses each, since one that runs on past a fault's end understates it. At 2,000 probes a second those take too long in about half of the cases.
+**Second fix.** That needs two proofs, of about six losses each, since a count that runs on past a fault's end understates it. At 2,000 probes a second they came too late in half of the cases.
+Now such a page's rate is also measured between its latest six losses (`localizer/recount.py`), and is put right if it is 2.5 times too high even without the longest gap between them. At 2,000 a second all of 40 seeds
+are right in 10 s, most in 4 to 7 s. The test's case for that failed without it.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** those of the bugs below. What is left of the rates is expected to fail: `tests/localizer/test_rise_to_critical.py::test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds[2000]`. The false notices have none: no seed shows them on the present code
+- **Test:** those of the bugs below. The false notices have none: no seed shows them on the present code
 - **Known issue:** On new simulated working days an alert still has a false detail now and then, or a notice is false for a moment.
 
 **How it showed.** On ee956b2, in 56 new seeds from 3700000. It is now one bug for each cause:

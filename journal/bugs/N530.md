@@ -1,16 +1,20 @@
 # N530: A black-holed uplink's alert resolves once its leaf has no IP-in-IP and the ToR's mirror stops
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_an_uplink_to_a_leaf_without_ip_in_ip_is_not_cleared_when_its_tor_goes_dark`
+- **Test:** `tests/localizer/test_all_clear.py::test_a_black_hole_that_no_loopback_and_no_copy_can_place_is_over_only_if_mended`, `tests/lab/sim/test_unplaced_loss.py::test_an_uplink_to_a_leaf_without_ip_in_ip_is_not_cleared_when_its_tor_goes_dark`
 - **Found by:** a tester of the localizer's fixes
-- **Known issue:** The alert for a black hole on a ToR's uplink may resolve falsely if the leaf loses IP-in-IP and the ToR's mirror then stops. A fix is in, but is not shown to work.
 
 **How it showed.** On real processes the critical alert resolved 31 s after the mirror stopped, while the fault went on.
 
-**Cause.** The fix of [N561](N561.md) looked only at losses that the ToR had copied.
+**Cause.** The fix of [N561](N561.md) looked only at losses that the ToR had copied. A run that vanishes at a ToR that sends no copies could have been
+lost anywhere on its way home, so it is not logged at all, while those that get through count for the leaf.
 
-**Fix.** Probes that vanish at or beyond a ToR that sends no copies also end the clean spell. **This is not shown to mend it.** The simulator does not
-repeat the bug, so the test passes without the fix too; and in one rerun on real processes the fault was not alerted at all ([N532](N532.md)).
+**Attempt that failed.** To look for such runs in the log. Only the few that lack a copy by chance are there. On hand-built evidence the alert still
+resolved after 30 s.
+
+**Fix.** Those runs are kept apart (`Unplaced`), and end the clean spell of a fault on their way that no loopback can test. So do replies that are last seen
+below any chain of dark switches under the fault. The same false all-clear came for a spine above a dark leaf, and for a dark leaf that used to copy what it
+dropped; and see [N620](N620.md). All five cases of the first test fail without the fix. The second test passes without it too.
 
 **Cost.** In that state the alert also stays open while that rack's hosts lose probes.

@@ -1,13 +1,16 @@
 # N535: Time without probes makes an all-clear later than 60 s
 
-- **State:** open
+- **State:** fixed
 - **Kind:** other
-- **Test:** none: `python -m audit restores --seed 73004` showed it
+- **Test:** `tests/localizer/test_crowding.py::test_a_clean_spell_goes_on_under_a_new_topology`
 - **Found by:** the check from outside
-- **Known issue:** If probing stops after a fault has ended, its alert resolves that much later, which can be over 60 s.
 
-**How it showed.** Three alerts resolved 65 to 68 s after their faults had ended. A new topology and a full ledger had stopped all probes for 17 s of
-that.
+**How it showed.** In `python -m audit restores --seed 73004`, three alerts resolved 65 to 68 s after their faults had ended. A new topology and a full
+ledger had stopped all probes for 17 s of that.
 
-**Cause.** An alert resolves only after a spell of clean probes, and none may resolve while hopsight is blind. Not tried: more probes after such a
-gap.
+**Cause.** Each alert's clean spell, by then 13 to 17 s long, began again under the new topology. It outlived every other gap and restart.
+
+**Fix.** It is taken over by the switch's name. The test fails without the fix.
+
+**Limit.** An all-clear needs 30 s of clean probes, lest a flapping fault be cleared unseen. So if nothing at all is probed for over half of the 60 s, it is
+still late by the excess: no alert may resolve while hopsight is blind.

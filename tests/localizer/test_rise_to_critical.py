@@ -117,6 +117,18 @@ def test_but_the_end_of_its_fault_is_not_told_as_a_lower_rate(new_bench, lasts_s
     assert desk.ledger.latest_alerts()[TOR].loss.estimate > 0.001 / 2
 
 
+@pytest.mark.parametrize("most", [24_000, 2000])
+def test_nor_is_the_background_that_follows_it(new_bench, most: int) -> None:
+    for seed in range(6):
+        desk = paged(new_bench(searching=True, seed=seed), most)
+        desk.bench.drop(TOR, 0.0035, behind="leaf-*")
+        desk.run(0.5 * seed)
+        desk.bench.drops.clear()
+        desk.bench.drop(TOR, 2e-5, behind="leaf-*")
+        desk.run(15)
+        assert desk.ledger.latest_alerts()[TOR].loss.estimate > 0.0045 / 4
+
+
 def test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses(bench):
     bench.missing["spine-*"] = 0.6
     bench.drop("leaf-0-0", 0.001, behind="spine-*", eats_copy=True)

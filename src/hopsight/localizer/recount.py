@@ -1,0 +1,40 @@
+"""A new page's rate, measured again between its fault's latest losses. No new proof is needed for that."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from hopsight.localizer.inference.proof import odds_against
+from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, FEW
+from hopsight.records import Loss
+
+LEAST_LOSSES = 1.5 * FEW  # derived: so many seem four times too frequent once in 200
+
+
+@dataclass
+class Recount:
+    fault: np.void  # as the alert has it
+    lost_at: float  # its latest loss
+    began_at: float = 0.0  # the trial's count
+    counted: tuple[float, float] = (0.0, 0.0)  # its losses and probes, as of the latest loss
+    steps: list[tuple[float, float]] = field(default_factory=list)  # the same, from each loss to the next
+
+    def add(self, began_at: float, lost_at: float, lost: float, probed: float) -> None:
+        if began_at != self.began_at:
+            self.began_at, self.counted = began_at, (0.0, 0.0)
+        if lost_at > self.lost_at and lost > self.counted[0] + 0.5:  # old ones may count for more when weighed again
+            self.steps.append((lost - self.counted[0], max(probed - self.counted[1], 1.0)))
+            self.counted, self.lost_at = (lost, probed), lost_at
+
+    def if_below(self, rate: float) -> Loss | None:
+        """It must be so even without the longest step, in which the fault may have paused or ended; and the losses must
+        be beyond background, or they may all be from after its end."""
+        latest = np.reshape(self.steps[::-1], (-1, 2))
+        count = max(int(np.searchsorted(latest[:, 0].cumsum(), LEAST_LOSSES - 0.5)) + 1, FEW)
+        if count > len(latest):
+            return None
+        lost, probed = latest[:count].sum(axis=0).tolist()
+        lost_then, probed_then = latest[latest[:count, 1].argmax()].tolist()
+        is_below = lost - lost_then < rate * (probed - probed_then)
+        is_going_on = odds_against(lost / probed, BACKGROUND, lost) > ALERT_ODDS
+        return Loss.measured(lost, probed) if is_below and is_going_on else None
