@@ -2,12 +2,13 @@
 
 import numpy as np
 
+from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.mirrors import RUN_END
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference import weigh
 from hopsight.localizer.inference.explain import compare
 from hopsight.localizer.inference.nearby import samples_near
-from hopsight.localizer.inference.proof import Proof, check
+from hopsight.localizer.inference.proof import Proof, Wait, check
 from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS, MOST_WORK, allowance
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN
@@ -80,3 +81,19 @@ def test_a_loud_fault_is_weighed_before_the_neighbours_that_it_makes_suspects_of
     bench.drop("leaf-0-0", 1)
     bench.probe(bench.loopbacks(), seconds=1, rate=50_000)
     assert culprit.weighed_at > since
+
+
+def test_when_work_is_short_the_rival_that_others_wait_for_is_weighed_before_a_bystander(new_bench):
+    bench, weighed = new_bench(searching=True), []
+    trials, lead = bench.watch.trials, np.zeros(1, FAULT)[0]
+    bystander, rival, waiting = (
+        Trial(bench.number[name], Stage.suspect, Aim(DOWN, 0), bench.now) for name in (TOR, "border-0", SPINE)
+    )
+    for trial in (bystander, rival, waiting):
+        trials.count_afresh(trial, bench.now)
+        trial.weighed_at, trial.cost_s, bench.evidence.news[trial.node] = bench.now - 0.5, 0.01, 100
+    lead["rate"], lead["events"], rival.cost_s = 0.1, 20, 0.015
+    waiting.lead, waiting.wait, waiting.rival = lead, Wait.rival, rival.node
+    trials._was_late, trials._weigh = True, lambda trial, *_: weighed.append(trial.node)
+    trials.advance(bench.now, False)
+    assert weighed.index(rival.node) < weighed.index(bystander.node)

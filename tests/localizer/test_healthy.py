@@ -289,6 +289,18 @@ def test_a_fault_that_is_proved_takes_back_the_losses_that_came_after_the_first_
     assert is_cleared(bench, TOR)
 
 
+def test_so_does_one_that_is_proved_just_as_a_link_stops_being_troubled(bench):
+    bench.evidence.review = lambda now: None
+    bench.evidence.links.troubled = np.zeros(1, np.int64)
+    (timeline := Timeline(bench, 4)).run(10)
+    bench.lose_unmarked(bench.to_hosts(SPINE, TOR), 100, large=True)
+    assert not is_cleared(bench, TOR)
+    bench.evidence.known.set(bench.number[SPINE], whole_switch(bench, SPINE, 1))
+    bench.evidence.links.troubled, bench.watch.trials.changes = np.zeros(0, np.int64), bench.watch.trials.changes + 1
+    timeline.run(RECENT_S)
+    assert is_cleared(bench, TOR)
+
+
 @pytest.mark.parametrize("is_faulty", [False, True])
 def test_what_a_policer_takes_when_it_is_first_met_counts_against_no_spine_but_hides_no_fault(bench, is_faulty: bool):
     timeline, routes = Timeline(bench), bench.loopbacks(SPINE, TOR)

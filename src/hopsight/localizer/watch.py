@@ -23,7 +23,7 @@ class Watch:
         self.trials = Trials(self.evidence, self.screen)
         self.dispatcher = Dispatcher(self.evidence, self.screen, self.trials)
         self.surveyor = Surveyor(self.evidence, self.bounds, self.trials, now)
-        self._reviewed_at, self._period, self._changes = now, 0, 0
+        self._reviewed_at, self._period, self._changes = now, 0, (0, 0)
 
     def read(self, sender: str, message: tuple, now: float) -> None:
         evidence, fabric = self.evidence, self._site.fabric
@@ -55,6 +55,6 @@ class Watch:
         self.bounds.add_probes(baselines.counts, marked, now)
         by_way[:] = baselines.counts[:] = 0
         baselines.review(now)
-        if self._changes != (changes := self.trials.changes + len(self.evidence.links.troubled)):
+        if self._changes != (changes := (self.trials.changes, len(self.evidence.links.troubled))):
             self._changes = changes
             self.bounds.revise()

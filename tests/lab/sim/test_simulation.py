@@ -244,13 +244,6 @@ def test_no_alert_rests_on_old_clues_or_on_one_burst(name: str) -> None:
     assert not simulate(load_scenario(SCENARIOS / f"{name}.yaml")).problems
 
 
-def test_when_a_border_dies_no_alert_is_wrong_or_late() -> None:
-    """For as long as the case above is expected to fail on its share of healthy switches."""
-    problems = simulate(load_scenario(SCENARIOS / "border-dies.yaml")).problems
-    known = "healthy_when_quiet", "6% of the undisturbed switches were not called healthy"
-    assert [problem for problem in problems if (problem.check, problem.text.partition(",")[0]) != known] == []
-
-
 @pytest.mark.parametrize(
     ("loud", "quiet"),
     [

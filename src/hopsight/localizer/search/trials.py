@@ -84,7 +84,8 @@ class Trials(dict[int, Trial]):
         is_crowded, by_news = self.is_crowded, self._evidence.news
         order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
         if self._was_late:
-            order.sort(key=lambda trial: -_claim(trial, by_news[trial.node], now))
+            blamed = {trial.rival for trial in order if trial.is_promising and trial.wait is Wait.rival}
+            order.sort(key=lambda trial: -_claim(trial, by_news[trial.node], trial.node in blamed, now))
         self._is_short, self._was_late = self._was_late, False
         for trial in order:
             if self.get(trial.node) is not trial:
@@ -585,10 +586,12 @@ def _has_paged(trial: Trial) -> bool:
     return trial.stage is Stage.followed and trial.fault is not None and trial.fault["rate"] > SOUGHT[LOUDER]
 
 
-def _claim(trial: Trial, news: float, now: float) -> float:
+def _claim(trial: Trial, news: float, is_blamed: bool, now: float) -> float:
     """To be weighed next: its wait, for what it costs. A loud fault makes suspects of all its neighbours. Its own
-    weighing is the dearest and must not be put last for that; it stands out by how its losses have grown."""
-    signs = int(trial.stage is Stage.suspect) + int(trial.is_promising) - int(trial.is_congested)
+    weighing is the dearest and must not be put last for that; it stands out by how its losses have grown, and by
+    being the rival that the others wait for. Its own last weighing may be from before it had lost much."""
+    is_likely = trial.is_promising or (is_blamed and trial.fault is None)
+    signs = int(trial.stage is Stage.suspect) + int(is_likely) - int(trial.is_congested)
     growth = min(max(news / (trial.weighed + ENOUGH), 1), FEW**2)
     waited_s = now - (trial.weighed_at if trial.cost_s else trial.staged_at - RECENT_S)
     return waited_s * growth * FEW**signs / min(max(trial.cost_s, PASS_WORK / ENOUGH), PASS_WORK / FEW)
