@@ -1,19 +1,18 @@
-# N533: Until a dead border is proved, nearly every ToR reads `partial`
+# N533: After a border dies, nearly every ToR reads `partial` for longer than it need
 
-- **State:** open
+- **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/sim/test_simulation.py::test_no_alert_rests_on_old_clues_or_on_one_burst[border-dies]`; `tests/lab/sim/test_simulation.py::test_when_a_border_dies_no_alert_is_wrong_or_late` holds every other check of that case
+- **Test:** `tests/lab/sim/test_simulation.py::test_no_alert_rests_on_old_clues_or_on_one_burst[border-dies]`, `tests/localizer/test_healthy.py::test_so_does_one_that_is_proved_just_as_a_link_stops_being_troubled`, `tests/localizer/test_bounded_work.py::test_when_work_is_short_the_rival_that_others_wait_for_is_weighed_before_a_bystander`
 - **Found by:** the test suite, after the fix of W13
-- **Known issue:** For up to two seconds after a border dies, nearly every ToR can read `partial`, as if its hosts did not answer.
 
-**How it showed.** `border-dies` passed at b9187e1. Now 6% of its readings of undisturbed switches are not healthy, where 5% is allowed. No alert is
-wrong or late.
+**How it showed.** `border-dies` passed at b9187e1. After [W13](W13.md)'s fix, which changed the random draws, 6% of its readings of undisturbed switches
+were not healthy, where 5% is allowed. For a while it was an expected failure.
 
-**Cause.** The border is proved 2 s after its death, where it was within a second, and meanwhile 22 of 24 ToRs read `hosts_not_answering`. Without the
-probes that [W13](W13.md)'s fix sends half a minute earlier, the case passes; they change the random draws. Why the proof then takes longer is not
-known.
+**Cause.** There were two. The border was weighed once before it had lost much, and then waited 1.3 s for its turn, while its neighbours were weighed
+again and again and named it as their rival. And once it was proved, its losses were not taken back from the ToRs for another 1.5 s: the localizer
+watched the sum of two counts for a change, and one rose as the other fell.
 
-**An attempt that failed.** Allowing for a dead switch as soon as it is proved, without waiting for its mirror's silence, changed nothing, since the
-proof is what is late.
+**Fix.** When work is short, a rival that others wait for has the claim of a promising suspect. The two counts are compared apart. Each has a test that
+fails without it; with the first alone `border-dies` still failed. Its limit, seed and workload are unchanged.
 
-**Why W13's fix stays.** It mends a wrong answer, which is worse. The test and its limit are unchanged.
+**An attempt that failed.** Allowing for a dead switch as soon as it is proved, without waiting for its mirror's silence, changed nothing.

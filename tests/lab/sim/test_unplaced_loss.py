@@ -32,11 +32,12 @@ def test_a_tors_black_hole_is_cleared_only_if_mended_once_its_mirror_stops(lasts
     assert states(46, hole | lasts, {"at": 6, "kind": "mirror_off", "switch": "tor-0-1"}) == told
 
 
-def test_a_dead_spine_that_comes_back_as_a_black_hole_is_not_cleared_without_ip_in_ip() -> None:
+@pytest.mark.parametrize("direction", ["any", "up"])
+def test_a_dead_spine_that_comes_back_as_a_black_hole_is_not_cleared_without_ip_in_ip(direction: str) -> None:
     no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
     dead = {"at": 3, "for": 7, "kind": "switch_down", "switch": "spine-0-0"}
     hole = {"at": 10, "kind": "blackhole", "switch": "spine-0-0", "rate": 0.3, "eats_mirror": True}
-    assert states(50, no_ip_in_ip, dead, hole) == ["firing"]
+    assert states(50, no_ip_in_ip, dead, hole | {"direction": direction}) == ["firing"]
 
 
 @pytest.mark.parametrize("seed", [1, 2, 4, 5, 7])

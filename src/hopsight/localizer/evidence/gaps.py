@@ -64,9 +64,11 @@ class Gaps:
         self._reviewed_at = now
 
     def may_take_runs(self, node: int, can_loop: np.ndarray) -> bool:
-        """Whether runs keep vanishing on their way down to it, where no loopback gets."""
-        above = self._facing(node, UPPER)
-        return bool(not can_loop[above // 2].any() and self._lost[np.unique(above)].sum() > FEW)
+        """Whether runs keep vanishing on their way to it, from above or below, where no loopback gets."""
+        above, below = self._facing(node, UPPER), self._facing(node, LOWER)
+        is_tested = can_loop[above // 2].any(), can_loop[node] and can_loop[below // 2].any()
+        lost = (self._lost[np.unique(sides)].sum() for sides in (above, below))
+        return any(not tested and runs > FEW for tested, runs in zip(is_tested, lost, strict=True))
 
     def _facing(self, node: int, side: int) -> np.ndarray:
         """The far side of each link of that side."""
