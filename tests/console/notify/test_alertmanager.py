@@ -104,7 +104,8 @@ def test_blindness_pages_but_not_while_another_node_sees(desk, tools, notify):
     peer, other = tools.alertmanager(pager), tools.alertmanager(unpaged)
     notify(alertmanagers={"a": {"url": peer.url}, "b": {"url": other.url}})
     desk.until(lambda: other.alerts("HopsightHeartbeat"))
-    beat = {"labels": other.alerts("HopsightHeartbeat")[None]["labels"], "endsAt": "2999-01-01T00:00:00Z"}
+    held = other.alerts("HopsightHeartbeat")[None]  # without a start it would begin in 2999, and any other replace it
+    beat = {"labels": held["labels"], "startsAt": held["startsAt"], "endsAt": "2999-01-01T00:00:00Z"}
     httpx.post(f"{other.url}/api/v2/alerts", json=[beat]).raise_for_status()
     desk.view = replace(desk.view, notices=[Notice(kind="blind", switch="", text="no copy is arriving")])
     desk.until(lambda: pager.pages(None) == ["firing"], 20)
