@@ -162,6 +162,10 @@ class Baselines:
         is_own = (answered < ANSWERING_SHARE * np.median(answered)) | (slow > 1 - ANSWERING_SHARE)
         return self.is_short_of_replies() & (slow > SLOW_SHARE + 2 * strays) & is_own
 
+    def is_unheard(self, nics: np.ndarray) -> np.ndarray:
+        """For a second or more."""
+        return self._unheard_s[nics] > 0
+
     def silent_nics(self, now: float) -> np.ndarray:
         """A stall runs its course in the gaps too, so they need have been probed for only half of that time. It
         counts up to their prober's last report, since nobody has told of the replies after that."""

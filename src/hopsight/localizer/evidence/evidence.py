@@ -19,8 +19,9 @@ from hopsight.localizer.evidence.starved import StarvedRacks
 from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
 from hopsight.localizer.tuning import FEW, SILENT_S, TEST_RATE
-from hopsight.messages import LARGE, SILENT_HOST, UNMARKED
+from hopsight.messages import LARGE, SILENT_HOST, SLOW_HOST, UNMARKED
 from hopsight.site import Site
+from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
 from hopsight.topology.routes import open_ports
 
@@ -122,6 +123,25 @@ class Evidence:
     def has_silent_host(self, port: int, now: float) -> bool:
         graph = self.site.graph
         return port != NONE and graph.far_port[port] == NONE and port in graph.nic_port[self.baselines.silent_nics(now)]
+
+    def needs_replies(self, fault: np.void) -> bool:
+        """Whether it is a ToR's, and only a missing reply shows that it took a probe for a host. Numbered copies show
+        that without one; but a drop after the ingress copy, only if there are egress copies."""
+        fabric, node = self.site.fabric, int(fault["node"])
+        if not fabric.first_tor <= node < len(fabric):
+            return False
+        return bool(fabric.erspan[node] < 2 or (fault["mode"] != EATEN and fabric.egress[node] == EGRESS_NONE))
+
+    def share_answering(self, fault: np.void, now: float) -> float:
+        """Of the probes for the hosts behind a ToR's fault, the share whose loss would be told just now."""
+        graph, port, logged = self.site.graph, int(fault["port"]), self.log.since(0)
+        if port == NONE or graph.far_port[port] != NONE:
+            share = float(self.baselines.telling[fault["node"] - self.site.fabric.first_tor])
+            return share * (share > 1 / FEW)
+        nics = np.flatnonzero(graph.nic_port == port)
+        lately = logged["loss"][np.searchsorted(logged["at"], now - SILENT_S) :]
+        is_slow = np.isin(lately["nic"][lately["flags"] & SLOW_HOST > 0], nics).any()
+        return float(not (is_slow or self.baselines.is_unheard(nics).any()))
 
     def can_loop_at(self, fault: np.void) -> bool:
         """Whether loopbacks can cross its switch, and its link if it is on one."""

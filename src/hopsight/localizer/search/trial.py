@@ -87,6 +87,7 @@ class Trial:
     needs_proof: bool = False  # anew, before it may explain others' losses again: it has been gone for long
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
     probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew
+    routed: tuple[float, float] = (0.0, 0.0)  # the routed probes there, and those whose loss would have been told
     clean: float = 0.0  # the odds that it has ended
     tally: np.ndarray = field(default_factory=lambda: np.zeros(2))  # lost and probed; see `Trials.tally_of`
     tally_before: np.ndarray = field(default_factory=lambda: np.zeros(2))  # in the counts that are over

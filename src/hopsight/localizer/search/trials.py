@@ -137,7 +137,7 @@ class Trials(dict[int, Trial]):
     def count_afresh(self, trial: Trial, now: float) -> None:
         evidence, node, trial.tally_before = self._evidence, trial.node, self.tally_of(trial)
         trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
-        trial.probed, trial.share_at_fault = (0.0, trial.probed[1]), 1.0
+        trial.probed, trial.routed, trial.share_at_fault = (0.0, trial.probed[1]), (0.0, 0.0), 1.0
         self[node], evidence.places.is_tried[node], evidence.news[node] = trial, True, 0
         evidence.places.forget(node)
 
@@ -502,6 +502,21 @@ class Trials(dict[int, Trial]):
             telling["sort"] |= (trial.fault_aim or trial.aim).cell & LARGE
         return telling
 
+    def _count_telling(self, trial: Trial, fault: np.void, looks_shut: bool, now: float) -> float:
+        """The probes that have crossed the fault's place, each as far as its loss would have been told."""
+        evidence, looped = self._evidence, np.array([fault])[0]
+        is_silent = evidence.has_silent_host(int(fault["port"]), now)  # it may be off, and then carries nothing
+        count = probed_at_port if is_silent else probed_by
+        looped["sort"] |= PINNED
+        probed, loopbacks = count(evidence.places, fault), count(evidence.places, looped)
+        if (trial.fault_aim or trial.aim).way != UP and evidence.needs_replies(fault):
+            routed, (before, told) = probed - loopbacks, trial.routed
+            if abs(routed - before) > 1 / FEW:  # and not by rounding
+                told = min(told + max(routed - before, 0) * evidence.share_answering(fault, now), routed)
+                trial.routed = routed, told
+            probed = loopbacks + told
+        return probed - loopbacks * looks_shut
+
     def _may_go_on_unnamed(self, trial: Trial, fault: np.void, probed: float, now: float) -> bool:
         """Where only routed probes can show it, some losses are never weighed against it, while the probes that get
         through are counted for it: runs that vanish at a ToR that sends no copies, and replies that a switch drops
@@ -532,7 +547,7 @@ class Trials(dict[int, Trial]):
         is_unseen = is_unseen or self._evidence.has_no_copies(now)
         if is_unseen or self._evidence.is_drained(trial.node, int(trial.fault["port"]), now):
             self._evidence.places.forget(trial.node)  # these died on a shut link, or may have been lost unseen
-            trial.probed, trial.odds, trial.clean = (0.0, trial.probed[1]), 0.0, 0.0
+            trial.probed, trial.routed, trial.odds, trial.clean = (0.0, trial.probed[1]), (0.0, 0.0), 0.0, 0.0
         looks_shut = self._evidence.only_looks_shut(trial.fault)
         if (
             looks_shut
@@ -541,13 +556,8 @@ class Trials(dict[int, Trial]):
         ):
             trial.fault = np.array([trial.fault])[0]
             trial.fault["sort"] &= ~PINNED  # routed probes must do
-        known, before, telling = self._evidence.known, trial.odds, self._telling(trial, trial.fault)
-        probed = probed_by(self._evidence.places, telling)
-        if self._evidence.has_silent_host(int(trial.fault["port"]), now):  # it may be off, and then carries nothing
-            probed = probed_at_port(self._evidence.places, telling)
-        if looks_shut:
-            telling["sort"] |= PINNED
-            probed -= probed_by(self._evidence.places, telling)
+        known, before = self._evidence.known, trial.odds
+        probed = self._count_telling(trial, self._telling(trial, trial.fault), looks_shut, now)
         if probed > trial.probed[0]:
             trial.clean_s, trial.probed = trial.clean_s + min(now - trial.probed[1], 1), (probed, now)
         sought = self.sought_of(trial.fault)
