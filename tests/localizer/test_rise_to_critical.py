@@ -14,6 +14,7 @@ from hopsight.localizer.events import Events
 from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S, PRECISE_ODDS
+from hopsight.messages import CORRUPTED
 from hopsight.plan import RACKS, RUN
 from hopsight.records import AlertEvent, Loss
 from hopsight.topology.graph import DOWN, LOWER, ports_of
@@ -198,3 +199,24 @@ def test_the_last_losses_of_a_fault_that_has_ended_are_not_told_as_a_fall(new_be
         trial.proof = replace(proof, at=bench.now, lost_at=bench.now)
         desk.run(0.25)
     assert [state for state, _ in desk.written()] == states
+
+
+@pytest.mark.parametrize(("has_damage", "kinds"), [(True, ["corruption"]), (False, ["corruption", "loss"])])
+def test_corruption_is_not_taken_back_while_some_probes_are_still_seen_damaged(
+    new_bench, monkeypatch, has_damage: bool, kinds: list[str]
+) -> None:
+    """Those that it damages after their last copy are only seen to be lost, and may be most of those listed."""
+    desk = Desk(new_bench(), most=0)
+    bench, node = desk.bench, desk.bench.number[TOR]
+    bench.drop(TOR, 0.01, behind="leaf-*")
+    bench.probe(bench.to_hosts(TOR), 1)
+    assert not bench.verdict(TOR).has_damage
+    logged = bench.evidence.log.since(0)
+    logged["loss"]["flags"][::5] |= CORRUPTED * has_damage
+    proof = bench.verdict(TOR)
+    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    for kind in ("corruption", "loss", "loss", "loss"):
+        monkeypatch.setattr(Events, "kind", lambda *_, kind=kind: kind)
+        trial.proof, trial.lost_at = replace(proof, at=bench.now), bench.now
+        desk.run(0.25)
+    assert [event.kind for _, event in desk.ledger.alerts] == kinds

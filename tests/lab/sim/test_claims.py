@@ -60,3 +60,20 @@ def test_a_tor_is_not_named_for_one_leafs_link_to_it_and_the_whole_of_its_other_
     fields = {"duration": 8, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "events": [link, leaf]}
     for seed in range(4300003, 4300015):  # it happens in one run of five or ten
         assert not findings_of(Simulation(Scenario.model_validate(fields | {"seed": seed})).run()).false_alerts, seed
+
+
+@pytest.mark.parametrize(
+    ("fault", "kinds"),
+    [
+        pytest.param(EATS | {"rate": 1, "direction": "down"}, {"loss", "blackhole"}, id="it still passes replies"),
+        pytest.param({"kind": "switch_down", "every": 2, "active": 1}, {"down"}, id="it flaps"),
+    ],
+)
+def test_a_leaf_that_was_called_down_stays_so_only_if_it_is(fault: dict, kinds: set[str]) -> None:
+    """On this seed the page comes before any news of the replies."""
+    noise = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 100]}
+    fields = {"seed": 11, "duration": 9, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": noise}
+    events = [fault | {"at": 1, "switch": "leaf-1-1"}]
+    claims = Simulation(Scenario.model_validate(fields | {"events": events})).run().claims
+    assert "down" in {alert.kind for alert in claims}
+    assert claims[-1].kind in kinds

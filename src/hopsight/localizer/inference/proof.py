@@ -88,6 +88,7 @@ class Proof:
     at: float
     lost_at: float  # of the latest of its losses
     extent: Extent
+    has_damage: bool  # it has changed some probes, even if those are not among `rows`
 
     @property
     def is_critical(self) -> bool:
@@ -178,6 +179,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         now,
         float(times[-1]),
         extent_of(evidence, weighing),
+        bool(weighing.shares @ (rows["loss"]["flags"] & CORRUPTED > 0) > 0.5),
     )
 
 
@@ -254,11 +256,9 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
         return is_located & is_far_end_clear(
             known, fault, rows, weighing.hops, share * events * is_shared, logged, is_tor
         )
-    by_neighbour = np.sort(
-        np.bincount(
-            beside["node"] + 1, rows["loss"]["events"] * weighing.shares * (weighing.shares > 1 / FEW) * is_shared, 3
-        )[1:]
-    )
+    # Policers cut runs on every link, and a share of those would make one neighbour's random loss seem spread.
+    least = np.where(may_be_policers(evidence, rows) & (fault["pattern"] == RANDOM), SURE, 1 / FEW)
+    by_neighbour = np.sort(np.bincount(beside["node"] + 1, own_events * (weighing.shares > least) * is_shared, 3)[1:])
     is_spread = by_neighbour[:-1].sum() > max(FEW / 2, by_neighbour[-1] / FEW)
     if is_spread and fault["slot"] < BY_CHIP:
         is_spread = _spares_few_links(evidence, own[is_shared & ~unnamed], beside[is_shared & ~unnamed], step)
