@@ -10,8 +10,10 @@ import pyarrow.fs
 import pytest
 
 from hopsight.console.sql import Query
+from hopsight.inputs import BadInput
 from hopsight.ledger import archive
 from hopsight.ledger.archive import SECONDS_PER_DAY, Archive, Hole
+from hopsight.ledger.archive_index import ArchiveIndex
 from hopsight.ledger.archiver import Archiver
 
 pytestmark = pytest.mark.cluster
@@ -99,3 +101,16 @@ def test_a_folder_that_has_become_a_file_is_a_hole_and_stops_nothing(start_store
     folder.unlink()
     (tmp_path / "copy").rename(folder)
     assert stores.feed()[0] == ask(stores)[0] == first + later
+
+
+def test_a_damaged_folder_of_marks_names_the_command_that_cures_it(start_stores, archive_at, spoil):
+    stores = start_stores(how_many=1)
+    (first, _), index = archive_at(stores, 0), ArchiveIndex(stores.config, stores.ledger.etcd)
+    spoil(stores.config.archive.path / "identity" / index.prove().value.decode())
+    with pytest.raises(BadInput, match="hopsight give-up-archive"):
+        ask(stores)
+    index.give_up()
+    assert any([index.found(api) for api in stores.config.apis])
+    later, _ = archive_at(stores, 0)
+    Archiver(stores.config, stores.ledger).expire(time.time())
+    assert ask(stores) == (first + later, [], [])

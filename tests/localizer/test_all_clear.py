@@ -154,3 +154,15 @@ def test_a_black_hole_that_no_loopback_and_no_copy_can_place_is_over_only_if_men
         if is_over := trial.is_over(bench.now):
             break
     assert is_over != goes_on
+
+
+def test_clean_spells_on_either_side_of_a_gap_are_added_up_only_at_the_deadline(new_bench):
+    """A flapping fault may have shown in the gap."""
+    bench = new_bench(searching=True)
+    routes = bench.to_hosts(TOR)
+    trial, ended_at = proved(bench, TOR, routes, 0.02, behind="leaf-*"), bench.now
+    bench.probe(routes, seconds=18, rate=4000)
+    for _ in bench.rounds(5):
+        pass
+    assert is_ever_over(bench, trial, (routes, round(500 / RUN)))
+    assert 48 < bench.now - ended_at < 55

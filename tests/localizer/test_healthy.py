@@ -253,6 +253,14 @@ def test_no_mirror_is_sound_while_a_capture_overflows_or_is_far_behind(bench, co
     assert timeline.run(4)[-1] == Reason.watched
 
 
+def test_a_capture_that_overflows_is_not_sent_more_copies_for_it(bench):
+    timeline = Timeline(bench, 4.1)
+    timeline.run(12)
+    before, bench.counters["capture_behind_seconds"] = len(bench.watch.surveyor.watched), 1.2
+    assert timeline.run(1)[-1] == Reason.mirror_lossy
+    assert len(bench.watch.surveyor.watched) <= before
+
+
 @pytest.mark.parametrize(("answering", "reason"), [(1.0, Reason.watched), (0.25, Reason.hosts_not_answering)])
 def test_a_tor_whose_hosts_answer_few_probes_is_not_healthy_however_many_are_sent(bench, answering, reason):
     timeline = Timeline(bench, 20)

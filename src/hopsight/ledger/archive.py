@@ -127,7 +127,15 @@ class Archive:
     @_as_archive_trouble
     def reaches(self, identity: str, position: int) -> bool:
         """Whether this is the archive with that ID, and has been written at least up to that position."""
-        return any(mark >= position for mark in self._marks(identity))
+        try:
+            return any(mark >= position for mark in self._marks(identity))
+        except OSError as error:
+            if error.errno not in DAMAGE:
+                raise
+            raise ArchiveUnavailable(
+                f"the disk has damaged the folder identity/{identity} of the archive at {self.location}: "
+                "repair the file system, or run `hopsight give-up-archive`, which keeps the files that are there"
+            ) from error
 
     @_as_archive_trouble
     def write(self, identity: str, segment: Segment, seals: Iterable[Seal]) -> None:

@@ -7,7 +7,7 @@ from functools import lru_cache, partial
 import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY, FAULT
+from hopsight.localizer.evidence.known import ANY, FAULT, is_hit
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.places import (
@@ -24,6 +24,7 @@ from hopsight.localizer.evidence.places import (
     WAY,
 )
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
@@ -166,10 +167,27 @@ class Events:
         slot, hop = proof.fault["slot"], proof.rows[-1]["path"][proof.hops[-1]]
         return int(self._site.graph.chip[hop["ports"][slot & 1]]) if BY_CHIP <= slot < BY_PORT else None
 
-    def of_whole_switch(self, event: AlertEvent, node: int) -> AlertEvent:
-        """A switch has one alert. With two faults in it, that may leave out neither."""
+    def of_whole_switch(self, event: AlertEvent, node: int, first: np.void, now: float) -> AlertEvent:
+        """A switch has one alert. With two faults in it, that may leave out neither; nor give the second's rate while
+        the first costs the switch's traffic far more."""
         whole = {"peer": None, "interface": None, "chip": None, "servers_affected": self._servers_below(node)}
-        return event.model_copy(update=WIDEST | whole)
+        event = event.model_copy(update=WIDEST | whole)
+        if event.loss and self.cost_of_link(first, now) > FEW * event.loss.estimate:
+            event.loss = Loss.measured(first["events"], first["events"] / first["rate"])
+        return event
+
+    def cost_of_link(self, fault: np.void, now: float) -> float:
+        """The share of all that crosses that side of its switch which it takes, if it is on a link and goes on."""
+        graph, port, logged = self._site.graph, int(fault["port"]), self._evidence.log.since(0)
+        if port == NONE or graph.far_port[port] == NONE:
+            return 0.0
+        lately = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
+        is_there = could_lose(places := self._evidence.places, fault, lately)
+        lost = np.exp((lately["at"] - now) / RECENT_S) @ (is_there * lately["loss"]["probes"])  # as counts fade
+        rates = places.rates(np.array([fault["place"]]), now)[0, :, PROBES]
+        probed = RECENT_S * sum(rate for cell, rate in enumerate(rates) if is_hit.py_func(fault, cell))
+        is_going_on = is_there.sum() >= FEW and lost > probed * fault["rate"] / FEW
+        return float(is_going_on * fault["rate"] / len(ports_of(graph, fault["node"], side_of(graph, port))))
 
     def _by_routed_probes(self, proof: Proof, now: float) -> tuple[np.void, np.ndarray, np.ndarray] | None:
         """The rate, rows and hops of a fault that was proved by loopbacks alone, on a side whose links all seem dead.

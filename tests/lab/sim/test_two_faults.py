@@ -54,3 +54,15 @@ def test_a_chips_alert_stays_narrow_beside_the_losses_of_the_switches_above() ->
     chip = {"at": 0, "kind": "loss", "switch": "spine-0-1", "chip": 1, "rate": 0.05}
     above = RACK | {"at": 2, "switch": "border-0"}, RACK | {"at": 2, "switch": "border-1", "peer": "spine-0-1"}
     assert {part for _, part in parts_named(10, chip, *above, spine_chips=2, pods=4, tors_per_pod=2)} == {1}
+
+
+def test_a_dead_links_alert_does_not_read_milder_for_a_second_fault() -> None:
+    link = PORT | {"rate": 1, "peer": "leaf-0-0", "stage": "ingress", "direction": "down", "for": 16}
+    whole = {"at": 6, "kind": "loss", "switch": "tor-0-1", "rate": 0.02}
+    fields = {"duration": 28, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "events": [link, whole]}
+    simulation = Simulation(Scenario.model_validate(fields))
+    simulation.run()
+    told = [(at - ZERO, event) for at, event in simulation.ledger.alerts if event.switch == "tor-0-1"]
+    assert any(event.peer is None for at, event in told if at < 16)
+    assert all(event.loss.estimate > 1 / 4 for at, event in told if at < 16)
+    assert told[-1][1].loss.estimate < 4 * 0.02

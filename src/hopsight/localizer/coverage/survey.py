@@ -55,6 +55,10 @@ class Surveyor:
             self._swamped_until[analyzer] = min(self._swamped_until[analyzer], now + SILENT_S)
         self._overflows[analyzer], self.notices.moved[analyzer] = overflows, health.moved
 
+    def _is_swamped(self, now: float) -> bool:
+        """Any analyzer's capture."""
+        return now < max(self._swamped_until.values(), default=now)
+
     def take_over(self, view: Coverage, now: float) -> None:
         """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
         that had not been located keeps its notice until there has been time to see it again. A switch that died
@@ -131,7 +135,7 @@ class Surveyor:
             [*np.flatnonzero(~evidence.baselines.is_probed[: len(fabric)] & ~is_bounded(clean)).tolist(), *maintenance]
         ] = now
         is_lossy = (shares[..., ANY_COPY] > LOSSY_SHARE).any(axis=1) & np.isinf(evidence.policers.limits[COPIES])
-        is_lossy |= (shares[:, 0, LONE_COPY] > LOSSY_SHARE) | (now < max(self._swamped_until.values(), default=now))
+        is_lossy |= (shares[:, 0, LONE_COPY] > LOSSY_SHARE) | self._is_swamped(now)
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
         proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}
         faults = evidence.known.faults
@@ -194,9 +198,9 @@ class Surveyor:
         # A watch needs a head start, and the more so where the usual test has lost a probe to background.
         usual = min(float(np.median(odds[0] - clean[0])), HEALTHY_ODDS / 3)
         is_slipping = odds[0] > np.maximum(-1.5 * needed - usual, clean[0] + HEALTHY_ODDS * 2 / 3 - 3 * usual)
-        is_wanted = ((odds[0] > -needed) | is_slipping) & (best > -2 * needed) | (reasons == Reason.mirror_lossy)[
-            :, None, None
-        ]
+        is_wanted = ((odds[0] > -needed) | is_slipping) & (best > -2 * needed)
+        if not self._is_swamped(now):  # then every mirror seems lossy, and more copies would keep it so
+            is_wanted |= (reasons == Reason.mirror_lossy)[:, None, None]
         # Beside a loud fault unmarked probes earn little, and what they earned before will soon be out of date.
         if (self._evidence.known.faults["rate"][: self._site.fabric.first_tor] > LOUD).any():
             is_wanted |= (self._bounds.outlook() > -1.5 * needed) & (odds[1] > -2 * needed)

@@ -9,8 +9,10 @@ import numpy as np
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Proof, Wait, odds_against
-from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, CLEAR_ODDS, FEW, HEALTHY_ODDS, LOUD, QUIET_S
+from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, CLEAR_ODDS, FEW, HEALTHY_ODDS, LOUD, QUIET_S, SILENT_S
 from hopsight.topology.graph import NONE
+
+LONGEST_QUIET_S = 50.0  # derived: the 60 s in which an alert is to resolve, less the 10 s in which loss may be noticed
 
 
 class Stage(Enum):
@@ -72,6 +74,7 @@ class Trial:
     fault_aim: Aim | None = None
     aside: np.void | None = None  # a fault on one port or chip, while `fault` is another elsewhere in the switch
     aside_aim: Aim | None = None
+    aside_lost_at: float = -math.inf  # when it was last seen going on, if the alert gives its rate
     second_at: float = -math.inf  # when such another fault last seemed likely
     left_at: float = -math.inf  # when it began to leave a second bad link to that link's far end
     worked_on: np.void | None = None  # such a link, while its far end is in maintenance
@@ -81,6 +84,7 @@ class Trial:
     recurred_at: float = -math.inf  # when one was last lost that may be its fault's
     share_at_fault: float = 1.0  # of its lead's losses, those that may be at its fault's port or chip
     clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
+    gaps: tuple[float, float] = (0.0, 0.0)  # in that spell: `clean_s` at the last, and how long they all took
     broken_spell: tuple[float, float] = (0.0, -math.inf)  # the last long `clean_s`, and when unproved losses ended it
     is_corrupting: bool = False  # which it may take the switch's own copies to show
     takes_small: bool = False  # it has been shown to lose small probes too
@@ -144,6 +148,15 @@ class Trial:
         if self.rival == culprit and now - broken_at < 2 * ACTIVE_S:
             self.clean_s = max(self.clean_s, min(seconds, QUIET_S - 2 * ACTIVE_S))
 
+    def note_probes(self, probed: float, now: float) -> None:
+        """More have crossed its fault's place."""
+        gap_s = now - self.probed[1] if self.probed[1] else 0.0
+        if self.clean_s < self.gaps[0]:
+            self.gaps = 0.0, 0.0
+        if gap_s > SILENT_S and self.clean_s:
+            self.gaps = self.clean_s, self.gaps[1] + gap_s - 1
+        self.clean_s, self.probed = self.clean_s + min(now - self.probed[1], 1), (probed, now)
+
     def may_have_two_faults(self, now: float) -> bool:
         """While the second is not yet proved."""
         return self.aside is None and now - self.second_at < ACTIVE_S / 2
@@ -151,11 +164,13 @@ class Trial:
     def is_over(self, now: float) -> bool:
         """Behind a policer the usual odds can take minutes. A loud fault would show at once, so in the end it is
         enough that the promised loss is ruled out as surely as for `healthy`. So it is for congestion, which takes the
-        most probes to rule out, and is only a warning."""
+        most probes to rule out, and is only a warning. A flapping fault may have shown in a gap, so after one the
+        spell begins again, as far as the deadline for an all-clear allows."""
         is_plain = self.fault is not None and (self.fault["rate"] > LOUD or self.fault["pattern"] == QUEUE)
         is_overdue = is_plain and self.clean_s > QUIET_S + 2 * ACTIVE_S
         return (
             self.clean_s > QUIET_S
+            and (self.clean_s - self.gaps[0] > QUIET_S or self.clean_s + self.gaps[1] > LONGEST_QUIET_S)
             and self.clean >= (FEW if is_overdue else 3 * CLEAR_ODDS)
             and now - self.probed[1] < 1
             and not self.is_promising

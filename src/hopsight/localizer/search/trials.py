@@ -559,7 +559,7 @@ class Trials(dict[int, Trial]):
         known, before = self._evidence.known, trial.odds
         probed = self._count_telling(trial, self._telling(trial, trial.fault), looks_shut, now)
         if probed > trial.probed[0]:
-            trial.clean_s, trial.probed = trial.clean_s + min(now - trial.probed[1], 1), (probed, now)
+            trial.note_probes(probed, now)
         sought = self.sought_of(trial.fault)
         trial.odds = _odds(trial, probed, sought)
         trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)
