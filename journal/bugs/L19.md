@@ -2,9 +2,9 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_sound_switches.py::test_a_switch_that_is_off_is_not_named_for_what_its_twin_loses`, `tests/localizer/test_loud_neighbours.py::test_a_spine_whose_links_from_above_are_shut_is_off_though_those_from_below_seem_dead`, `tests/lab/sim/test_sound_switches.py::test_egress_copies_tell_which_of_the_two_it_was`; expected to fail: `tests/lab/sim/test_sound_switches.py::test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named`
+- **Test:** `tests/lab/sim/test_sound_switches.py::test_a_switch_that_is_off_is_not_named_for_what_its_twin_loses`, `tests/localizer/test_loud_neighbours.py::test_a_spine_whose_links_from_above_are_shut_is_off_though_those_from_below_seem_dead`, `tests/lab/sim/test_sound_switches.py::test_egress_copies_tell_which_of_the_two_it_was`, `tests/lab/sim/test_sound_switches.py::test_where_nothing_shows_which_is_off_both_get_a_notice_and_neither_a_page`; expected to fail: `tests/lab/sim/test_sound_switches.py::test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named`
 - **Found by:** an audit
-- **Known issue:** Where its neighbours make no egress copies, a switch that is switched off, without maintenance, within half a second of the death of one that shares its traffic may be paged with it or in its place.
+- **Known issue:** Where their neighbours make no egress copies, if one switch dies in the moment that another which shares its traffic is switched off without maintenance, both get an `ambiguous_loss` notice and neither is paged. If they are top switches, or the only two that share it, or stop a quarter to half a second apart, the one that is off may be paged.
 
 **How it showed.** Once in an audit, and in `beside-loud:0` and `:910031`. Then in four of the first five settings that were made for it: a spine or
 leaf was off while its twin was dead, or dropped 60% with its copies. The audit's own case was not replayed.
@@ -29,10 +29,16 @@ neighbours' sake, once its far end has been proved dead. That drill was not run 
 And a port that is down makes no egress copy, while one that leads to a dead switch does. So each link notes which copy its loopbacks leave last, and a routed death
 goes to the links on which they leave the same. That tells the twins apart even if both stop in the same moment: the test for that, with `egress: all` on every switch, failed before.
 
-**What is left.** Without egress copies, twins that stop at once end their copies and their loopbacks together, and the routed probes die
-in equal numbers whichever it was. Only the path that each flow took before could tell, and only on gear that keeps flows in place when a link goes.
-Where the two are the only ones of their plane, even that cannot: every flow dies at the same hop, whichever is off, and also if both are dead. A page for either is wrong in one of those cases, and
-no page leaves a plane that drops everything unalerted. So no fix is possible there. With three or more, to send flows again whose earlier paths are known has not been tried; hopsight keeps no such paths.
-
 **Third fix.** Where each leaf has three spines, the two could also both seem switched off, and then the dead one had neither an alert nor a notice. Both now get an `ambiguous_loss` notice that names them
 (`Notices._of_twins`). The last line of [N424](N424.md)'s test failed without it.
+
+**Fourth fix.** Which of the two was paged was still a matter of chance: the one that was off was in 4 runs of 9. Now two switches whose loopbacks stop within a quarter of a second are set against those that share their traffic
+and still work (`evidence/twins.py`). If one is off, as many routed probes die as pass each of those; if both are dead, twice as many. Until the count shows that both are dead, neither is named, and both get the notice.
+All three cases of the new test paged the one that was off without the fix.
+
+**Cost.** The dead one has a notice and no page. Where both are dead, the first page came at most 0.4 s later in six runs of seven, and 5 s later in one ([N624](N624.md)).
+The simulator's `notices_true` counts the notice at the one that is off as having no cause.
+
+**What is left.** To name the dead one. Hopsight does not know the switches' hash, so swapping the two turns the one case into the other, probe for probe. Only the path that a flow took before they stopped could tell,
+and only on gear that keeps flows in place when a link goes. On gear that hashes them all anew no fix is possible. For the other, the analyzers would have to keep the paths of answered flows and the localizer have them sent again; that has not been tried.
+Where no third switch shares the traffic, all of it dies whether one is off or both are dead. A page may then be wrong, but no page would leave total loss unalerted.

@@ -24,4 +24,7 @@ hardly any odds against it. Those runs now count, less what the hosts' own losse
 copies that an outage does. In the lab the two are one and the same rule for a port. Longer runs would not help: worked out, they tell no more for each probe that is sent.
 So no fix is possible for such a queue: not to page it is not to page outages, which are due. The page's `ruled_out` now says that it is not ruled out (`tests/localizer/test_ruled_out.py`).
 
+**Attempt that failed.** To rule out a queue that drops 98% before any outage is paged, however slowly runs are lost, and counting each run of an outage by itself. Such queues then paged in none of three runs, where one had before.
+But an outage of 0.1%, which is due in 10 s and had been paged after 3.4 to 6.2 s, had no alert after 11 s in three runs of three; and one of 0.5% took up to 9.7 s, not 6. It was undone.
+
 **Attacked.** Queues that drop 80% paged neither a ToR nor a leaf, and outages of 0.2 and 1 ms were alerted within 4 s. An outage beside such a queue was not ([N116](N116.md)).

@@ -170,6 +170,27 @@ def test_a_chip_is_not_taken_back_by_proofs_that_only_lean_towards_it(new_bench)
     assert [event.chip for _, event in desk.ledger.alerts] == [1]
 
 
+@pytest.mark.parametrize(("odds", "peers"), [(1.5, ["leaf-1-0"]), (3, ["leaf-1-0", None])])
+def test_nor_is_a_link_by_proofs_that_only_lean_towards_its_chip(new_bench, odds: float, peers: list) -> None:
+    """The alert would then name neither."""
+    desk, spine = Desk(new_bench(), most=0), "spine-0-0"
+    bench, node, graph = desk.bench, desk.bench.number[spine], desk.bench.site.graph
+    bench.drops.clear()
+    for port in ports_of(graph, node, LOWER):
+        bench.drop(spine, 0.01 * (graph.chip[port] == 1), behind=bench.site.name_of(graph.peer[port]))
+    bench.probe(bench.loopbacks("spine-0-*"))
+    proof = bench.verdict(spine)
+    link = {"peer": "leaf-1-0", "kind": "loss", "severity": "critical", "loss": Loss.measured(100, 10_000)}
+    desk.ledger.append_alert(AlertEvent(switch=spine, seq=1, at=0, state="firing", **link))
+    desk.run(1)
+    trial = bench.watch.trials[node] = Trial(node, Stage.proved, Aim(DOWN, 0), bench.now, fault=proof.fault)
+    for _ in range(3):
+        proof.fault["precise"], trial.lost_at = odds * PRECISE_ODDS, bench.now
+        trial.proof = replace(proof, at=bench.now)
+        desk.run(0.25)
+    assert [event.peer for _, event in desk.ledger.alerts] == peers
+
+
 def test_total_loss_does_not_go_to_and_fro_between_two_true_kinds(new_bench, monkeypatch):
     desk = Desk(new_bench(), most=0)
     bench, node = desk.bench, desk.bench.number[TOR]

@@ -78,6 +78,34 @@ def test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named() 
         assert named(*events) == {dead}
 
 
+def stop_at_once(first: str, spines: int, seed: int, duration: float = 8) -> tuple[set[str], set[str]]:
+    """As spine-0-1 dies, spine-0-0 does that. These are the switches that are alerted, and that get `ambiguous_loss`."""
+    fabric = FABRIC | {"pods": 2, "tors_per_pod": 3, "spines_per_plane": spines, "hosts_per_tor": 10}
+    events = [
+        {"at": 2.5, "kind": first, "switch": "spine-0-0"},
+        {"at": 2.5, "kind": "switch_down", "switch": "spine-0-1"},
+    ]
+    noise = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
+    fields = {"duration": duration, "seed": seed, "fabric": fabric, "cluster": {"analyzers": 1}, "noise": noise}
+    simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
+    alerted = {alert.switch for alert in simulation.run().alerts}
+    return alerted, {switch for kind, switch in simulation.noticed if kind == "ambiguous_loss"}
+
+
+@pytest.mark.parametrize(("spines", "seed"), [(2, 1), (3, 1), (3, 2)])
+def test_where_nothing_shows_which_is_off_both_get_a_notice_and_neither_a_page(spines: int, seed: int) -> None:
+    assert stop_at_once("switch_off", spines, seed) == (set(), {"spine-0-0", "spine-0-1"})
+
+
+def test_but_twins_that_die_together_are_not_let_off_so() -> None:
+    assert any(stop_at_once("switch_down", 2, seed)[0] for seed in (1, 2))
+
+
+def test_and_both_of_them_are_paged() -> None:
+    for seed in range(1, 5):
+        assert stop_at_once("switch_down", 3, seed, duration=12.5)[0] == {"spine-0-0", "spine-0-1"}
+
+
 @pytest.mark.parametrize(("off", "dead"), [*permutations(["spine-0-0", "spine-0-1"])])
 def test_egress_copies_tell_which_of_the_two_it_was(off: str, dead: str, monkeypatch: pytest.MonkeyPatch) -> None:
     """A port that is down makes none. The lab's borders and leaves make none towards a spine in any case."""

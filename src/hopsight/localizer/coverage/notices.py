@@ -169,13 +169,18 @@ class Notices:
         evidence, graph, dead = self._evidence, self._site.graph, self._evidence.links.having(State.dead)
         ends = graph.peer[dead]
         dead = dead[(evidence.avoided_at[ends] > now - SILENT_S) & (evidence.mirrors.passed_at[ends] < now - SILENT_S)]
+        found = [
+            [*pair] for pair in evidence.twins.losing() if evidence.mirrors.passed_at[[*pair]].max() < now - SILENT_S
+        ]
         for node in np.unique(graph.owner[dead]).tolist():
             twins = np.unique(graph.peer[dead[graph.owner[dead] == node]]).tolist()
             near = [node, *graph.peer[self._links_of(node)]]
-            if len(twins) > 1 and evidence.known.faults["rate"][near].max() < LOUD:
-                names = ", ".join(map(self._site.name_of, twins[:FEW]))
-                text = f"one of {names} seems dead and another switched off, and no copy shows which"
-                yield from (("ambiguous_loss", twin, text) for twin in twins)
+            is_open = len(twins) > 1 and tuple(twins) not in evidence.twins.both_dead
+            found += [twins] * bool(is_open and evidence.known.faults["rate"][near].max() < LOUD)
+        for twins in found:
+            names = ", ".join(map(self._site.name_of, twins[:FEW]))
+            text = f"one of {names} seems dead and another switched off, and no copy shows which"
+            yield from (("ambiguous_loss", twin, text) for twin in twins)
 
     def _keeps_losing_unseen(self, trial: Trial, now: float) -> bool:
         """With no copies, a ToR's losses fit its hosts about as well. A weighing that gives them to those clears the

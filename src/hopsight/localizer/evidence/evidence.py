@@ -16,6 +16,7 @@ from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, SIDE, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
 from hopsight.localizer.evidence.starved import StarvedRacks
+from hopsight.localizer.evidence.twins import Twins
 from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
 from hopsight.localizer.tuning import FEW, SILENT_S, TEST_RATE
@@ -54,7 +55,8 @@ class Evidence:
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
         self._gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
         self.unplaced = Unplaced(self.places, now)
-        self.avoided_at = np.full(site.nodes, -np.inf)  # when routing was last seen to go round each node
+        self.twins = Twins(site, self.links, self.places, now)
+        self.avoided_at = np.full(site.nodes, -np.inf)  # when routing last went round each node, or may have
 
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
         """Returns its rows. Those that may be evidence against a switch are also logged."""
@@ -99,6 +101,7 @@ class Evidence:
         """Of a switch that loopbacks cannot reach: whether routing goes round it, as far as can be seen."""
         graph, ports = self.site.graph, ports_of(self.site.graph, node, UPPER)
         is_shut = (self.links.table["state"][graph.far_port[ports]] == State.shut).all()
+        is_shut &= not any(node in pair for pair in self.twins.losing())
         return bool(
             is_shut and self.can_loop[graph.peer[ports]].any() and self.mirrors.passed_at[node] < now - SILENT_S
         )
@@ -224,8 +227,9 @@ class Evidence:
         self._has_vanished = self._vanished(now)
         faults = self.known.faults
         eaten = faults["rate"] * ((faults["mode"] == EATEN) & (faults["port"] == NONE))
+        self.twins.review(now)
         self.links.review(self.mirrors.tallies, self.baselines.has_late_replies(), eaten, now)
-        self.avoided_at[self.links.avoided()] = now
+        self.avoided_at[[*self.links.avoided(), *self.twins.nodes()]] = now
         self.unreachable = self.links.cut_off(LOWER)
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
         self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)

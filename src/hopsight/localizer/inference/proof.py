@@ -504,8 +504,9 @@ def _is_an_outage(evidence: Evidence, weighing: Weighing) -> bool:
 
 def _is_switched_off(evidence: Evidence, fault: np.void) -> bool:
     """Routing goes round nearly all the links from above to the switch, or to the far end of its link. Those carry
-    many routed probes. Each of its other links carries few, and beside a loud fault some seem dead by chance."""
-    return bool(np.isin(_ends_of(evidence, fault), evidence.links.avoided()).any())
+    many routed probes. Each of its other links carries few, and beside a loud fault some seem dead by chance. Or
+    it may be the one that is off, of two that stopped at once."""
+    return bool(np.isin(_ends_of(evidence, fault), [*evidence.links.avoided(), *evidence.twins.nodes()]).any())
 
 
 def _ends_of(evidence: Evidence, fault: np.void) -> list[int]:
