@@ -28,5 +28,9 @@ the promises allow. The new test failed without it. No alert was widened in the 
 
 **Cost.** Up to 96,000 more marked probes a second, for at most 10 s, for a bad link whose switch has only lossy neighbours beside it.
 
+**Another attempt that failed.** To give that comparison four times the probes, and the trial's other needs a quarter. Of the three seeds that had been widened after 5.4 to 6.4 s, one was after 1.7 s, and was then given a fifth of its rate; two were not
+within 8 s. It was undone.
+
 **What is left.** The old test wants the whole ToR named after 3.5 s. Until then its case differs from N248's only in that one link loses 0.2% and not 0.1%. Each loss there is worth odds of about 0.05, so it takes some 170, and a small fabric's
 allowance of marked probes yields about 70 a second. The four seeds that pass do so since the ToR is proved before its leaf has lost much.
+Nor can the first page say less: the link is true in both cases, and the whole ToR in only one.

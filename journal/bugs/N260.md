@@ -19,3 +19,6 @@ as a rise is. The test fails without the fix.
 **Second fix.** That needs two proofs, of about six losses each, since a count that runs on past a fault's end understates it. At 2,000 probes a second they came too late in half of the cases.
 Now such a page's rate is also measured between its latest six losses (`localizer/recount.py`), and is put right if it is 2.5 times too high even without the longest gap between them. At 2,000 a second all of 40 seeds
 are right in 10 s, most in 4 to 7 s. The test's case for that failed without it.
+
+At first that could write the same rate again in every pass, where most of the losses lay in the longest step. The new rate itself must now be 2.5 times lower, and no loss is used twice
+(`tests/localizer/test_rise_to_critical.py::test_a_recount_gives_only_a_rate_that_is_that_much_lower_and_only_once`).

@@ -4,6 +4,7 @@ import math
 from collections import Counter, deque
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from hopsight.lab.sim.agenda import Agenda
@@ -11,7 +12,9 @@ from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.localizer.alerting import Alerting
 from hopsight.localizer.alerts import AlertWriter
 from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.inference.weigh import best_weighing
+from hopsight.localizer.recount import Recount
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S, PRECISE_ODDS
 from hopsight.messages import CORRUPTED
@@ -128,6 +131,15 @@ def test_nor_is_the_background_that_follows_it(new_bench, most: int) -> None:
         desk.bench.drop(TOR, 2e-5, behind="leaf-*")
         desk.run(15)
         assert desk.ledger.latest_alerts()[TOR].loss.estimate > 0.0045 / 4
+
+
+def test_a_recount_gives_only_a_rate_that_is_that_much_lower_and_only_once() -> None:
+    for most_lost, is_told in ((600, False), (2, True)):
+        recount = Recount(np.zeros(1, FAULT)[0], lost_at=0)
+        for at, (lost, probed) in enumerate(np.cumsum([(2, 1000)] * 3 + [(most_lost, 2000)], axis=0).tolist(), 1):
+            recount.add(0, at, lost, probed)
+        assert (recount.if_below(0.02) is not None) == is_told
+        assert recount.if_below(0.02) is None
 
 
 def test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses(bench):

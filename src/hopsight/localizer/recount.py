@@ -28,13 +28,16 @@ class Recount:
 
     def if_below(self, rate: float) -> Loss | None:
         """It must be so even without the longest step, in which the fault may have paused or ended; and the losses must
-        be beyond background, or they may all be from after its end."""
+        be beyond background, or they may all be from after its end. No loss is used twice."""
         latest = np.reshape(self.steps[::-1], (-1, 2))
         count = max(int(np.searchsorted(latest[:, 0].cumsum(), LEAST_LOSSES - 0.5)) + 1, FEW)
         if count > len(latest):
             return None
         lost, probed = latest[:count].sum(axis=0).tolist()
         lost_then, probed_then = latest[latest[:count, 1].argmax()].tolist()
-        is_below = lost - lost_then < rate * (probed - probed_then)
+        is_below = lost < rate * probed and lost - lost_then < rate * (probed - probed_then)
         is_going_on = odds_against(lost / probed, BACKGROUND, lost) > ALERT_ODDS
-        return Loss.measured(lost, probed) if is_below and is_going_on else None
+        if not (is_below and is_going_on):
+            return None
+        self.steps.clear()
+        return Loss.measured(lost, probed)

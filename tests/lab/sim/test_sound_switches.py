@@ -79,7 +79,7 @@ def test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named() 
 
 
 def stop_at_once(first: str, spines: int, seed: int, duration: float = 8) -> tuple[set[str], set[str]]:
-    """As spine-0-1 dies, spine-0-0 does that. These are the switches that are alerted, and that get `ambiguous_loss`."""
+    """As spine-0-1 dies, spine-0-0 does that. Gives the switches that are alerted, and that get `ambiguous_loss`."""
     fabric = FABRIC | {"pods": 2, "tors_per_pod": 3, "spines_per_plane": spines, "hosts_per_tor": 10}
     events = [
         {"at": 2.5, "kind": first, "switch": "spine-0-0"},

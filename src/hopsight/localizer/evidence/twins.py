@@ -1,6 +1,6 @@
 """Two switches that share their traffic and stop in the same moment. One may be dead and the other switched off.
 
-Without egress copies from above, nothing shows which of them a lost routed probe was sent to. If one is off, as many die
+Without egress copies from above, nothing shows which one a lost routed probe was sent to. If one is off, as many die
 as pass each of the switches that still work; if both are dead, twice as many. Until that shows, neither can be named.
 """
 
@@ -84,7 +84,7 @@ class Twins:
         return list(beside[(ancestors[beside] & ancestors[node]).any(axis=1)].tolist())
 
     def _passed_lately(self, node: int, working: list[int], now: float) -> float:
-        """The routed runs that the switches above that one have sent to one of those, fading as `Places.recent` does."""
+        """The routed runs that the switches above that one have sent to one of those, fading over RECENT_S."""
         graph, places, ports = self._site.graph, self._places, self._links_down_to(working)
         ports = ports[np.isin(graph.owner[ports], graph.owner[self._links_down_to([node])])]
         rates = places.rates(places.of_port[ports, 0] + LEAVING, now)
