@@ -21,6 +21,7 @@ from hopsight.messages import (
     QUEUED,
     SCATTERED,
     SILENT_HOST,
+    SLOW,
     STRAYED,
     TAIL,
     TALLIES,
@@ -64,11 +65,11 @@ class Traced:
     def lose_copy(self, index: int, point: int) -> None:
         self.traces["seen"][index] &= 0xFFFF ^ 1 << point
 
-    def look(self, now: float = 0.0) -> list[tuple[int, int, int, int]]:
+    def look(self, now: float = 0.0, earlier: np.ndarray | None = None) -> list[tuple[int, int, int, int]]:
         """Each loss's index, flags, last point and limit."""
         self.traces["sequences"][:, :2] = (253 + np.cumsum(self._made).reshape(-1, 2)) % 256
-        heard = Heard(FIRST, self.states, 0.1, True)
-        self.evidence = self._summarizer.evidence(self.plan, self.traces, self.traces["seen"].copy(), heard, now)
+        heard, seen = Heard(FIRST, self.states, 0.1, True), self.traces["seen"].copy()
+        self.evidence = self._summarizer.evidence(self.plan, self.traces, seen, heard, now, earlier)
         self.tallies.update({divmod(key, TALLIES): n for key, n, _ in self.evidence.tallies.tolist()})
         for key, probes, _ in self.evidence.crossings.tolist():
             slot, ports = key // crossing_key(1, 0, 0, 1), len(self._graph.peer)
@@ -264,3 +265,36 @@ def test_each_probe_is_told_of_once_however_many_looks_it_takes(site, run, fates
     for switch in set(PATH):
         hops = [hop for hop, each in enumerate(PATH) if each == switch]
         assert traced.reached[switch] == sum(last_hop >= hop for last_hop in bound_for for hop in hops)
+
+
+@pytest.mark.parametrize("is_first_look", [True, False])
+def test_a_slow_hosts_reply_is_not_placed_before_its_copies_have_had_time_to_come(site, is_first_look):
+    """A border takes it, but at the moment of the look only its ToR's copy is in."""
+    traced, back_in_tor, back_in_border = Traced(site, run=2), OUT_OF_TOR + 1, HOME - 1
+    traced.lose(0, OUT_OF_TOR, OVERDUE)
+    if is_first_look:
+        traced.states[1] = SLOW
+    else:
+        traced.lose(1, OUT_OF_TOR, OVERDUE)
+        assert traced.look() == []
+    earlier = traced.traces["seen"].copy()
+    traced.lose(0, back_in_tor, OVERDUE)
+    assert traced.look(earlier=earlier) == []
+    earlier = traced.traces["seen"].copy()
+    traced.lose(0, back_in_border, OVERDUE)
+    assert [last for _, _, last, _ in traced.look(earlier=earlier)] == [back_in_border]
+
+
+def test_a_slow_hosts_other_replies_vouch_for_no_mirror_and_show_no_queue(site):
+    """A border takes them all, and policed mirrors miss the copies of some. They passed at different times."""
+    traced, back_in_tor, back_in_border = Traced(site), OUT_OF_TOR + 1, HOME - 1
+    for index in range(4):
+        traced.lose(index, OUT_OF_TOR, OVERDUE)
+    traced.lose(3, back_in_border, OVERDUE)
+    assert [last for _, _, last, _ in traced.look()] == [back_in_border]
+    for index in range(2):
+        traced.lose(index, back_in_tor, OVERDUE)
+    traced.look()
+    at_tor = traced.evidence.losses[traced.evidence.losses["last"] == back_in_tor]
+    assert at_tor[["arrived", "together"]].tolist() == [(1, 1), (1, 1)]
+    assert not at_tor["due"].any()

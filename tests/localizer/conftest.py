@@ -66,6 +66,7 @@ class Bench:
         self.missing: dict[str, float] = {}  # the share of each switch's copies that never arrive
         self.counters: dict[str, float] = {}  # the analyzer's
         self.waits_s = 0.0  # for slow hosts: a round that is sent meanwhile is told of so much later
+        self.answered = messages.PROMPT  # the state of the probes that get a reply
         self._waiting: list[tuple[float, messages.Evidence]] = []
         if not searching:
             self.evidence.places.is_tried[:], self.watch.trials.advance = True, lambda *_: None
@@ -125,7 +126,7 @@ class Bench:
             np.concatenate(traces).view(TRACE),
         )
         unanswered = messages.OVERDUE if self.waits_s else messages.LOST
-        states = np.where(np.concatenate(lost), unanswered, messages.PROMPT).astype(np.uint8)
+        states = np.where(np.concatenate(lost), unanswered, self.answered).astype(np.uint8)
         heard = messages.Heard(self._next_id, states, ROUND_S + self.waits_s, False)
         self._next_id += len(states)
         evidence = self._summarizer.evidence(plan, all_traces, all_traces["seen"].copy(), heard)

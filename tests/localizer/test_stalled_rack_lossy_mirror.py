@@ -4,7 +4,8 @@ a probe is told of a second late, when the mirror may be sound again."""
 import numpy as np
 import pytest
 
-from hopsight.localizer.evidence.losses import HOST
+from hopsight.localizer.evidence.losses import HOST, SHOWN
+from hopsight.messages import SLOW
 
 TOR = "tor-0-0"
 
@@ -56,3 +57,21 @@ def test_only_the_mirrors_on_the_lost_probes_paths_are_looked_up(new_bench):
     chance_that_only_the_copy_was_lost(bench, 0.3, 40)
     by_node, number = np.any(looked_up, axis=0), bench.evidence.site.fabric.number
     assert by_node[number[TOR]] and not by_node[number["tor-0-1"]]
+
+
+def test_a_late_reply_may_have_passed_a_mirror_that_has_mended_since(new_bench):
+    """A border drops the replies. Those that their spine did not copy are last seen at a leaf."""
+    bench, spine = new_bench(mirror_egress=False), "spine-0-0"
+    bench.drop("border-0", 0.5, behind=spine, ahead="prober-*")
+    bench.answered = SLOW
+    bench.missing[spine] = bench.missing["border-0"] = 0.7
+    for _ in bench.rounds(0.5):
+        bench.send(bench.loopbacks(spine, TOR, "border-1"), 40)
+        bench.waits_s = 1
+        bench.send(bench.to_hosts(spine, TOR, "border-0"), 40, 4)
+        bench.waits_s = 0
+    bench.missing.clear()
+    bench.probe(bench.loopbacks(spine, TOR, "border-1"), 1.25, rate=96_000)
+    rows = bench.evidence.log.since(0)
+    hops = rows["path"][(rows["seen_at"] == 6) & (rows["loss"]["nic"] >= 0), 7]
+    assert hops["weights"][hops["node"] == bench.number[spine], SHOWN].min() > 0.5

@@ -67,8 +67,10 @@ class Evidence:
         losses = self._gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
         rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by)
         if now - sent_by > SPAN_S and (losses["nic"] >= 0).any():
-            then = self.mirrors.shares_when(sent_at, sent_by, np.unique(rows["path"]["node"]))
-            rows = observe(site.graph, site.fabric.egress, shares, then, losses, now, sent_by)
+            nodes = np.unique(rows["path"]["node"])
+            then = self.mirrors.shares_when(sent_at, sent_by, nodes)
+            since = self.mirrors.shares_with_gaps(sent_at, nodes)  # a slow host's reply may have passed at any time
+            rows = observe(site.graph, site.fabric.egress, since, then, losses, now, sent_by)
         self.links.note_racks(look.tallies, sent_at)
         self.links.add(look.looped, rows, sent_at, self._has_vanished)
         if len(rows):

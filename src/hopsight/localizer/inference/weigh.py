@@ -78,13 +78,18 @@ def best_weighing(
     others, first, weighing = _floors(known, node, rows), None, None
     for _ in range(MOST_TRIES):
         [supposed] = best_fault(known.places, node, rows, others, is_congestion)
-        if supposed["odds"] == -np.inf or (weighing and supposed["events"] < weighing.fault["events"] + 1):
+        # One that was supposed far too loud, for what its hosts lose, cannot be proved. As many losses are then enough.
+        is_misread = bool(weighing and not is_congestion and _is_misread(weighing))
+        fewest = (weighing.fault["events"] * 0.75 if is_misread else weighing.fault["events"] + 1) if weighing else 0
+        if supposed["odds"] == -np.inf or supposed["events"] < fewest:
             break
         supposed["rate"] = max(supposed["rate"], least)
         if not (found := weigh(known, supposed, rows, work)):
             break
         first = first or found
-        weighing = found if not weighing or found.fault["events"] > weighing.fault["events"] else weighing
+        is_provable = is_misread and found.margin > RIVAL_ODDS and not _is_misread(found)
+        if not weighing or found.fault["events"] > weighing.fault["events"] * (0.75 if is_provable else 1):
+            weighing = found
         if found.fault["events"] > 0.75 * supposed["events"] or work[0] <= 0:
             break
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
@@ -114,6 +119,10 @@ def best_weighing(
     if found and (found.margin > RIVAL_ODDS or found.fault["events"] > weighing.fault["events"]):
         return found
     return weighing
+
+
+def _is_misread(weighing: Weighing) -> bool:
+    return bool(weighing.fault["events"] > FEW and weighing.supposed_rate > FEW * weighing.fault["rate"])
 
 
 def _if_copies_were_missed(known: Known, weighing: Weighing, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
