@@ -182,6 +182,33 @@ def test_marked_probes_that_lose_several_do_not_just_overrule_unmarked_ones(benc
     assert (reason == Reason.watched) == is_healthy
 
 
+@pytest.mark.parametrize(("shape", "is_healthy"), [("random", True), ("whole", False)])
+def test_marked_probes_do_not_bound_loss_that_comes_as_outages_as_if_it_were_random(bench, shape, is_healthy):
+    """Each loses 0.035%. One outage takes many runs, so 0.1% in outages may well lose as few."""
+    routes = bench.loopbacks(SPINE)
+    for turn, _ in enumerate(bench.rounds(WINDOW_S)):
+        bench.send(routes, 1000, 2, large=True)
+        bench.drop(SPINE, 1 if shape == "whole" else 0.3, behind="border-*", shape=shape)
+        bench.send(routes, 3, 2, large=True) if turn % 9 == 4 else None
+        bench.drops.clear()
+    odds, _ = bench.watch.bounds.odds()
+    assert (odds[1, bench.number[SPINE], 0, 0] < -HEALTHY_ODDS) == is_healthy
+
+
+@pytest.mark.parametrize(("lost", "is_healthy"), [(0, True), (2, True), (5, False)])
+def test_the_ends_of_a_link_that_loses_what_is_due_an_alert_are_not_both_healthy(bench, lost, is_healthy):
+    """Five in 6,000 on one of two uplinks. Neither switch loses enough of its own probes to fail its check."""
+    timeline, routes = Timeline(bench, 6), bench.loopbacks(SPINE, LEAF)
+    for turn in range(20):
+        bench.send(routes, 300, 1, large=True)
+        bench.drop(LEAF, 1, behind=SPINE)
+        bench.send(routes, 1, 1, large=True) if turn in range(4, 4 + 3 * lost, 3) else None
+        bench.drops.clear()
+        timeline.run(RECENT_S, "tor-3-3")
+    assert {bench.reason(SPINE), bench.reason(LEAF)} == {Reason.watched if is_healthy else Reason.loss_not_located}
+    assert bench.reason("leaf-1-0") == Reason.watched
+
+
 def test_a_lossy_prober_does_not_explain_replies_that_no_switch_copied(bench):
     routes = bench.to_hosts(TOR)
     bench.probe(routes, 1, rate=4000, run=2)

@@ -31,6 +31,7 @@ class Watch:
             case messages.Evidence() if message.age_s < WINDOW_S and len(rows := evidence.add(message, now)):
                 self.bounds.add_losses(rows, self.screen.add(rows, now))
                 self.surveyor.notices.add(rows)
+                self.surveyor.lossy_links.add(rows)
             case messages.Boosted(crossings):
                 self.screen.add_boosts(*evidence.baselines.note_boosts(crossings))
             case messages.MirrorHealth() if len(message.copies) == len(fabric):
@@ -55,6 +56,7 @@ class Watch:
         self.bounds.add_probes(baselines.counts, marked, now)
         by_way[:] = baselines.counts[:] = 0
         baselines.review(now)
+        self.surveyor.lossy_links.review(now)
         if self._changes != (changes := (self.trials.changes, len(self.evidence.links.troubled))):
             self._changes = changes
             self.bounds.revise()

@@ -18,6 +18,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import RUNS
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.tuning import (
+    BACKGROUND,
     COPIES_KEPT,
     COPY_MARGIN,
     FEW,
@@ -28,7 +29,7 @@ from hopsight.localizer.tuning import (
     SILENT_S,
     WINDOW_S,
 )
-from hopsight.messages import LARGE, SLOW_HOST, SORTS, UNMARKED
+from hopsight.messages import LARGE, SLOW_HOST, SORTS, UNMARKED, WHOLE_RUN
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, WAYS
 
 PERIODS, REVISED = round(WINDOW_S / RECENT_S), round(SILENT_S / RECENT_S)
@@ -219,8 +220,11 @@ def _add_gains(rows, promised, harmless, sign, gains):
             hop, by_host = row["path"][at], row["path"][outward]["weights"][HOST]
             weight = max(weight_of(hop), by_host) if is_placed(row) else 1.0
             if (hop["cell"] & LARGE or at > outward) and (weight or not is_marked):
+                # An outage takes all the runs of its moment, so there are far fewer trials than runs. But harmless
+                # loss is random, and only background takes a run whole.
+                usual = min(BACKGROUND, harmless) if loss["flags"] & WHOLE_RUN and by_host < 0.5 else harmless
                 gain = math.log(
-                    (promised * weight + others + harmless / 100) / (harmless * weight + others + harmless / 100)
+                    (promised * weight + others + harmless / 100) / (usual * weight + others + harmless / 100)
                 )
                 if is_marked and weight < 0.5:  # then background elsewhere is likelier than harmless loss here
                     gain = math.log1p(promised * weight / (others + harmless / 2))

@@ -6,6 +6,7 @@ from itertools import compress
 import numpy as np
 
 from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded, is_disputed
+from hopsight.localizer.coverage.lossy_links import LossyLinks
 from hopsight.localizer.coverage.notices import Notices
 from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
@@ -41,7 +42,7 @@ class Surveyor:
         self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
         self.far_ends: list[int] = []  # of lossy links that no alert names
-        self.notices = Notices(evidence, trials)
+        self.notices, self.lossy_links = Notices(evidence, trials), LossyLinks(evidence, now)
         self.is_leaving = False  # for another topology
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
 
@@ -189,6 +190,9 @@ class Surveyor:
             (Reason.alert_open, alerted),
         ):
             reasons[which] = reason
+        # Either end may answer for a link. So a faulty switch does not put all its neighbours in doubt.
+        ends = np.array([graph.owner[self.lossy_links.lossy], graph.peer[self.lossy_links.lossy]])
+        reasons[ends[:, (reasons[ends] == Reason.watched).all(axis=0)]] = Reason.loss_not_located
         return reasons[: len(fabric)]
 
     def _choose_watched(self, odds: np.ndarray, clean: np.ndarray, reasons: np.ndarray, now: float) -> None:
