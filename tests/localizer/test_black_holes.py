@@ -6,6 +6,7 @@ import pytest
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.inference.proof import Proof
 from hopsight.messages import SCATTERED
 from hopsight.topology.graph import NONE
@@ -139,3 +140,43 @@ def test_nor_do_flows_that_a_shut_link_kills_further_on_with_copies_missing(repe
     bench.missing["tor-1-1"] = 0.6
     bench.lose_unmarked([route], 400)
     assert Events(bench.evidence).kind(repeats.proof, -np.inf, bench.now + 1.1) == "blackhole"
+
+
+def known_fault(bench, switch: str, rate: float, mode: int) -> np.void:
+    fault = np.zeros(1, FAULT)[0]
+    fault["node"], fault["rate"], fault["port"], fault["traffic"] = bench.number[switch], rate, NONE, ANY
+    fault["place"], fault["mode"] = bench.evidence.places.first[fault["node"]], mode
+    bench.evidence.known.set(bench.number[switch], fault)
+    return fault
+
+
+def is_leaf_a_black_hole(bench, routes: list[list[str]]) -> bool:
+    """It loses 0.1% at random, and those flows are all sent again."""
+    for _ in bench.rounds(1.5):
+        bench.lose_unmarked(routes, 4)
+    return bench.evidence.flows.is_black_hole(known_fault(bench, LEAF, 0.001, SHOWN), True, bench.now + 1.1)
+
+
+def test_flows_that_were_bound_for_a_shut_link_show_no_black_hole_before_it(repeats, bench) -> None:
+    graph, links = bench.site.graph, bench.evidence.links
+    is_uplink = (graph.owner == bench.number["tor-1-0"]) & (graph.far_port != NONE)
+    links.table["state"][is_uplink], links.table["deaths"][is_uplink], links.review = State.shut, 100, lambda *_: None
+    bench.missing["tor-1-0"] = 1
+    bench.drop("tor-1-0", 1)
+    assert not is_leaf_a_black_hole(bench, bench.loopbacks(LEAF, "tor-1-0"))
+
+
+def test_nor_do_those_that_a_known_black_hole_eats_at_the_next_hop(repeats, bench) -> None:
+    routes, theirs = bench.to_hosts(LEAF, "tor-1-0"), known_fault(bench, "tor-1-0", 0.001, EATEN)
+    bench.drop("tor-1-0", 1, behind=LEAF, eats_copy=True)
+    for _ in bench.rounds(2.5):
+        bench.lose_unmarked(routes, 4)
+    assert bench.evidence.flows.is_black_hole(theirs, True, bench.now)
+    assert not is_leaf_a_black_hole(bench, routes)
+
+
+def test_nor_do_replies_that_a_loud_border_takes_with_their_copies_missing(repeats, bench) -> None:
+    known_fault(bench, "border-0", 1, SHOWN)
+    bench.missing["spine-*"] = bench.missing["border-0"] = 1
+    bench.drop("border-0", 1, behind="spine-*")
+    assert not is_leaf_a_black_hole(bench, bench.to_hosts("border-0", LEAF))

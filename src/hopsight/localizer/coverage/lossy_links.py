@@ -6,11 +6,11 @@ import numpy as np
 from hopsight.localizer.coverage.healthy import PERIODS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
-from hopsight.localizer.evidence.losses import HOST, LossLog, take
+from hopsight.localizer.evidence.losses import LossLog, take
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.proof import may_be_policers
 from hopsight.localizer.tuning import BACKGROUND, HEALTHY_ODDS, KNOWN_MARGIN, LINK_SHARE, LOUD, RECENT_S, WINDOW_S
-from hopsight.messages import SILENT_HOST, SLOW_HOST, UNMARKED
+from hopsight.messages import PINNED, UNMARKED
 from hopsight.topology.graph import NONE, UPPER
 
 ROWS_KEPT = 1 << 12
@@ -22,15 +22,14 @@ class LossyLinks:
     def __init__(self, evidence: Evidence, now: float) -> None:
         self._evidence, self._log = evidence, LossLog(ROWS_KEPT)
         self._moments = now - RECENT_S * np.arange(PERIODS + 2)[::-1]  # of the last reviews
-        # The links that have lately lost a probe, in order; and the marked probes that had crossed each by then.
+        # The links that have lately lost a probe, in order; and the marked loopbacks that had crossed each by then.
         self._links, self._crossed = np.zeros(0, np.int64), np.zeros((0, len(self._moments)))
         self.lossy: list[int] = []  # those that seem to lose what is due an alert
 
     def add(self, rows: np.ndarray) -> None:
-        is_placed = rows["loss"]["flags"] & (UNMARKED | SLOW_HOST | SILENT_HOST) == 0
-        rows = take(rows, np.flatnonzero(is_placed & (rows["explained"] < LOUD)))
-        is_at_host = rows["path"]["weights"][np.arange(len(rows)), rows["seen_at"], HOST] > 0.5
-        self._log.add(take(rows, np.flatnonzero(~is_at_host)))
+        """Only loopbacks count. What a host drops seems lost further up whenever its ToR's copies go missing."""
+        is_placed = (rows["loss"]["flags"] & UNMARKED == 0) & (rows["loss"]["nic"] < 0)
+        self._log.add(take(rows, np.flatnonzero(is_placed & (rows["explained"] < LOUD))))
 
     def review(self, now: float) -> None:
         evidence, rows = self._evidence, self._log.since(0)
@@ -50,7 +49,8 @@ class LossyLinks:
     def _count_probes(self, links: np.ndarray, now: float) -> None:
         places, crossed = self._evidence.places, np.zeros((len(links), len(self._moments)))
         crossed[np.isin(links, self._links), :-1] = self._crossed[np.isin(self._links, links), 1:]
-        rates = places.rates(places.of_port[links, 0] + LEAVING, now)[..., PROBES].sum(axis=1)
+        rates = places.rates(places.of_port[links, 0] + LEAVING, now)[..., PROBES]
+        rates = rates[:, np.arange(rates.shape[1]) & PINNED > 0].sum(axis=1)
         crossed[:, -1] = crossed[:, -2] + rates * (now - self._moments[-1])
         self._links, self._crossed, self._moments = links, crossed, np.append(self._moments[1:], now)
 

@@ -4,10 +4,10 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from hopsight.jit import inner, kernel
+from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, acts_at, known_rate, unnamed_rate
 from hopsight.localizer.evidence.links import State, worst_link
-from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, take, weight_of
+from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, take, weight_of
 from hopsight.localizer.evidence.places import LEAVING
 from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, SILENT_S
 from hopsight.messages import DEAD_FLOW, PINNED, UNMARKED
@@ -57,7 +57,8 @@ class Flows:
         fault = np.array([fault])[0]
         fault["sort"] &= ~PINNED  # the trial may have sent only loopbacks
         until = max(tally.until, now - HINDSIGHT_S * (rate < LOUD))
-        passed, survived, halved, links, times = _count(self._known, fault, rows, tally.until, until)
+        holes = np.array([node for node, theirs in self._tallies.items() if theirs.is_black_hole], np.int64)
+        passed, survived, halved, links, times = _count(self._known, fault, rows, holes, tally.until, until)
         tally.until, tally.passed, tally.survived = until, tally.passed + passed, tally.survived + survived
         tally.died, tally.halved, tally.loudest = (
             tally.died + len(links),
@@ -108,8 +109,26 @@ def _is_halved(known, fault, row):
     return is_apart and is_own and at < row["hops"] and acts_at(known.places, fault, row["path"][at])
 
 
+@inner
+def _would_die_anyway(known, fault, row, holes):
+    """Such a flow is lost for certain and so is always sent again, and a few of so many lack their last copies. It
+    was bound for a link that is shut; or for another's black hole; or, beyond its copies, perhaps for a loud fault."""
+    loss, level, is_so = row["loss"], known.places.graph.level, worst_link(known.links, row) >= State.blocked.value
+    for at in near_hops(row):
+        hop = row["path"][at]
+        for node in holes:
+            theirs = known.faults[node]
+            is_there = node != fault["node"] and theirs["rate"] > 0 and acts_at(known.places, theirs, hop)
+            is_so |= is_there and hop["weights"][theirs["mode"]] > 0.5
+        if hop["node"] == NONE and at > row["seen_at"] + 1:  # `unnamed_rate` has the next hop
+            own = min(at - 1, 2 * signed(loss["outward_hops"]) - at)
+            for node in range(len(known.faults)):
+                is_so |= known.faults[node]["rate"] > LOUD and level[node] == own
+    return is_so
+
+
 @kernel
-def _count(known, fault, rows, since, until):
+def _count(known, fault, rows, holes, since, until):
     """Of the lost flows that it may have lost: how many passed when sent again, survived and were halved, as in
     `_Tally`; and on which link, and when, each of the rest died there."""
     passed, survived, halved, died, stage = 0, 0.0, 0, 0, int(fault["mode"] != EATEN)
@@ -131,6 +150,7 @@ def _count(known, fault, rows, since, until):
                 break
             port = last["ports"][LEAVING]
             is_troubled = fault["rate"] < LOUD and port != NONE and known.links[port]["state"] != State.passing
+            is_troubled |= fault["rate"] < LOUD and _would_die_anyway(known, fault, row, holes)
             is_here = hop["weights"][fault["mode"]] == 1 and hop["weights"][HOST] < 0.5 and not is_troubled
             if is_here and max(others + unnamed_rate(known, row), row["explained"] / FEW) < max(
                 fault["rate"], LOUD / FEW
