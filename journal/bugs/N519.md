@@ -28,6 +28,9 @@ receiver has accepted a new event and refused this one six more times (`notify/s
 events, and no others. An acknowledgement holds back nothing. What is overtaken comes late ([N640](N640.md)). News of the ledger is put off, not
 dropped. The tests fail without the fix.
 
+**Seen from outside.** Before that fix, three of three receivers that answered repeats with 200, and new events with 500 for about a minute, lost a
+firing on real processes.
+
 **Its cost.** A receiver that crashes on one event, and has nothing that it takes again, gets that switch's later events only a minute after it has
 accepted another switch's; it counts as failing until then. One that knows only alerts is sent the news every 10 s until a minute after its next
 alert. With 10,000 events aside, the feed waits. A webhook's record has new fields, which an older api node cannot read while an event is aside.

@@ -1,5 +1,6 @@
 """A store that is given up need not be dead: it may be cut off, paused or hung, and come back as it was."""
 
+import os
 import subprocess
 import sys
 import time
@@ -8,11 +9,13 @@ from functools import partial
 from pathlib import Path
 
 import pytest
+import yaml
 
 from hopsight.lab.linux import namespaces
 from hopsight.ledger.etcd import LedgerUnavailable, Member, put, rpc
 from hopsight.ledger.store import backup
 from hopsight.ledger.store.disks import Copy, new_generation
+from hopsight.ledger.store.founding import allow_first_start
 from hopsight.ledger.store.gone import give_up
 from hopsight.ledger.store.guard import CALM_POLL_S, Guard
 from hopsight.ledger.store.node import Node
@@ -72,7 +75,8 @@ def in_own_network(case: str, folder: Path) -> None:
     """Real stores are not at loopback addresses."""
     if OBSTACLE:
         pytest.skip(OBSTACLE)
-    run = subprocess.run(["unshare", "--net", sys.executable, __file__, case, folder], capture_output=True, text=True)
+    command = ["unshare", "--net", "--mount", sys.executable, __file__, case, folder]
+    run = subprocess.run(command, capture_output=True, text=True)
     assert run.returncode == 0, run.stderr
 
 
@@ -84,16 +88,79 @@ def test_so_it_does_at_loopback_addresses(stores, tmp_path):
     restore_beside_a_paused_store(stores, tmp_path)
 
 
-def restore_beside_a_paused_store(stores, folder: Path) -> None:
+def test_and_so_it_does_if_the_paused_store_is_the_last(stores, tmp_path):
+    """The backup first runs on a majority of the members, which that one is not among."""
+    restore_beside_a_paused_store(stores, tmp_path, ("store-2", "store-0", "store-1"))
+
+
+def restore_beside_a_paused_store(stores, folder: Path, names=("store-0", "store-1", "store-2")) -> None:
+    paused, restored, other = names
     stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
     backup.back_up(stores.config, folder / "backup")
-    stores.supervisor.pause("store-0")
-    lose_disks(stores, "store-1", "store-2")
-    give_up(stores.config, "store-0")
-    backup.restore(stores.config, "store-1", folder / "backup")
-    assert stores.eventually(partial(stores.connect("store-1").alerts_after, 0)) == [alert]
-    stores.supervisor.resume("store-0")
+    stores.supervisor.pause(paused)
+    lose_disks(stores, restored, other)
+    give_up(stores.config, paused)
+    backup.restore(stores.config, restored, folder / "backup")
+    assert stores.eventually(partial(stores.connect(restored).alerts_after, 0)) == [alert]
+    stores.supervisor.resume(paused)
+    assert stores.eventually(partial(stores.connect(paused).alerts_after, 0)) == [alert]
+
+
+def test_a_proxy_in_the_environment_is_not_used(tmp_path):
+    in_own_network("restore_with_a_proxy", tmp_path)
+
+
+def restore_with_a_proxy(stores, folder: Path) -> None:
+    os.environ |= dict.fromkeys(("http_proxy", "HTTP_PROXY"), "http://127.0.0.1:1") | {"no_proxy": "", "NO_PROXY": ""}
+    restore_beside_a_paused_store(stores, folder)
+
+
+def test_the_last_store_goes_on_though_the_name_of_one_that_was_lost_no_longer_resolves(tmp_path):
+    in_own_network("lose_a_name", tmp_path)
+
+
+def lose_a_name(stores, folder: Path) -> None:
+    (hosts := folder / "hosts").write_text("".join(f"{HOST} {name}.invalid\n" for name in stores.names))
+    namespaces.shell(None, [f"mount --bind {hosts} /etc/hosts"])
+    stores.supervisor.kill()
+    settings = yaml.safe_load(stores.config_file.read_text())
+    for name, store in settings["stores"].items():
+        store["peer"] = {"listen": store["peer"], "advertise": store["peer"].replace(HOST, f"{name}.invalid")}
+        stores.replace_disk(name, None)
+    stores.config_file.write_text(yaml.safe_dump(settings))
+    allow_first_start(stores.config, stores.names[:1])
+    stores.supervisor.start(*stores.names)
+    stores.await_serving()
+    stores.eventually(partial(stores.connect().append_alert, alert := stores.alert("tor", 1)))
     assert stores.eventually(partial(stores.connect("store-0").alerts_after, 0)) == [alert]
+
+    stores.supervisor.kill("store-2")
+    hosts.write_text(hosts.read_text().replace("store-2", "none"))
+    lose_disks(stores, "store-1")
+    give_up(stores.config, "store-1")
+    give_up(stores.config, "store-2")
+    assert stores.eventually(partial(stores.connect("store-1").alerts_after, 0)) == [alert]
+
+
+def test_one_of_five_stores_comes_back_while_another_is_paused(start_stores):
+    stores = start_stores(how_many=5)
+    stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
+    stores.supervisor.pause("store-4")
+    stores.supervisor.restart("store-1")
+    assert stores.eventually(partial(stores.connect("store-1").alerts_after, 0)) == [alert]
+
+
+def test_a_restore_of_five_stores_comes_up_beside_a_paused_one(start_stores, tmp_path):
+    """Two empty stores start, one after the other, before there can be a leader."""
+    stores = start_stores(how_many=5)
+    stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
+    backup.back_up(stores.config, tmp_path / "backup")
+    stores.supervisor.pause("store-4")
+    lose_disks(stores, *stores.names[:4])
+    give_up(stores.config, "store-4")
+    backup.restore(stores.config, "store-0", tmp_path / "backup")
+    stores.await_serving(*stores.names[:4])
+    assert stores.eventually(partial(stores.connect("store-3").alerts_after, 0)) == [alert]
 
 
 def test_a_store_that_wakes_with_a_higher_term_neither_overwrites_the_new_ledger_nor_answers_for_it(tmp_path):

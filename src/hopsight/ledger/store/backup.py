@@ -110,7 +110,7 @@ def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
 
 def _make_copy(config: Config, name: str, file: Path, work: Path, generation: int, after_probe: int) -> int:
     """In the folder `name` under `work`. Returns the last epoch that will never be given."""
-    restores, local = file.with_name(RESTORES_FILE), _with_majority_here(config, name)
+    restores, local = file.with_name(RESTORES_FILE), _with_all_here(config, name)
     nodes = {store: Node(local, store, work / store) for store in _majority(config, name)}
     needed = len(nodes) * ((file.stat().st_size if file.is_file() else 0) + LOG_BYTES)
     if (free := shutil.disk_usage(work).free) < needed:
@@ -124,7 +124,8 @@ def _make_copy(config: Config, name: str, file: Path, work: Path, generation: in
             earlier.seek(0)
             known = max([epoch_of(after_probe), *_epochs_in(notes := earlier.read(), restores)])
             known += epochs.SKIPPED * (known > epochs.by_calendar())  # which then does not cover those taken since
-            last = _amend(nodes, name, {peer_url(local, store): peer_url(config, store) for store in nodes}, known)
+            true_urls = {peer_url(local, store): peer_url(config, store) for store in config.stores}
+            last = _amend(nodes, name, true_urls, known)
             earlier.write(f"{last}\n" if notes.endswith("\n") or not notes else f"\n{last}\n")
         sync(restores)
     except OSError as error:
@@ -168,12 +169,14 @@ def _majority(config: Config, name: str) -> list[str]:
     return [name, *(other for other in config.stores if other != name)][: len(config.stores) // 2 + 1]
 
 
-def _with_majority_here(config: Config, name: str) -> Config:
-    """Empty stores cannot join a ledger that has never had a leader. So the backup first runs on this machine."""
+def _with_all_here(config: Config, name: str) -> Config:
+    """Empty stores cannot join a ledger that has never had a leader. So the backup first runs on this machine. That
+    leader calls every member, and would wait for ever for one that hangs."""
     own = config.stores[name]
     moved = {
         other: own.model_copy(update={"peer": Service.model_validate(unused_port_beside(own.peer.local))})
-        for other in _majority(config, name)[1:]
+        for other in config.stores
+        if other != name
     }
     return config.model_copy(update={"stores": config.stores | moved})
 

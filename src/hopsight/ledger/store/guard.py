@@ -62,6 +62,7 @@ class Guard:
         self._committed, self._joins, self._join_at, self._patience_s = (0, 0), 0, 0.0, NO_ANSWER_S
         self._sound_term: int | None = None  # see `begin_new_term`
         self._copies_in_term: int | None = None  # that one, while its new copy is in doubt
+        self._joins_through: str | None = None  # a store that serves, if another is silent: see `Node.begin_log`
         self._pulse, self._told_of_hang = Pulse(self._disks.folder / "pulse"), False
         self._found_gone = gone.when_given_up(self._disks.folder)
         self._forget_damage()
@@ -249,6 +250,7 @@ class Guard:
             log.info("could not join yet", reason=str(error))
             self._report = before
             return False
+        self._joins_through = None if all(reports.values()) else other
         return True
 
     def _sound_others(self, reports: Reports) -> set[str]:
@@ -282,6 +284,8 @@ class Guard:
         self._disks.forbid_first_start()
         self._forget_damage()
         self._free_disk_if_short()
+        if self._joins_through and not self._node.begin_log(self._joins_through):
+            return False
         return self._start_copying()
 
     def _start_copying(self) -> bool:
@@ -313,8 +317,10 @@ class Guard:
             fence.new_cluster(self._disks.in_use, "".join(decided.stops.values()))
         founds = decided.generation if decided.empty == decided.starters else None
         database, had_log = self._in_use.database_id, not (self._name in decided.empty or copy.is_blank)
-        shuns = set(self._config.stores) - set(decided.starters) if not had_log else ()
-        if not (self._node.start(founds=founds, hidden=True, shuns=shuns) and self._passes_checks(decided, database)):
+        copies = not (had_log or founds)
+        if copies and not self._node.begin_log(next(name for name in decided.starters if name != self._name)):
+            return False
+        if not (self._node.start(founds=founds, hidden=True) and self._passes_checks(decided, database, copies)):
             if had_log and not self._node.is_running:
                 self._note_exit()
             return False
@@ -324,9 +330,9 @@ class Guard:
         gone.take_back(self._disks.folder, decided.starters)
         return self._node.start()
 
-    def _passes_checks(self, decided: Round, database: int) -> bool:
+    def _passes_checks(self, decided: Round, database: int, is_loaded: bool = False) -> bool:
         """While no client can reach etcd. Loading, finding a leader and making the digest each have their own time."""
-        waited_s, is_loaded, is_led = 0.0, False, False
+        waited_s, is_led = 0.0, False
         while self._node.is_running:
             began_at = time.monotonic()
             if not is_loaded and self._node.lists_the_members():

@@ -10,7 +10,6 @@ import shutil
 import socket
 import subprocess
 import time
-from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +17,7 @@ from hopsight.config import Config, Tls, split_address
 from hopsight.inputs import BadInput
 from hopsight.ledger import keys
 from hopsight.ledger.etcd import Etcd, Member, Message, rpc
+from hopsight.ledger.store import wal
 from hopsight.ledger.store.disks import Disks
 from hopsight.ledger.transport import CallFailed, credentials
 from hopsight.security import tls
@@ -98,11 +98,11 @@ class Node:
     def is_running(self) -> bool:
         return self._process is not None and self._process.poll() is None
 
-    def start(self, *, founds: int | None = None, hidden: bool = False, shuns: Collection[str] = ()) -> bool:
+    def start(self, *, founds: int | None = None, hidden: bool = False) -> bool:
         """Whether etcd got as far as having a log.
 
         An empty disk asks the others who the members are, unless it `founds` that generation of the ledger.
-        A `hidden` etcd listens for clients at a port that only `member` knows. It calls no store that it `shuns`.
+        A `hidden` etcd listens for clients at a port that only `member` knows.
         """
         local = unused_port_beside(self._store.client.local) if hidden else self._store.client.local
         self.member.close()
@@ -125,7 +125,9 @@ class Node:
         # Go's monitor thread naps for 20 us at a time whenever there is work. The child inherits this slack.
         ctypes.CDLL(None).prctl(PR_SET_TIMERSLACK, ctypes.c_ulong(TIMER_SLACK_NS))
         # Go would otherwise wake a spinning thread on an idle core for every message.
-        environment = {"GOMAXPROCS": "1"} | os.environ | self._shunning(shuns)
+        environment = {"GOMAXPROCS": "1"}
+        # Go would send the stores' traffic through the proxy of whoever started us.
+        environment |= {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
         self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, env=environment)
         # An empty etcd waits for ever for a peer that is paused, or that is empty too and waits for it.
         give_up_at = time.monotonic() + START_S * random.uniform(1, 2)
@@ -135,13 +137,23 @@ class Node:
             time.sleep(START_POLL_S)
         return True
 
-    def _shunning(self, stores: Collection[str]) -> dict[str, str]:
-        """An empty etcd asks every member, and one that was given up may never answer, or answer for an old ledger.
+    def begin_log(self, through: str) -> bool:
+        """For an empty disk, by that store's list of the members. Whether it gave one in time.
 
-        etcd has no flag against that, so it gets a proxy that refuses. It uses none for a loopback address.
+        Left to itself, an empty etcd looks up and asks every member. One that is lost may have no name any more, never
+        answer, or answer for an old ledger. With a log, etcd just waits to hear from the leader.
         """
-        direct, refuses = ",".join(at for name, at in self._peers.items() if name not in stores), "http://127.0.0.1:0"
-        return {"HTTP_PROXY": refuses, "HTTPS_PROXY": refuses, "NO_PROXY": direct} if stores else {}
+        give_up_at, own_url = time.monotonic() + START_S, _url(self._store.peer.reach, self._tls)
+        while time.monotonic() < give_up_at:
+            members, headers = self._get_with_headers(self._peers[through], "/members", READ_S)
+            if len(members or ()) == self._size:
+                own = max(members, key=lambda member: (own_url in member["peerURLs"], member.get("name") == self._name))
+                if own_url not in own["peerURLs"] and own.get("name") != self._name:
+                    return False
+                wal.begin(self.data_dir, own["id"], int(headers["X-Etcd-Cluster-ID"], 16))
+                return True
+            time.sleep(START_POLL_S)
+        return False
 
     def client(self) -> contextlib.AbstractContextManager[Etcd]:
         """Of this etcd alone, hidden or not."""
@@ -173,16 +185,19 @@ class Node:
         return (self._get(self.member.address, "/version") or {}).get("etcdcluster", "not_decided") != "not_decided"
 
     def _get(self, address: str, path: str) -> Any:
+        return self._get_with_headers(address, path, STATUS_S)[0]
+
+    def _get_with_headers(self, address: str, path: str, patience_s: float) -> tuple[Any, Any]:
         (host, port), context = split_address(address), tls.calling(self._tls)
         connection = (
-            http.client.HTTPSConnection(host, port, timeout=STATUS_S, context=context)
+            http.client.HTTPSConnection(host, port, timeout=patience_s, context=context)
             if context
-            else http.client.HTTPConnection(host, port, timeout=STATUS_S)
+            else http.client.HTTPConnection(host, port, timeout=patience_s)
         )
         with contextlib.suppress(OSError, ValueError, http.client.HTTPException), contextlib.closing(connection):
             connection.request("GET", path)
-            return json.load(connection.getresponse())
-        return None
+            return json.load(reply := connection.getresponse()), reply.headers
+        return None, None
 
     def stop(self, patience_s: float = STOP_S) -> None:
         if self._process is not None:

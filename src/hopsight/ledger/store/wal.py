@@ -5,6 +5,7 @@ A log is a row of frames: 8 bytes of length, then a Protocol Buffers record of a
 """
 
 import mmap
+import os
 import re
 import struct
 from collections.abc import Iterator, Sequence
@@ -75,16 +76,11 @@ def last_entries(data_dir: Path) -> list[Entry]:
 def append(data_dir: Path, entries: Sequence[Entry]) -> None:
     """To a sound log, as its etcd would for a leader: they overrule any in their places. All are added, or none."""
     path = _files(data_dir)[-1]
-    file, added = _LogFile(path), bytearray()
+    file = _LogFile(path)
     term, vote, committed = file.numbers(_STATE) or (0, 0, 0)
     term, vote = (term, vote) if term >= entries[-1].term else (entries[-1].term, 0)
     state = b"\x08%b\x10%b\x18%b" % (_encode(term), _encode(vote), _encode(committed))
-    checksum = file.checksum
-    for kind, body in [*((_ENTRY, entry.record) for entry in entries), (_STATE, state)]:
-        checksum = google_crc32c.extend(checksum, body)
-        record = b"\x08%c\x10%b\x1a%b%b" % (kind, _encode(checksum), _encode(len(body)), body)
-        padding = -len(record) % _FRAME.size
-        added += _FRAME.pack(len(record) | (_PADDED | padding if padding else 0) << 56) + record + bytes(padding)
+    added = _frames([*((_ENTRY, entry.record) for entry in entries), (_STATE, state)], file.checksum)
     unfinished = data_dir / "longer-log"
     with path.open("rb") as old, unfinished.open("wb") as new:
         new.write(old.read(file.length) + added)
@@ -93,6 +89,35 @@ def append(data_dir: Path, entries: Sequence[Entry]) -> None:
     sync(unfinished)
     unfinished.rename(path)
     sync(path.parent)
+
+
+def begin(data_dir: Path, member: int, cluster: int) -> None:
+    """A log with no entries, as an empty etcd writes once it knows who it is."""
+    who, nowhere = b"\x08%b\x10%b" % (_encode(member), _encode(cluster)), b"\x08\x00\x10\x00"
+    unfinished = data_dir / "member/wal.tmp"
+    for folder in (data_dir, unfinished.parent, unfinished):
+        folder.mkdir(mode=0o700, exist_ok=True)
+    with (path := unfinished / f"{0:016x}-{0:016x}.wal").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, LOG_BYTES // 2)
+        file.write(_frames([(_CHECKSUM, b""), (_METADATA, who), (_SNAPSHOT, nowhere)], 0))
+    path.chmod(0o600)
+    sync(path)
+    sync(unfinished)
+    unfinished.rename(unfinished.with_name("wal"))
+    sync(unfinished.parent)
+    sync(data_dir)
+
+
+def _frames(records: Sequence[tuple[int, bytes]], checksum: int) -> bytes:
+    """Each is a type and a body. The running checksum goes on from that one."""
+    frames = bytearray()
+    for kind, body in records:
+        checksum = google_crc32c.extend(checksum, body)
+        data = b"\x1a%b%b" % (_encode(len(body)), body) if body else b""
+        record = b"\x08%c\x10%b%b" % (kind, _encode(checksum), data)
+        padding = -len(record) % _FRAME.size
+        frames += _FRAME.pack(len(record) | (_PADDED | padding if padding else 0) << 56) + record + bytes(padding)
+    return bytes(frames)
 
 
 def cluster_ids(data_dir: Path) -> Iterator[tuple[Path, int, bytes]]:
