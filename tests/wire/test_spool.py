@@ -6,6 +6,7 @@ from contextlib import closing
 
 import pytest
 
+from hopsight.analyzer.process import BUFFER_BYTES
 from hopsight.lab.ports import Ports
 from hopsight.wire import trains
 from hopsight.wire.spool import with_room
@@ -29,3 +30,19 @@ def test_a_burst_far_beyond_one_sockets_buffer_is_kept_in_order_and_the_port_is_
         while packets := capture.receive():
             got += [int.from_bytes(packets.data[at : at + 2].tobytes()) for at in packets.trains["offset"]]
     assert (got, capture.overflows()) == (list(range(BURST)), 0)
+
+
+@pytest.mark.parametrize(
+    ("room_bytes", "burst"), [(2_000_000, 1150), (BUFFER_BYTES, 40_000)], ids=["few sockets", "stock rmem_max"]
+)
+def test_it_holds_a_burst_that_one_socket_with_privilege_would(monkeypatch, room_bytes, burst):
+    """The kernel doubles what a socket asks for, and charges about 2,300 bytes for each of these packets."""
+    start, most = trains.TrainReceiver.__init__, 200_000  # about what `net.core.rmem_max` is unless it is raised
+    monkeypatch.setattr(
+        trains.TrainReceiver, "__init__", lambda own, at, _, *more, **named: start(own, at, most, *more, **named)
+    )
+    with closing(Ports()) as ports, socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as switch:
+        capture = with_room(f"127.0.0.1:{(port := ports.take())}", room_bytes, 16)
+        for _ in range(burst):
+            switch.sendto(bytes(1400), ("127.0.0.1", port))
+        assert capture.overflows() == 0

@@ -18,7 +18,8 @@ SLACK = np.zeros(64, np.uint8)  # as after each of a receiver's own slots
 
 def with_room(address: str, buffer_bytes: int, slots: int) -> "TrainReceiver | Spool":
     first = TrainReceiver(address, buffer_bytes, slots)  # bound as a lone socket, so a second process is refused
-    sockets = min(buffer_bytes // first.socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF), MOST_SOCKETS)
+    granted = first.socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2  # the kernel reports it doubled
+    sockets = min(buffer_bytes // granted, MOST_SOCKETS)
     if sockets < 2:
         return first
     first.socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
@@ -60,8 +61,9 @@ class Spool:
 
     def _empty_sockets(self) -> None:
         self._complete_until, found = time.monotonic(), list(self._waiting)
+        offset = max(time.time() - time.monotonic() for _ in range(3))  # a pause between the two makes it too small
         for receiver in self._receivers:
-            while (packets := receiver.receive()) and len(packets.trains):
+            while (packets := receiver.receive(offset)) and len(packets.trains):
                 for at, size, count, arrived_at in packets.trains.tolist():
                     found.append((arrived_at, size, packets.data[at : at + size * count].copy()))
                 if found[-1][0] > self._complete_until:

@@ -57,9 +57,10 @@ class Stamps:
 
     emptied_at = -math.inf  # read before looking, in case of a pause in between
 
-    def clock(self) -> tuple[float, float, float]:
-        """For `on_monotonic_clock`."""
-        return time.time() - (now := time.monotonic()), self.emptied_at - UNSEEN_S, now
+    def clock(self, offset: float | None = None) -> tuple[float, float, float]:
+        """For `on_monotonic_clock`. Stamps that are to be compared need one `offset` between the two clocks."""
+        wall, now = time.time(), time.monotonic()
+        return wall - now if offset is None else offset, self.emptied_at - UNSEEN_S, now
 
 
 @step
@@ -182,14 +183,14 @@ class TrainReceiver:
     def fileno(self) -> int:
         return self.socket.fileno()
 
-    def receive(self) -> Packets | None:
+    def receive(self, clock_offset: float | None = None) -> Packets | None:
         """Some of what is waiting, without blocking. It is valid until the next call."""
         asked_at = time.monotonic()
         received = libc.recvmmsg(self.fileno(), self._messages_at, len(self._messages), socket.MSG_DONTWAIT, None)
         if received <= 0:
             self._stamps.emptied_at = asked_at
             return None
-        filled = _read_back(received, self._messages, self._control, self._stamps.clock(), self._trains)
+        filled = _read_back(received, self._messages, self._control, self._stamps.clock(clock_offset), self._trains)
         return Packets(self._data, self._trains[:filled])
 
     def overflows(self) -> int:
