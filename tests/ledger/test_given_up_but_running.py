@@ -11,14 +11,16 @@ from pathlib import Path
 import pytest
 import yaml
 
+from hopsight.config import load_config
 from hopsight.lab.linux import namespaces
+from hopsight.lab.ports import Ports
 from hopsight.ledger.etcd import LedgerUnavailable, Member, put, rpc
 from hopsight.ledger.store import backup
 from hopsight.ledger.store.disks import Copy, new_generation
 from hopsight.ledger.store.founding import allow_first_start
 from hopsight.ledger.store.gone import give_up
 from hopsight.ledger.store.guard import CALM_POLL_S, Guard
-from hopsight.ledger.store.node import Node
+from hopsight.ledger.store.node import Node, are_same_stores
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Report
 
@@ -140,6 +142,31 @@ def lose_a_name(stores, folder: Path) -> None:
     give_up(stores.config, "store-1")
     give_up(stores.config, "store-2")
     assert stores.eventually(partial(stores.connect("store-1").alerts_after, 0)) == [alert]
+
+
+def test_a_store_that_was_given_up_gets_a_new_address_by_a_restore_though_the_others_start_first(stores, tmp_path):
+    """They do not wait for it, and their own copies have its old address."""
+    stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
+    stores.supervisor.kill("store-0")
+    give_up(stores.config, "store-0")
+    stores.eventually(lambda: not backup.back_up(stores.config, tmp_path / "backup"))
+    stores.supervisor.kill()
+    give_up(stores.config, "store-0")
+    settings = yaml.safe_load(stores.config_file.read_text())
+    with closing(Ports()) as ports:
+        settings["stores"]["store-0"]["peer"] = ports.take()
+        stores.config_file.write_text(yaml.safe_dump(settings))
+        backup.restore(load_config(stores.config_file), "store-0", tmp_path / "backup")
+        stores.supervisor.start("store-1", "store-2")
+        time.sleep(10)
+        stores.supervisor.start("store-0")
+        stores.await_serving()
+        assert stores.eventually(partial(stores.connect("store-0").alerts_after, 0)) == [alert]
+
+
+def test_a_name_in_the_place_of_its_address_is_no_other_store():
+    assert are_same_stores(["http://127.0.0.1:1", "http://127.0.0.1:2"], ["http://localhost:2", "http://127.0.0.1:1"])
+    assert not are_same_stores(["http://127.0.0.1:1"], ["http://localhost:2"])
 
 
 def test_one_of_five_stores_comes_back_while_another_is_paused(start_stores):

@@ -116,7 +116,12 @@ def test_a_slow_copy_is_not_restarted_for_a_store_that_waits_its_turn(stores):
         stores.replace_disk(name, None)
         assert stores.command("give-up-store", name).returncode == 0
     stores.supervisor.start(*lost)
-    while not (copying := [name for name in lost if (stores.config.state_dir / name / "etcd/member/wal").exists()]):
+
+    def has_begun(name: str) -> bool:
+        """Its guard writes the log's head, and its etcd the database."""
+        return all((stores.config.state_dir / name / "etcd/member" / part).exists() for part in ("wal", "snap/db"))
+
+    while not (copying := list(filter(has_begun, lost))):
         time.sleep(0.001)
     group = next(group for group, name in stores.supervisor.process_groups().items() if name == copying[0])
     _, etcd = map(psutil.Process, family_of(group))  # to look at every process would take longer than the copy

@@ -23,7 +23,7 @@ from hopsight.ledger.etcd import LedgerUnavailable, Member, Message
 from hopsight.ledger.rollback import note_loss, note_recovery
 from hopsight.ledger.store import advice, checksums, comparison, contents, fence, gone, rescue, rules, stutter, upkeep
 from hopsight.ledger.store.disks import Copy, Disks, new_generation
-from hopsight.ledger.store.node import Node, peer_url
+from hopsight.ledger.store.node import Node, are_same_stores, peer_url
 from hopsight.ledger.store.quorum import Others
 from hopsight.ledger.store.reports import Questions, ask, put_question, serve_reports
 from hopsight.ledger.store.rules import Report, Reports, Round
@@ -340,7 +340,7 @@ class Guard:
             if is_loaded or not decided.empty:  # only an empty etcd needs ours to start: the others load meanwhile
                 self._update_report(round=decided, is_loading=not is_loaded)  # which tells the next starter to follow
             if not self._report.digest and self._node.status() and self._node.has_cluster_version():
-                if not is_loaded and not self._node.lists_the_members() and self._is_for_other_stores():
+                if self._is_for_other_stores():
                     return False
                 if not is_led:
                     waited_s, is_led = 0.0, True
@@ -376,7 +376,7 @@ class Guard:
     def _is_for_other_stores(self) -> bool:
         """Once etcd has replayed its log. It keeps to the members that it was founded with, whatever we configure."""
         listed = self._node.listed_members()
-        if listed and listed != sorted(peer_url(self._config, name) for name in self._config.stores):
+        if listed and not are_same_stores(listed, [peer_url(self._config, name) for name in self._config.stores]):
             log.error("this copy is of stores at other addresses", addresses=listed)
             self._made_for, self._failed_starts, self._try_again_at = listed, FAILED_STARTS, math.inf
         return bool(self._made_for)

@@ -12,6 +12,7 @@ import subprocess
 import time
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 from hopsight.config import Config, Tls, split_address
 from hopsight.inputs import BadInput
@@ -59,6 +60,20 @@ def peer_url(config: Config, name: str) -> str:
 
 def initial_cluster(config: Config) -> str:
     return ",".join(f"{name}={peer_url(config, name)}" for name in config.stores)
+
+
+def are_same_stores(listed: list[str], configured: list[str]) -> bool:
+    """By their peer URLs. As for etcd, a name is as good as the address that it stands for."""
+
+    def resolved(url: str) -> tuple[str, str, int]:
+        parts = urlsplit(url)
+        try:
+            return parts.scheme, socket.gethostbyname(parts.hostname or ""), parts.port or 0
+        except OSError:
+            return parts.scheme, parts.hostname or "", parts.port or 0
+
+    only_listed, only_configured = set(listed) - set(configured), set(configured) - set(listed)
+    return sorted(map(resolved, only_listed)) == sorted(map(resolved, only_configured))
 
 
 def _url(address: object, files: Tls | None) -> str:
