@@ -7,7 +7,7 @@ from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.places import BY_PORT, LEAVING
-from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.extent import extent_of
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.inference.weigh import best_weighing
@@ -149,6 +149,17 @@ def test_a_switch_that_was_shown_to_pass_small_packets_is_not_first_alerted_as_d
     bench.evidence.links.table["passed_at"] -= 2 * RECENT_S
     event = said_of(bench, "tor-1-1")
     assert event.large_packets and event.kind != "down"
+
+
+@pytest.mark.parametrize(("limit", "direction"), [(float("inf"), "up"), (10_000, "any")])
+def test_lone_replies_below_a_policed_mirror_show_no_direction(bench, limit: float, direction: str) -> None:
+    """A spine may have eaten those, while the ToR loses the loopbacks on their way in."""
+    bench.drop("tor-1-1", 0.003, ahead="leaf-*")
+    for _ in bench.rounds(2):
+        bench.send(bench.loopbacks("tor-1-*"), 200)
+        bench.send(bench.to_hosts("tor-1-1"), 600, 1)
+    bench.evidence.policers.limits[COPIES, bench.number["leaf-1-0"]] = limit
+    assert said_of(bench, "tor-1-1").direction == direction
 
 
 def test_east_west_probes_alone_show_no_direction_on_a_link(bench) -> None:

@@ -8,12 +8,13 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import EATEN, HOST
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES, RUNS, Places
+from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import FEW, NARROW_COST, PRECISE_ODDS, RIVAL_ODDS, SURE
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS
-from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, WAYS
+from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, UPPER, WAYS, ports_of
 
 SPARED_ODDS = PRECISE_ODDS + NARROW_COST
 SPARED_SHARE = 0.05  # derived: of the loss of large probes, what bit errors take of small ones
@@ -35,7 +36,8 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     hops, times = rows["path"][np.arange(len(rows)), weighing.hops], rows["at"][is_sure]
     began, counts = evidence.history.between(int(fault["node"]), times.min(), times.max())
     own, meanwhile = np.zeros((2, WAYS, places.total.shape[1]))
-    np.add.at(own, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_sure * _is_on_one_way(weighing, hops))
+    is_telling = is_sure & _is_on_one_way(weighing, hops) & ~_may_have_gone_on(evidence, weighing, hops)
+    np.add.at(own, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_telling)
     np.add.at(meanwhile, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_sure * (rows["at"] > began))
     besides, events = _lost_besides(weighing, evidence.log.since(0), began)
     np.add.at(meanwhile, (besides["way"], besides["cell"]), events)
@@ -70,6 +72,16 @@ def _is_on_one_way(weighing: Weighing, hops: np.ndarray) -> np.ndarray:
     is_other = (path["node"] == hops["node"][:, None]) & (path["way"] != hops["way"][:, None])
     is_other &= path["weights"][..., weighing.fault["mode"]] > 0.5
     return np.asarray(~is_other.any(axis=1) | (flags & CORRUPTED == 0))
+
+
+def _may_have_gone_on(evidence: Evidence, weighing: Weighing, hops: np.ndarray) -> np.ndarray:
+    """Replies whose next hop no copy showed, below a policed mirror. A fault further up may have taken those."""
+    graph, rows = evidence.site.graph, weighing.rows
+    above = graph.peer[ports_of(graph, int(weighing.fault["node"]), UPPER)]
+    ahead = rows["path"]["node"][np.arange(len(rows)), np.minimum(weighing.hops + 1, rows["hops"] - 1)]
+    return np.asarray(
+        (hops["way"] == UP) & (ahead == NONE) & np.isfinite(evidence.policers.limits[COPIES, above]).any()
+    )
 
 
 def _turned_back(rows: np.ndarray) -> np.ndarray:
