@@ -36,7 +36,7 @@ class Evidence:
         self.links = Links(site, self.baselines.multipath, self.places, self.mirrors.shares, now)
         self.policers = Policers(site, self.baselines, self.mirrors, self.places, now)
         self._started_at = now
-        self.known = Known.of(site, self.places, self.links.table, self.mirrors.shares)
+        self.known = Known.of(site, self.places, self.links, self.mirrors.shares)
         self.flows, self.history = Flows(self.known), History(self.places)
         # Marked probes for silent hosts that were last seen just above their ToR. They are not weighed, only listed.
         self.short_of_tor = LossLog(ROWS_KEPT // 32)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.jit import hot, inner
-from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.links import Links, State
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, place_at, weight_of
 from hopsight.localizer.evidence.places import LEAVING, Places
 from hopsight.messages import SORTS
@@ -29,10 +29,12 @@ class Known(NamedTuple):
     faults: np.ndarray  # FAULT, for each node; its rate is 0 if it has none
     beside: np.ndarray  # for each node and side, the mean rate of its neighbours' faults
     missing: np.ndarray  # `Mirrors.shares`
+    is_bypassed: np.ndarray  # as in `Links`
 
     @classmethod
-    def of(cls, site: Site, places: Places, links: np.ndarray, missing: np.ndarray) -> "Known":
-        return cls(places, links, np.zeros(site.nodes, FAULT), np.zeros((site.nodes, 2)), missing)
+    def of(cls, site: Site, places: Places, links: Links, missing: np.ndarray) -> "Known":
+        faults, beside = np.zeros(site.nodes, FAULT), np.zeros((site.nodes, 2))
+        return cls(places, links.table, faults, beside, missing, links.is_bypassed)
 
     def set(self, node: int, fault: np.void | None) -> None:
         before, graph = float(self.faults[node]["rate"]), self.places.graph

@@ -15,7 +15,7 @@ import numpy as np
 from hopsight.jit import hot, inner, kernel, signed
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
-from hopsight.localizer.evidence.places import AHEAD, LEAVING, RUNS, SIDE, Places
+from hopsight.localizer.evidence.places import AHEAD, LEAVING, RUNS, SIDE, WAY, Places
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     COPY_MARGIN,
@@ -45,8 +45,9 @@ from hopsight.messages import (
 )
 from hopsight.site import Site
 from hopsight.topology.fabric import EGRESS_ALL
-from hopsight.topology.graph import LOWER, NONE, UPPER, ancestry, is_above, ports_of, side_of, width
+from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, ancestry, is_above, ports_of, side_of, width
 from hopsight.topology.multipath import Multipath
+from hopsight.topology.routes import open_ports
 
 
 class State(IntEnum):
@@ -94,6 +95,7 @@ class Links:
         self._ways = site.ways
         # The share of the routed probes for each switch that get past the dead ones above it.
         self._dead, self._arriving = np.zeros(site.fabric.first_tor), np.ones(len(site.fabric))
+        self.is_bypassed = np.zeros(site.nodes, bool)  # routing goes round it: every way down to it is shut
         # For each ToR: when a marked probe was last sent that its hosts answered, and that got to it; and since when
         # such have got to it without a break.
         self._replied_at, self.reached_at, self._reached_since = np.full((3, site.nodes), -np.inf)
@@ -164,10 +166,21 @@ class Links:
         links["blocked_at"][is_blocked], links["dead_at"][links["state"] == State.dead] = now, now
         links["dying"], links["beyond"], links["lost"] = 0, 0, links["lost"] * fade * (links["deaths"] > 0)
         self.table[ports], self.troubled, self._reviewed_at = links, ports[links["deaths"] > 0], now
+        self._note_bypassed(now)
         self._lost *= fade
         self._lost_by_port *= fade
         self._fresh.clear()
         tallies[:, [ROUTED, REPLIED]] = 0
+
+    def _note_bypassed(self, now: float) -> None:
+        """Links only look shut below a switch that ends no IP-in-IP, but then routed probes still come down them."""
+        graph, places, shut = self._site.graph, self._places, self.having(State.shut)
+        self.is_bypassed[:] = False
+        if len(down := shut[shut >= graph.sides[2 * graph.owner[shut] + 1]]):
+            nodes = np.flatnonzero(~open_ports(graph, down, down[:0])[1][: self._site.fabric.first_tor])
+            is_routed = np.arange(SORTS * self._site.classes) & PINNED == 0
+            routed = places.rates(places.first[nodes] + WAY + DOWN, now)[:, is_routed, RUNS].sum(axis=1)
+            self.is_bypassed[nodes] = RECENT_S * routed < 1
 
     def _are_eaten(self, ports: np.ndarray, links: np.ndarray) -> np.ndarray:
         """A shut link takes no copy from its switch, and carries nothing the other way. These only seemed to stop
@@ -182,8 +195,9 @@ class Links:
         return is_so
 
     def _are_cut_off(self, nodes: np.ndarray) -> np.ndarray:
-        """From above, by dead switches."""
-        return np.asarray((nodes < len(self._arriving)) & (self._arriving.take(nodes, mode="clip") < 1 / FEW))
+        """From above, by dead switches or shut links."""
+        is_below_dead = (nodes < len(self._arriving)) & (self._arriving.take(nodes, mode="clip") < 1 / FEW)
+        return np.asarray(is_below_dead | self.is_bypassed[nodes])
 
     def _links_down_to(self, node: int) -> np.ndarray:
         return self._site.graph.far_port[ports_of(self._site.graph, node, UPPER)]
@@ -191,7 +205,7 @@ class Links:
     def out_of_reach(self) -> list[int]:
         """The links that only a detour can test, down to each switch that loopbacks die on their way to."""
         graph, ports = self._site.graph, self.troubled[self.table["deaths"][self.troubled] >= FEW]
-        if self._arriving.min() >= 1 / FEW:
+        if self._arriving.min() >= 1 / FEW and not self.is_bypassed.any():
             return []
         ports = ports[(self.table["state"][ports] != State.shut) | self._are_cut_off(graph.owner[ports])]
         nodes = np.unique(graph.peer[ports[ports >= graph.sides[2 * graph.owner[ports] + 1]]])

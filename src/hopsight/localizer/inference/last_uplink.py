@@ -10,8 +10,8 @@ from hopsight.localizer.evidence.losses import HOST, SHOWN
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WAY, LEAVING, WAY
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import RANDOM
-from hopsight.localizer.tuning import ENOUGH, KNOWN_MARGIN
-from hopsight.messages import SLOW_HOST, TAIL, WHOLE_RUN
+from hopsight.localizer.tuning import ENOUGH, FEW, KNOWN_MARGIN, RIVAL_ODDS
+from hopsight.messages import PINNED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, ports_of
 
 
@@ -21,7 +21,22 @@ def last_uplink(known: Known, fault: np.void) -> int:
     if fault["slot"] >= BY_CHIP or fault["mode"] != SHOWN or graph.level[node] < graph.level.max():
         return NONE
     ports = [port for port in ports_of(graph, node, UPPER) if known.links["state"][port] < State.shut]
+    ports = [port for port in ports if not known.is_bypassed[graph.peer[port]]]
     return ports[0] if len(ports) == 1 else NONE
+
+
+def are_out_of_use(known: Known, ports: np.ndarray) -> np.ndarray:
+    """For each port of a switch: whether it is an uplink that is shut, or routing goes round its far end."""
+    graph = known.places.graph
+    is_upper = ports < graph.sides[2 * graph.owner[ports] + 1]
+    return np.asarray(is_upper & ((known.links["state"][ports] == State.shut) | known.is_bypassed[graph.peer[ports]]))
+
+
+def is_last_way_down(known: Known, port: int) -> bool:
+    """Whether its link is the only one in use down to its far end."""
+    graph, far_port = known.places.graph, known.places.graph.far_port[port]
+    uplinks = np.array(ports_of(graph, graph.peer[port], UPPER) if far_port != NONE else [], int)
+    return bool(far_port in uplinks and are_out_of_use(known, uplinks[uplinks != far_port]).all())
 
 
 def on_way(known: Known, fault: np.void, way: int) -> np.void:
@@ -35,6 +50,16 @@ def on_uplink(known: Known, fault: np.void, port: int) -> np.void:
     part = np.array([fault])[0]
     part["slot"], part["port"], part["place"] = BY_PORT + LEAVING, port, known.places.of_port[port, 0] + LEAVING
     return part
+
+
+def spares_way_down(known: Known, fault: np.void, rows: np.ndarray) -> bool:
+    """Whether the probes that go on down from its switch, or to its hosts, are shown to be lost far less. Until then
+    their losses may yet show that it is the whole switch."""
+    last, down = rows["path"][np.arange(len(rows)), rows["seen_at"]], on_way(known, fault, DOWN)
+    down["sort"] &= ~PINNED
+    is_there = (last["node"] == fault["node"]) & (last["way"] == DOWN) & (rows["loss"]["flags"] < SLOW_HOST)
+    expected = probed_by(known.places, down) * fault["rate"]
+    return bool(expected > RIVAL_ODDS + FEW * (rows["loss"]["probes"] @ is_there))
 
 
 def loses_alike_at_hosts(known: Known, fault: np.void, rows: np.ndarray, hops: np.ndarray) -> bool:

@@ -24,7 +24,14 @@ from hopsight.localizer.evidence.places import (
 )
 from hopsight.localizer.inference.explain import Mixture, compare
 from hopsight.localizer.inference.fit import best_fault, hop_hit, probed_at_port, probed_by, size_of
-from hopsight.localizer.inference.last_uplink import last_uplink, loses_alike_at_hosts, on_uplink, on_way
+from hopsight.localizer.inference.last_uplink import (
+    are_out_of_use,
+    last_uplink,
+    loses_alike_at_hosts,
+    on_uplink,
+    on_way,
+    spares_way_down,
+)
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
 from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS, is_on_link, list_rivals, probed_at
 from hopsight.localizer.inference.uncopied import copied_rows, set_aside, share_of_unseen
@@ -109,7 +116,8 @@ def best_weighing(
     if link := _worst_link(known, weighing):
         found = weigh(known, link[0], rows, work)
         return found if found and found.margin > RIVAL_ODDS else weighing
-    link = _link_in_view(known, weighing) or _link_in_view(known, first)
+    is_on_one_side = spares_way_down(known, first.fault, rows)
+    link = _link_in_view(known, weighing, is_on_one_side) or _link_in_view(known, first, is_on_one_side)
     if link and (found := weigh(known, link[0], rows, work)) and found.margin > RIVAL_ODDS:
         return found
     # A lone link's far end takes all its losses, and then the later tries fit only scraps. The link is the better lead
@@ -239,9 +247,10 @@ def _worst_link(known: Known, weighing: Weighing) -> list[np.void]:
     )
 
 
-def _link_in_view(known: Known, weighing: Weighing) -> list[np.void]:
+def _link_in_view(known: Known, weighing: Weighing, is_on_one_side: bool) -> list[np.void]:
     """The one link of a side that no known fault hides: each other leads to a switch that loses about as much, or that
-    is cut off from above. No weighing can then tell the whole switch from that link, but the link can be proved."""
+    is cut off from above; or it is shut. No weighing can then tell the whole switch from that link, but the link can be
+    proved."""
     fault, graph, rows = np.array([weighing.fault])[0], known.places.graph, weighing.rows
     stage = LEAVING if fault["mode"] == SHOWN else ENTERING
     ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops, stage]
@@ -252,6 +261,7 @@ def _link_in_view(known: Known, weighing: Weighing) -> list[np.void]:
     theirs = known.faults[graph.peer[side]]
     is_hidden = (theirs["rate"] > 0) & (theirs["rate"] < min(LOUD, FEW * fault["rate"])) & (theirs["slot"] < BY_CHIP)
     is_hidden |= known.beside[graph.peer[side], UPPER] > 1 - 1 / FEW
+    is_hidden |= are_out_of_use(known, side) & (fault["mode"] == EATEN or is_on_one_side)
     if len(side) < 2 or len(in_view := side[~is_hidden]) != 1 or _is_to_prober(graph, port := in_view[0]):
         return []
     fault["slot"], fault["port"], fault["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage

@@ -293,7 +293,7 @@ class Streams:
             for other in ports_of(graph, graph.owner[port], LOWER)
             if graph.peer[other] != graph.peer[port]
             and self._can_loop(graph.peer[other])
-            and states[other] < State.shut
+            and max(states[other], states[graph.far_port[other]]) < State.shut
         ]
         if not others:
             return []

@@ -17,6 +17,7 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.controls import lost_at_hosts
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, rows_elsewhere, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_at_port, probed_by
+from hopsight.localizer.inference.last_uplink import is_last_way_down
 from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.neighbours import could_lose, hidden_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
@@ -156,7 +157,7 @@ class Trials(dict[int, Trial]):
                 self._suspect(int(graph.owner[end]), Aim(DOWN, PINNED), now)
         for node in np.flatnonzero(self._evidence.is_missed & ~explained).tolist():
             self._suspect(node, Aim(DOWN, 0), now)
-        for trial in [trial for trial in self.values() if trial.wait is Wait.far_end and trial.lead is not None]:
+        for trial in [trial for trial in self.values() if self._needs_far_end(trial)]:
             if (far_port := int(graph.far_port[trial.aim.port])) != NONE and not explained[graph.owner[far_port]]:
                 way = BOUNCE if side_of(graph, far_port) == UPPER else DOWN
                 self._suspect(int(graph.owner[far_port]), Aim(way, trial.aim.cell | PINNED, far_port), now)
@@ -179,6 +180,14 @@ class Trials(dict[int, Trial]):
             if room > 0 and node not in self and now - self._cleared_at[node, QUIETER] > ACTIVE_S:
                 self.count_afresh(Trial(node, Stage.quiet, Aim(way, cell), now), now)
                 room -= 1
+
+    def _needs_far_end(self, trial: Trial) -> bool:
+        """To name its link. A switch that has no other link from above could always have lost the same probes."""
+        lead, port = trial.lead, trial.aim.port
+        if lead is None or trial.wait is not Wait.rival:
+            return lead is not None and trial.wait is Wait.far_end
+        is_rivals = NONE != lead["port"] == port and self._site.graph.peer[port] == trial.rival
+        return bool(is_rivals and trial.is_doubted and is_last_way_down(self._evidence.known, port))
 
     def _suspect(self, node: int, aim: Aim, now: float) -> bool:
         """Whether that is news. A long count would hide a loss that has just begun, so it is counted afresh."""
