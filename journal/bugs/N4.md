@@ -2,8 +2,8 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** those of the bugs below. The false notices have none: no seed shows them on the present code
-- **Known issue:** On new simulated working days an alert still has a false detail now and then, or a notice is false for a moment.
+- **Test:** those of the bugs below; expected to fail: `tests/lab/sim/test_claims.py::test_no_detail_is_false_on_a_policed_working_day`. The false notices have none: no seed shows them on the present code
+- **Known issue:** On simulated working days with policed mirrors and many faults at once, an alert now and then leaves out its link, or a switch with rare outages reads healthy for a moment.
 
 **How it showed.** On ee956b2, in 56 new seeds from 3700000. It is now one bug for each cause:
 
@@ -27,3 +27,16 @@ In 3700011 the page still comes after 10.5 s.
 
 `production:3700000`, `3700003`, `4300002`, `4300004`, `4300005` and `beside-loud:3700010` have since been run in full once more. None of their wrong answers came back, and 3700000 had a new one, [N411](N411.md).
 A page at several times its fault's rate can come by chance: see [N260](N260.md).
+
+**All twelve seeds again,** on d36042b. Eight had no wrong answer, and none had a false notice or rate. The other four had five, none of them its old one but for the link in 3700021:
+
+| seed | what was wrong | bug |
+| --- | --- | --- |
+| `production:3700011` | a sound leaf was paged | [N621](N621.md) |
+| `production:4300005` | `down` for a leaf that still forwarded | [N622](N622.md) |
+| `production:3700016` | `corruption` turned into `loss` | [N623](N623.md) |
+| `production:3700021` | a link was not named | open; cutting it down gave [N625](N625.md) |
+| `production:3700021` | a border with outages read healthy once | open |
+
+The link's spine is paged before its losses tell the link from its chip. It is then weighed only every 5 s, and by then the runs that the ToRs' policers cut, whose copies the policed mirrors miss, outweigh it. The border's unmarked probes
+happened to lose nothing for a while, and the search, short of probes, had not proved it ([L15](L15.md)). Neither showed with that fault alone, in five or six seeds each, and no fix has been tried.

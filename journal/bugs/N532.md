@@ -2,9 +2,9 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_a_tor_is_not_named_for_a_black_hole_of_a_leaf_without_ip_in_ip`; expected to fail: `tests/lab/sim/test_unplaced_loss.py::test_but_that_leaf_is`
+- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_a_tor_is_not_named_for_a_black_hole_of_a_leaf_without_ip_in_ip`, `tests/lab/sim/test_unplaced_loss.py::test_but_that_leaf_is`; expected to fail: `tests/lab/sim/test_unplaced_loss.py::test_a_tors_own_black_hole_is_not_put_on_its_link_to_the_other_leaf`
 - **Found by:** a tester of the localizer's fixes
-- **Known issue:** Where a leaf ends no IP-in-IP, a black hole for replies on a link to it, or in a ToR below it, may not be alerted.
+- **Known issue:** Where a leaf ends no IP-in-IP, a black hole for replies in a ToR below it is not alerted, or now and then is put on the ToR's other link. One on the link to that leaf is named only if it takes about a fifth of the flows or more, and probes are not capped.
 
 **How it showed.** The leaf ate 20% of the flows from one ToR, under a probe budget. That ToR was paged in 3 of 4 runs on real processes, and in 4 of
 9 seeds in the simulator.
@@ -17,7 +17,12 @@ fix. It was not rerun on real processes, and nobody has tried to break it.
 
 **Cost.** A ToR's own black hole for replies is not alerted either, while one of its leaves has no IP-in-IP.
 
-**What is left.** The leaf is not named. Nothing shows which uplink a run took that was lost whole.
+**Second fix.** No copy shows which uplink a run took that was lost whole, but the replies that come home do. If one uplink carries fewer than the others, by five standard deviations and by just as many
+as are being lost, those were sent its way (`evidence/uplinks.py`). The link is paged as a black hole after 3 to 4 s in four seeds of four, and resolves once mended. It was never named so in nine runs in which the ToR itself
+had the hole. The second test failed without it. Gear that shares flows unevenly, by just as much as its ToR loses, would mislead it.
+
+**What is left.** A smaller hole, or a probe budget, leaves too few replies for that. And a ToR's own black hole is not alerted; in one run of seven, where it ate its copies too, it was put on the only link that loopbacks
+can test, as a loss on the way down. That is so without the second fix too, and no fix has been tried.
 
 **Second reading.** The rule applies at any switch, and a link that was shut during the trial can count as crossed, so other faults that take whole
 runs may be later too.

@@ -1,9 +1,11 @@
 """One fault is told once, and its alert says no more than is so."""
 
+from pathlib import Path
+
 import pytest
 
 from hopsight.lab.drill.checks.precision import NEARLY_ALL
-from hopsight.lab.scenario import Scenario
+from hopsight.lab.scenario import Scenario, load_scenario
 from hopsight.lab.sim.findings import findings_of
 from hopsight.lab.sim.simulation import Simulation
 
@@ -77,3 +79,10 @@ def test_a_leaf_that_was_called_down_stays_so_only_if_it_is(fault: dict, kinds: 
     claims = Simulation(Scenario.model_validate(fields | {"events": events})).run().claims
     assert "down" in {alert.kind for alert in claims}
     assert claims[-1].kind in kinds
+
+
+def test_no_detail_is_false_on_a_policed_working_day() -> None:
+    """A spine's bad link is not named, and a border with outages reads healthy for a moment."""
+    record = Simulation(load_scenario(Path(__file__).parent / "scenarios" / "policed-working-day.yaml")).run()
+    wrong = {"every_alert_precise", "overdue_never_healthy"}
+    assert not [str(problem) for problem in findings_of(record).problems if problem.check in wrong]

@@ -57,3 +57,12 @@ def test_but_that_leaf_is() -> None:
     fields |= {"events": [no_ip_in_ip, hole | {"eats_mirror": True}]}
     firing = Simulation(Scenario.model_validate(fields)).run().firing
     assert [{alert.switch, alert.peer} for alert in firing] == [{"leaf-0-0", "tor-0-1"}]
+
+
+def test_a_tors_own_black_hole_is_not_put_on_its_link_to_the_other_leaf() -> None:
+    no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "leaf-0-0", "per_second": 0}
+    hole = {"at": 2, "kind": "blackhole", "switch": "tor-0-1", "rate": 0.1, "direction": "up", "stage": "egress"}
+    fields = {"seed": 2, "duration": 14, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    fields |= {"events": [no_ip_in_ip, hole | {"eats_mirror": True}]}
+    firing = Simulation(Scenario.model_validate(fields)).run().firing
+    assert [(alert.switch, alert.peer) for alert in firing] == [("tor-0-1", None)]
