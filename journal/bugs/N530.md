@@ -15,6 +15,6 @@ resolved after 30 s.
 
 **Fix.** Those runs are kept apart (`Unplaced`), and end the clean spell of a fault on their way that no loopback can test. So do replies that are last seen
 below any chain of dark switches under the fault. The same false all-clear came for a spine above a dark leaf, and for a dark leaf that used to copy what it
-dropped; and see [N620](N620.md). All five cases of the first test fail without the fix. The second test passes without it too.
+dropped; and see [N620](N620.md). All five cases of the first test fail without the fix. The second test passes without it too. The drill that first showed it was run again on real processes: the fault was paged, and its alert stayed open.
 
 **Cost.** In that state the alert also stays open while that rack's hosts lose probes.

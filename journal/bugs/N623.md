@@ -9,6 +9,6 @@
 
 **Cause.** A probe that is damaged after its last copy is only seen to be lost. Twice in a row, those were most of the few that a proof lists.
 
-**Fix.** `corruption` is not taken back while any of the fault's losses is seen damaged. The test fails without the fix.
+**Fix.** `corruption` is not taken back while any of the fault's losses is seen damaged. The test fails without the fix. The seed no longer shows it.
 
 **Cost.** None known.
