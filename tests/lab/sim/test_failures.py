@@ -67,6 +67,14 @@ def test_an_alert_does_not_resolve_while_its_fault_comes_back_unseen(blind):
     assert states(record) == ["firing", "acknowledged"]
 
 
+@pytest.mark.parametrize("flaps", [True, False], ids=["it flaps", "it has ended"])
+def test_a_fault_is_not_cleared_for_a_spell_that_fell_in_a_loss_of_quorum(flaps: bool):
+    loss = LOSS | {"at": 2, "rate": 0.02} | ({"every": 22, "active": 3} if flaps else {"for": 3})
+    record = run(50 if flaps else 64, loss, fail("kill", "store-0", 23, 6), fail("kill", "store-1", 23, 6))
+    resolved_at = [alert.seen_at for alert in record.alerts if alert.state == "resolved"]
+    assert all(at > 50 for at in resolved_at) if flaps else resolved_at[0] <= 5 + RESOLVE_S
+
+
 def test_an_alert_resolves_in_time_though_no_localizer_lives_for_all_of_its_clean_spell():
     record = run(64, LOSS | {"at": 1, "for": 3}, *(fail("kill", "analyzer-0", at, 1) for at in (20, 40)))
     assert states(record) == ["firing", "acknowledged", "resolved"] and record.alerts[-1].seen_at <= 4 + RESOLVE_S

@@ -41,6 +41,7 @@ class Surveyor:
         self._inherited: list[tuple[str, int, str]] = []
         self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
+        self.unseen_s: dict[int, float] = {}  # for each trial before this began: the gaps in its clean spell
         self.far_ends: list[int] = []  # of lossy links that no alert names
         self.notices, self.lossy_links = Notices(evidence, trials), LossyLinks(evidence, now)
         self.is_leaving = False  # for another topology
@@ -69,6 +70,8 @@ class Surveyor:
             if (trial := self._trials.get(number.get(name, -1))) and not trial.is_promising:
                 # A standby knows only of the time since it began, and in that it must not have seen the fault.
                 trial.clean_s = max(trial.clean_s, seconds * (is_new or not trial.was_seen))
+                if is_new and (unseen_s := self.unseen_s.get(trial.node)):
+                    trial.gaps = trial.clean_s, unseen_s
         if view.topology != self._site.fabric.fingerprint:
             names, ours = set(view.mirrored_names), self._names(range(len(self._site.fabric)))
             self._evidence.mirrors.take_over(np.array([name in names for name in ours]), self._started_at)

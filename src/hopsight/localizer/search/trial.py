@@ -148,13 +148,18 @@ class Trial:
         if self.rival == culprit and now - broken_at < 2 * ACTIVE_S:
             self.clean_s = max(self.clean_s, min(seconds, QUIET_S - 2 * ACTIVE_S))
 
+    def unseen_s(self, now: float) -> float:
+        """All the gaps in its clean spell, if there is one just now; or else 0."""
+        if not (self.clean_s and self.probed[1] and now - self.probed[1] > SILENT_S):
+            return 0.0
+        return self.gaps[1] * (self.clean_s >= self.gaps[0]) + now - self.probed[1] - 1
+
     def note_probes(self, probed: float, now: float) -> None:
         """More have crossed its fault's place."""
-        gap_s = now - self.probed[1] if self.probed[1] else 0.0
-        if self.clean_s < self.gaps[0]:
+        if unseen_s := self.unseen_s(now):
+            self.gaps = self.clean_s, unseen_s
+        elif self.clean_s < self.gaps[0]:
             self.gaps = 0.0, 0.0
-        if gap_s > SILENT_S and self.clean_s:
-            self.gaps = self.clean_s, self.gaps[1] + gap_s - 1
         self.clean_s, self.probed = self.clean_s + min(now - self.probed[1], 1), (probed, now)
 
     def may_have_two_faults(self, now: float) -> bool:
