@@ -25,4 +25,13 @@ The four seeds were run again from their start, with all of those fixes but N410
 Six new seeds had no wrong answer: `production:6300000-6300001` and `beside-loud:6300000-6300003`.
 
 **The next seeds.** At 1d6fff3, `production:6400015` had a faulty switch that read healthy, as it did at de23a80. `production:6400032-6400047` had another, and a false alert,
-which de23a80 did not have on those seeds. See [the scoreboard](../scoreboard.md#scores).
+which de23a80 did not have on those seeds. See [the scoreboard](../scoreboard.md#scores). These have all been traced:
+
+| what was wrong | bug |
+| --- | --- |
+| the false alert, and later a page with wrong evidence, in 6400032 | [N600](N600.md) |
+| a faulty switch read healthy | [N601](N601.md) in 6400041; [N602](N602.md) in 6400015 |
+| a kind, in three runs; a direction | [N604](N604.md); [N605](N605.md) |
+| an alert's evidence, in 6100038 | [N606](N606.md) |
+
+One was not traced: at 1d6fff3 the warning for `leaf-0-1` in 6400039 gave a quarter of its true rate.

@@ -342,3 +342,21 @@ def test_a_link_that_is_blocked_on_the_way_in_is_not_one_that_a_fault_spares(ben
     own["node"], own["way"], beside["node"] = leaf, UP, np.resize(graph.peer[ports[:2]], 40)
     bench.evidence.links.table["state"][graph.far_port[ports[2:]]] = state
     assert _spares_few_links(bench.evidence, own, beside, step=-1) != is_spared
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_a_leaf_is_not_named_for_lone_replies_that_one_of_its_spines_eats(new_bench, is_faulty: bool):
+    """The loopbacks that test the leaf's uplinks turn down again at the spines, so they are spared."""
+    bench, is_named = new_bench(mirror_egress=False), False
+    if is_faulty:
+        bench.drop(LEAF, 0.005, ahead="spine-*", behind="tor-*")
+    else:
+        bench.drop(SPINE, 0.01, behind=LEAF, ahead="border-*", eats_copy=True)
+    spines = SPINE, "spine-0-1"
+    across = [["border-0", one, LEAF, two, "leaf-1-0", "spine-0-1", "border-0"] for one in spines for two in spines]
+    for _ in bench.rounds(3):
+        bench.send(across, 100)
+        bench.send(bench.to_hosts(LEAF), 1500, 1)
+        bench.send(bench.to_hosts(LEAF), 8)
+        is_named |= isinstance(proof := bench.verdict(LEAF), Proof) and proof.fault["port"] == NONE
+    assert is_named == is_faulty

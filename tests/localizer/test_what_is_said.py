@@ -13,6 +13,7 @@ from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import RECENT_S
+from hopsight.messages import CORRUPTED
 from hopsight.records import AlertEvent
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
@@ -268,3 +269,14 @@ def test_stray_losses_from_before_a_fault_are_not_listed_where_it_has_plenty_of_
     bench.drop("tor-1-1", 0.002, behind="leaf-*")
     bench.probe(routes, 1)
     assert (bench.verdict("tor-1-1").rows["at"] > began_at).all()
+
+
+def test_damaged_probes_that_were_lost_further_on_give_way_to_those_that_came_home(bench) -> None:
+    """Were a dead ToR to take most of them, the alert's reader would be sent there."""
+    bench.drop("spine-0-0", 0.005, behind="border-*")
+    bench.probe(bench.loopbacks("spine-0-*"), 2)
+    losses = bench.evidence.log.since(0)["loss"]
+    losses["flags"], losses["first_lost_after"] = CORRUPTED, 4
+    losses["first_lost_after"][-12:] = 2 * losses["hops"][-12:]
+    listed = {int(probe.probe_id) for probe in said_of(bench, "spine-0-0").evidence}
+    assert len(listed) > 2 and listed <= {*losses["probe_id"][-12:].tolist()}

@@ -65,7 +65,7 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.messages import CORRUPTED, PINNED, SCATTERED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.topology.fabric import EGRESS_NONE
-from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, ports_of, side_of
+from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, UPPER, ports_of, side_of
 
 
 class Wait(Enum):
@@ -286,6 +286,10 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
         peers = peers[peers < len(evidence.site.fabric)]
         shares = evidence.mirrors.shares_with_gaps(since - RECENT_S, peers[known.beside[peers, side] > LOUD / FEW])
         is_located[those] &= is_side_clear(known, shares, fault, hop, events[those].sum(), logged, since)
+    # A fault of the port that they came in by does not show where they were going either.
+    going_up = (unnamed | (is_shared & (fault["port"] != NONE))) & (own["way"] == UP) & (rows["loss"]["nic"] >= 0)
+    if step > 0 and going_up.any() and _went_to_one(evidence, int(fault["node"]), now):
+        is_located &= ~going_up
     for side in {*(own["way"][beside["node"] == NONE] & 1).tolist()} if step > 0 else ():
         those = np.flatnonzero((beside["node"] == NONE) & (own["way"] & 1 == side))  # some only lack an egress copy
         is_located[those] &= not may_have_gone_elsewhere(
@@ -294,6 +298,22 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
     # If most of them may be one prober's own, so may the rest, with a copy missing.
     is_probers = not is_spread and own_events[at_prober & is_shared].sum() > own_events[at_prober & ~is_shared].sum()
     return is_located & ~(at_prober & is_probers)
+
+
+def _went_to_one(evidence: Evidence, node: int, now: float) -> bool:
+    """Of the replies that were lately last seen at that switch: whether those whose next hop is known were nearly all
+    bound for one neighbour, though routing uses others too. Then so were the rest, unless they are far more. It may eat
+    them on a way through it that the loopbacks do not take."""
+    logged = evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], now - ACTIVE_S) :]
+    losses, last = logged["loss"], logged["path"][np.arange(len(logged)), logged["seen_at"]]
+    is_there = (last["node"] == node) & (last["way"] == UP) & (losses["nic"] >= 0) & (logged["explained"] == 0)
+    if not len(those := np.flatnonzero(is_there)):
+        return False
+    ahead = logged["path"]["node"][those, logged["seen_at"][those] + 1]
+    unnamed, *named = np.bincount(ahead + 1, losses["events"][those], 2).tolist()
+    in_use = evidence.links.table["state"][ports_of(evidence.site.graph, node, UPPER)] < State.blocked
+    return bool(in_use.sum() > 1 and max(named) > max(FEW * (sum(named) - max(named)) + 1, unnamed / FEW**2))
 
 
 def _other_links_in_view(evidence: Evidence, fault: np.void, since: float, now: float) -> tuple[float, np.ndarray]:
@@ -555,8 +575,15 @@ def _surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.n
     doubts += (1 - SURE) * (2 * is_policed + ~is_sure)
     listed = max(FEW - 1, int(np.count_nonzero(np.cumsum(np.sort(doubts[is_fit])[: 2 * FEW]) < STRAY_SHAPE / 2)))
     by_known = rows["explained"] / (rows["explained"] + weighing.fault["rate"])
-    doubts += (1 - SURE) * ((rows["at"] < _likely_onset(rows["at"][is_fit])) / 2 + by_known)
+    doubts += (1 - SURE) * ((rows["at"] < _likely_onset(rows["at"][is_fit])) / 2 + by_known + _way_left(rows))
     return np.sort(every[is_fit][np.argsort(doubts[is_fit], kind="stable")][:listed])
+
+
+def _way_left(rows: np.ndarray) -> np.ndarray:
+    """For damaged probes, the share of their way on which they may have been lost too, by another switch."""
+    losses = rows["loss"]
+    end = np.where(losses["nic"] < 0, 2 * losses["hops"], 2 * losses["outward_hops"] - 2)
+    return np.asarray((losses["flags"] & CORRUPTED > 0) * (1 - losses["first_lost_after"] / end).clip(0))
 
 
 def _likely_onset(times: np.ndarray) -> float:
