@@ -34,9 +34,10 @@ goes to the links on which they leave the same. That tells the twins apart even 
 
 **Fourth fix.** Which of the two was paged was still a matter of chance: the one that was off was in 4 runs of 9. Now two switches whose loopbacks stop within a quarter of a second are set against those that share their traffic
 and still work (`evidence/twins.py`). If one is off, as many routed probes die as pass each of those; if both are dead, twice as many. Until the count shows that both are dead, neither is named, and both get the notice.
-All three cases of the new test paged the one that was off without the fix.
+All three cases of the new test paged the one that was off without the fix. With neither proved, a leaf below them was once paged for the replies that the dead one ate; so what may have been bound for either
+is no longer any other switch's own (`proof._may_be_twins`). The test's second case failed without that.
 
-**Cost.** The dead one has a notice and no page. Where both are dead, the first page came at most 0.4 s later in six runs of seven, and 5 s later in one ([N624](N624.md)).
+**Cost.** A neighbour's own loss towards them is not alerted meanwhile. The dead one has a notice and no page. Where both are dead, the first page came at most 0.4 s later in six runs of seven, and 5 s later in one ([N624](N624.md)).
 The simulator's `notices_true` counts the notice at the one that is off as having no cause.
 
 **What is left.** To name the dead one. Hopsight does not know the switches' hash, so swapping the two turns the one case into the other, probe for probe. Only the path that a flow took before they stopped could tell,

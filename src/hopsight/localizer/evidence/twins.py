@@ -29,6 +29,7 @@ class Twins:
         self._runs: dict[Pair, np.ndarray] = {}
         self.both_dead: set[Pair] = set()
         self.in_doubt: list[Pair] = []
+        self.losing_at = np.full(site.nodes, -np.inf)  # when each was last of a pair that may not both have been off
 
     def nodes(self) -> list[int]:
         return [node for pair in self.in_doubt for node in pair]
@@ -51,6 +52,9 @@ class Twins:
                 self.both_dead.add(pair)
         self._runs, self.both_dead = runs, self.both_dead & runs.keys()
         self.in_doubt = [pair for pair in runs if pair not in self.both_dead]
+        self.losing_at[[node for pair, (dying, passed, _) in runs.items() if dying >= passed / 2 for node in pair]] = (
+            now
+        )
 
     def _pairs(self) -> Iterator[tuple[Pair, list[int]]]:
         """Each with the switches that share its traffic and still work, if any do."""

@@ -141,7 +141,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     if _is_like_a_deep_queue(evidence, weighing, now) or _may_still_forward(evidence, int(fault["node"]), now):
         return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing, now)  # the rest may be errors in others' rates
-    is_sure &= ~_died_while_off(evidence, weighing)
+    is_sure &= ~_died_while_off(evidence, weighing) & ~_may_be_twins(evidence, weighing)
     is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
@@ -540,6 +540,22 @@ def _died_while_off(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     rows, is_over = weighing.rows, not _is_on_dead_links(evidence, weighing)
     was_off = rows["sent_by"] < evidence.avoided_at[_ends_of(evidence, weighing.fault)].max()
     return np.asarray(was_off & is_over & (rows["loss"]["nic"] < 0) & (rows["explained"] >= 1))
+
+
+def _may_be_twins(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """The losses that were bound for other switches, or may have been, while those had stopped together. Until one of
+    them is proved, no known fault explains these."""
+    graph, rows, losing_at = evidence.site.graph, weighing.rows, evidence.twins.losing_at
+    is_so, twins = np.zeros(len(rows), bool), np.flatnonzero(losing_at >= rows["sent_by"].min())
+    if not len(twins) or weighing.fault["node"] in twins:
+        return is_so
+    last = rows["path"][np.arange(len(rows)), rows["seen_at"]]
+    ahead = rows["path"]["node"][np.arange(len(rows)), np.minimum(rows["seen_at"] + 1, rows["hops"] - 1)]
+    for twin in twins.tolist():
+        facing = [2 * graph.peer[port] + 1 - side_of(graph, port) for port in ports_of(graph, twin)]
+        is_unnamed = (ahead == NONE) & np.isin(2 * last["node"] + (last["way"] & 1), facing)
+        is_so |= ((ahead == twin) | is_unnamed) & (rows["sent_by"] <= losing_at[twin] + RECENT_S)
+    return is_so
 
 
 def _is_shut_the_other_way(evidence: Evidence, fault: np.void) -> bool:
