@@ -28,6 +28,7 @@ from hopsight.topology.graph import DOWN, NONE, UPPER, ports_of
 Found = Iterator[tuple[str, int, str]]  # the kind, node and text of each
 OFF, NOT_ANSWERING = "off, so those ports are not tested", "reached, and not answering"
 OFF_OR_SILENT = "off or not answering, which a ToR without egress copies cannot tell apart"
+AMBIGUOUS = "probes are lost on its links, and its neighbours could all be the cause"
 
 
 class Notices:
@@ -46,6 +47,7 @@ class Notices:
         self._cut_at = self._lossy_at.copy()  # when it was last that, or unheard
         self._alone_at = self._lossy_at.copy()  # when it last lost probes with no sound prober beside it
         self._unseen: dict[int, tuple[float, float]] = {}  # since when one with no mirror has lost probes, and until
+        self._ambiguous: dict[int, tuple[float, float]] = {}  # the same, for one whose neighbours may be the cause
         self._off_at = np.full(len(self._site.graph.nic_port), -np.inf)  # when each NIC was last called off
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
 
@@ -142,7 +144,6 @@ class Notices:
         evidence, fabric, is_heard = self._evidence, self._site.fabric, self._evidence.mirrors.is_heard(now)
         is_slow = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_slow())
         for node, trial in self._trials.items():
-            is_stuck = trial.wait is Wait.rival and trial.is_doubted and now - trial.promising_since > SILENT_S
             if node >= len(fabric):
                 continue
             if not is_heard[node] and reasons[node] != Reason.alert_open:
@@ -151,17 +152,31 @@ class Notices:
                 # One that was only read from the ledger, as after a long pause, may have ended long ago.
                 if (trial.is_active(now) and trial.was_seen) or is_lasting:
                     yield "unobserved_loss", node, "probes are being lost here, but no mirror shows by which switch"
-            elif is_stuck and trial.rival == NONE and trial.aim.side != NONE and trial.lead is not None:
-                is_random = trial.lead["pattern"] == RANDOM
-                is_told = (
-                    fabric.level[node] == 0 and now - self._alone_at[len(fabric) :].min() < ACTIVE_S
-                )  # of the probers
-                if is_random and trial.lead["events"] > ENOUGH / 2 and not is_told:
-                    yield (
-                        "ambiguous_loss",
-                        node,
-                        "probes are lost on its links, and its neighbours could all be the cause",
-                    )
+            elif self._loses_on_links(trial, now):
+                since, until = self._ambiguous.get(node, (now, now))
+                self._ambiguous[node] = min(since if now - until < ACTIVE_S else now, trial.promising_since), now
+                if trial.wait is Wait.rival and now - trial.promising_since > SILENT_S:
+                    yield "ambiguous_loss", node, AMBIGUOUS
+        yield from self._of_lasting_doubts(now)
+
+    def _loses_on_links(self, trial: Trial, now: float) -> bool:
+        """Many probes, which several neighbours could have lost instead; but for the probers, if they have a notice."""
+        fabric, lead = self._site.fabric, trial.lead
+        if lead is None or not trial.is_doubted or trial.rival != NONE or trial.aim.side == NONE:
+            return False
+        is_told = fabric.level[trial.node] == 0 and now - self._alone_at[len(fabric) :].min() < ACTIVE_S
+        return bool(lead["pattern"] == RANDOM and lead["events"] > ENOUGH / 2 and not is_told)
+
+    def _of_lasting_doubts(self, now: float) -> Found:
+        """Where two levels fit alike, each weighing gives the losses to one or the other, and the trials of both keep
+        beginning again. The loss has gone on all the while, unless it has been put on that switch or one beside it."""
+        graph, faults = self._site.graph, self._evidence.known.faults
+        for node, (since, until) in [*self._ambiguous.items()]:
+            near = [node, *graph.peer[self._links_of(node)]]
+            if now - until > ACTIVE_S or faults["rate"][near].any() or now - self._alone_at[near].max() < ACTIVE_S:
+                del self._ambiguous[node]
+            elif until - since > SILENT_S:
+                yield "ambiguous_loss", node, AMBIGUOUS
 
     def _of_twins(self, now: float) -> Found:
         """Switches that share their traffic and stopped at once. Routed probes die, but too few for all to be dead. So

@@ -1,0 +1,19 @@
+# N673: When both leaves of a pod lose on their way down, there is no alert, and at equal rates no notice
+
+- **State:** partly fixed
+- **Kind:** late or missed
+- **Test:** `tests/lab/sim/test_twin_leaves.py::test_at_equal_rates_the_pod_has_a_notice_that_stays`; what is left: `tests/lab/sim/test_twin_leaves.py::test_at_unequal_rates_the_worse_is_paged`
+- **Found by:** a tester of the core, on real processes
+- **Known issue:** If all the leaves of a pod lose some percent on their links down, none is alerted, even at rates as unlike as 5% and 2%. The pod gets `ambiguous_loss` notices.
+
+**How it showed.** Both leaves lost 5% as probes left for the ToRs. The pod only read `partial`. At 5% and 2% a notice came and went.
+
+**Cause.** Each weighing gives the losses to the leaves or to the ToRs, so the trials of both keep beginning again. The notice asked for one trial that had been promising for 3 s without a break.
+
+**Fix.** The 3 s run on through breaks of under 5 s, and the notice stays for as long (`Notices._of_lasting_doubts`). That ends once a fault is proved at the switch or beside it.
+Only the notice changes, and no probe. In the simulator it came 4 s after the loss began.
+
+**Cost.** The notice outlasts its loss by up to 5 s.
+
+**What is left.** At 5% and 2% the worse leaf's margin was between -8 and 1, where it needs 8. One cause that is alike on all the ToRs costs less than two faults, and the 40 losses that a
+loud fault's weighing counts do not make that up. Counting more has not been tried: it would also magnify the errors in the links' counts, and could page a sound leaf above lossy ToRs.
