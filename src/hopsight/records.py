@@ -262,6 +262,7 @@ class Coverage:
     mirrored: np.ndarray = field(default_factory=lambda: np.zeros(0, bool))
     # Those of them that one with another topology may need, by name and address: the silent, or all if a change is due.
     mirrored_names: list[str] = field(default_factory=list)
+    standing: list[str] = field(default_factory=list)  # the open alerts that are not in doubt: see `Alerting.standing`
 
 
 class Publication(NamedTuple):

@@ -80,6 +80,7 @@ class Picture:
         self.blindness = [NO_FRESH_VIEW, *filter(None, [advice])] if self.stale else _blindness(view, probers)
         self.blind = bool(self.blindness)
         self.notices, self.suspects, self.untested = view.notices, view.suspects, view.untested + fabric.untested
+        self.standing = view.standing
         self._fabric, self._view, self.left_out_count = fabric, view, len(fabric.left_out)
         self.reasons = view.reasons.copy()
         for number in map(fabric.number.__getitem__, fabric.with_unprobed_hosts):

@@ -71,6 +71,7 @@ class AlertState:
     open: frozenset[str] = frozenset()
     earlier: dict[str, list[Alert]] = field(default_factory=dict)  # the alerts before the last
     lineage: Lineage = field(default_factory=Lineage)  # of the ledger that they were read from
+    claimed: dict[str, int] = field(default_factory=dict)  # the position of each switch's last claim
 
     def followed_by(self, events: list[AlertEvent]) -> "AlertState":
         if not events:
@@ -86,7 +87,13 @@ class AlertState:
                 ]
             last[switch] = last.get(switch, Alert(())).followed_by(event)
         still_open = frozenset(switch for switch, alert in last.items() if alert.last.state != "resolved")
-        return AlertState(self.cursor + len(events), last, still_open, earlier, self.lineage)
+        claimed = {event.switch: at for at, event in enumerate(events, self.cursor + 1) if event.state in CLAIMS}
+        return AlertState(self.cursor + len(events), last, still_open, earlier, self.lineage, self.claimed | claimed)
+
+    def restored(self) -> set[str]:
+        """The open alerts that have claimed nothing since writes were lost. Their resolution may have been one."""
+        kept = max((generation.alerts for generation in self.lineage.generations if generation.lost), default=0)
+        return {switch for switch in self.open if self.claimed[switch] <= kept}
 
     def ends_with(self, event: AlertEvent) -> bool:
         """Whether that is the last event of its switch."""

@@ -77,14 +77,14 @@ def encode_coverage(coverage: Coverage) -> bytes:
     notices = [notice.model_dump() for notice in coverage.notices]
     tallies, date = (coverage.rechecks, coverage.peers), (coverage.after_revision, coverage.after_s)
     doubts = [suspect.model_dump() for suspect in coverage.suspects], coverage.untested
-    rest = coverage.topology, *date, coverage.clean_s, *doubts, coverage.mirrored.tobytes()
-    return _pack(reasons, floors, notices, coverage.nodes, *tallies, *rest, coverage.mirrored_names)
+    rest = coverage.topology, *date, coverage.clean_s, *doubts, coverage.mirrored.tobytes(), coverage.mirrored_names
+    return _pack(reasons, floors, notices, coverage.nodes, *tallies, *rest, coverage.standing)
 
 
 def decode_coverage(data: bytes) -> Coverage:
     reasons, floors, notices, nodes, rechecks, peers, topology, revision, after_s, *rest = _unpack(data)
-    clean_s, suspects, untested, *mirrors = rest  # an older version's view lacks the last
-    mirrored, mirrored_names = mirrors + [b"", []][len(mirrors) :]
+    clean_s, suspects, untested, *newer = rest  # an older version's view lacks the last
+    mirrored, mirrored_names, standing = newer + [b"", [], list(clean_s)][len(newer) :]
     return Coverage(
         np.frombuffer(reasons, np.uint8),
         np.frombuffer(floors, "<f4"),
@@ -100,4 +100,5 @@ def decode_coverage(data: bytes) -> Coverage:
         untested,
         np.frombuffer(mirrored, bool),
         mirrored_names,
+        standing,
     )

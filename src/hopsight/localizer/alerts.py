@@ -28,6 +28,7 @@ class AlertWriter:
         self.latest: dict[str, AlertEvent] = {}
         self.maintenance: set[str] = set()
         self._claims: dict[str, AlertEvent] = {}
+        self._reopened: dict[str, AlertEvent] = {}  # the event that the ledger went back to, from a resolution
         self._writing: set[str] = set()
         self._in_doubt: set[str] = set()  # their last write failed, and the ledger has not been read since
         self._now = self._read_at = self._refresh_at = -math.inf
@@ -43,6 +44,13 @@ class AlertWriter:
 
     def open_switches(self) -> list[str]:
         return sorted(self._claims)
+
+    def reopened(self) -> list[str]:
+        """The switches whose alert is open only because the ledger has lost its resolution."""
+        return sorted(switch for switch, event in self._reopened.items() if self.latest.get(switch) == event)
+
+    def keep_open(self, switch: str) -> None:
+        self._reopened.pop(switch, None)
 
     def in_maintenance(self, switch: str) -> bool:
         return switch in self.maintenance
@@ -110,6 +118,9 @@ class AlertWriter:
         self._in_doubt.clear()
         for known in [known for known in self.latest.values() if not _leads_to(known, latest.get(known.switch))]:
             self._forget(known)
+            kept = latest.get(known.switch)
+            if kept and known.state == "resolved" != kept.state and kept.seq < known.seq and kept.at < known.at:
+                self._reopened[kept.switch] = kept
         for event in latest.values():
             self._learn(event)
 

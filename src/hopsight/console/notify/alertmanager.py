@@ -7,6 +7,9 @@ loss of one delays nothing.
 The peer believes whichever post reaches it last. So a fault that it already holds is not posted again, and a node with
 a slow path to it leaves changes of wording to the others, if they make them.
 
+After a restore the ledger holds alerts as open that may have ended long ago. One of those that the peer lacks is posted
+only once the localizer stands by it.
+
 A node that is cut off knows that another sees only by its heartbeat at the peer. So that blindness pages on time at a
 slow peer too, a second thread sends heartbeats, or looks for them, at a steady pace, and waits for no answer.
 """
@@ -77,6 +80,7 @@ class AlertmanagerCourier(Courier):
         self._back_at = self._paged_at = -math.inf  # readings begun before either are no ground for a page
         self._is_refused = False  # its last page
         self._left: set[str] = set()  # the switches whose rewording it has just left to the other nodes
+        self._borne_out: set[tuple[int, str]] = set()  # restored alerts, each with the ledger's generation
 
     def start(self) -> None:
         super().start()
@@ -92,10 +96,12 @@ class AlertmanagerCourier(Courier):
             self._send([])
             raise
         is_blind = self._tracker.picture().blind
+        doubted = self._doubted(alerts, held)
         faults = self._faults(alerts, held, peer_now, answered_at - asked_at > SLOW_S)
+        faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
         health = [] if is_blind else self._signs_of_sight(held, peer_now, reading.ahead_s())
         self._send([*faults, *health, *self._loss(peer_now)])
-        next_at = asked_at + (BLIND_REPEAT_S if self._left or is_blind else REPEAT_S)
+        next_at = asked_at + (BLIND_REPEAT_S if self._left or is_blind or doubted else REPEAT_S)
         self._history.alerts(alerts.cursor, max(0.0, next_at - time.monotonic()), limit=1)
 
     def _send(self, alerts: list[Posted]) -> None:
@@ -180,6 +186,15 @@ class AlertmanagerCourier(Courier):
         """Another hopsight, with other `notify.labels`, may share the peer."""
         own = {name: labels[name] for name in ("severity", "switch") if name in labels}
         return labels == self._labels(labels.get("alertname", ""), **own)
+
+    def _doubted(self, alerts: AlertState, held: list[Posted]) -> set[str]:
+        """The switches of which the peer is told nothing yet. If it holds an alert, it never heard of its end."""
+        generation, restored = alerts.lineage.current.id, alerts.restored()
+        paged = {(alert["labels"].get("switch"), alert["labels"].get("severity")) for alert in _named(FAULT, held)}
+        known = {switch for switch in restored if (switch, alerts.last[switch].claim.severity) in paged}
+        known |= restored.intersection(self._tracker.picture().standing)
+        self._borne_out |= {(generation, switch) for switch in known}
+        return {switch for switch in restored if (generation, switch) not in self._borne_out}
 
     def _faults(self, alerts: AlertState, held: list[Posted], peer_now: float, is_slow: bool) -> list[Posted]:
         """Severity is a label, so a warning that becomes critical is a new alert to the peer, and is routed afresh."""

@@ -166,6 +166,10 @@ class Trial:
         """While the second is not yet proved."""
         return self.aside is None and now - self.second_at < ACTIVE_S / 2
 
+    def seems_clean(self, now: float) -> bool:
+        """Probes are crossing its fault's place, and have for a while shown no sign of it."""
+        return self.clean_s > 1 and now - self.probed[1] < SILENT_S and not (self.is_promising and not self.is_explained)
+
     def is_over(self, now: float) -> bool:
         """Behind a policer the usual odds can take minutes. A loud fault would show at once, so in the end it is
         enough that the promised loss is ruled out as surely as for `healthy`. So it is for congestion, which takes the
