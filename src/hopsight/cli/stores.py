@@ -1,15 +1,20 @@
 """The operator's commands for the ledger's stores."""
 
+import threading
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from hopsight.config import load_config
+from hopsight.config import Config, load_config
 
 app = typer.Typer()
 
 PANEL = "The ledger"
+SLOW_ARCHIVE_S = 3.0
+WAITING = (
+    "waiting for the archive, which shows the last probe IDs. If it never answers, this goes on in about 2 minutes"
+)
 ConfigFile = Annotated[Path, typer.Option("--config", envvar="HOPSIGHT_CONFIG", help="The configuration.")]
 OwnStore = Annotated[str, typer.Argument(help="The store on this machine.")]
 
@@ -51,10 +56,10 @@ def restore_ledger(
 
     What the stores' disks still hold is kept, in folders named `former-*`.
     """
-    from hopsight.ledger.store.backup import last_archived_probe, restore
+    from hopsight.ledger.store.backup import restore
 
     config = load_config(config_file)
-    archived = last_archived_probe(config)
+    archived = _last_archived_probe(config)
     epoch = restore(config, name, file, max(after_probe, archived or 0))
     if archived is None:
         typer.echo("this machine can read no file of the archive, which would have shown the last probe IDs", err=True)
@@ -71,11 +76,11 @@ def note_restore(config_file: ConfigFile) -> None:
 
     from hopsight.ledger.client import Ledger, LedgerUnavailable
     from hopsight.ledger.rollback import note_loss
-    from hopsight.ledger.store.backup import RESTORED, last_archived_probe
+    from hopsight.ledger.store.backup import RESTORED
     from hopsight.records import LostWrites, epoch_of
 
     config = load_config(config_file)
-    archived = epoch_of(last_archived_probe(config) or 0)
+    archived = epoch_of(_last_archived_probe(config) or 0)
     with closing(Ledger(config)) as ledger:
         try:
             last = note_loss(ledger.etcd, LostWrites(text=RESTORED, by_operator=True), archived)
@@ -121,3 +126,14 @@ def give_up_archive(
             typer.echo(str(error), err=True)
             raise typer.Exit(1) from error
     typer.echo("the api nodes will adopt the place that they share")
+
+
+def _last_archived_probe(config: Config) -> int | None:
+    """A slow archive is waited for, since it may hold the highest."""
+    from hopsight.ledger.store.backup import last_archived_probe
+
+    (notice := threading.Timer(SLOW_ARCHIVE_S, typer.echo, [WAITING], {"err": True})).start()
+    try:
+        return last_archived_probe(config)
+    finally:
+        notice.cancel()

@@ -18,6 +18,7 @@ from hopsight.console.counters import COUNTERS, GAUGES
 from hopsight.console.coverage import LEFT_OUT, Picture
 from hopsight.console.notify.courier import Courier
 from hopsight.console.schema import Status
+from hopsight.inputs import BadInput
 from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import Ledger, LedgerUnavailable
@@ -92,7 +93,10 @@ class Scrape:
                 yield family(f"{role}_{counter}", (meanings | GAUGES).get(counter, counter), ("node",), values)
 
     def _stores(self) -> Iterator[Metric]:
-        stores, context = self.config.stores, tls.calling(self.config.security.tls)
+        try:
+            stores, context = self.config.stores, tls.calling(self.config.security.tls)
+        except BadInput:  # our key and certificate may be half renewed
+            return
         with ThreadPoolExecutor() as pool:
             answers = pool.map(lambda store: ask(store.guard.reach, context), stores.values())
             reports = dict(zip(stores, answers, strict=True))

@@ -3,6 +3,7 @@
 import math
 import threading
 import time
+from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ import structlog
 from hopsight.config import Config
 from hopsight.console.coverage import STALE_AFTER_S, Picture, Reading
 from hopsight.console.curves import Curves
+from hopsight.inputs import BadInput
 from hopsight.ledger.alert_state import Alert, AlertState
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.history import History
@@ -123,7 +125,8 @@ class Tracker:
     def _ask_guards(self) -> None:
         """In a thread of its own, since a guard that does not answer must not delay the first reading afterwards."""
         while not self._stopped.wait(ADVICE_POLL_S):
-            self._advice = None if self._has_quorum else ask_for_advice(self._config)
+            with suppress(BadInput):  # our key and certificate may be half renewed
+                self._advice = None if self._has_quorum else ask_for_advice(self._config)
 
     def _look(self) -> None:
         """Alerts come first, so that no view is shown without the alerts that were open before it."""

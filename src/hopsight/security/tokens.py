@@ -72,14 +72,18 @@ class Roster:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._version, self._holders = self._file_version(), self._read()
+        self._is_unreadable = False  # which may pass without a change to the file
 
     def holder_of(self, token: str) -> Holder | None:
-        if self._version != (version := self._file_version()):
-            self._version, self._holders = version, {}
+        is_changed = self._version != (version := self._file_version())
+        if is_changed or self._is_unreadable:
+            self._version, self._holders, self._is_unreadable = version, {}, False
             try:
                 self._holders = self._read()
             except BadInput as error:  # the broken edit may have been meant to revoke someone
-                log.error("refusing every token", reason=str(error))
+                self._is_unreadable = isinstance(error.__cause__, OSError)
+                if is_changed:
+                    log.error("refusing every token", reason=str(error))
         return self._holders.get(_hash(token))
 
     def _read(self) -> dict[str, Holder]:

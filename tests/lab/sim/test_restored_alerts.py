@@ -21,7 +21,9 @@ class Told(NamedTuple):
     events: list[tuple[float, AlertEvent]]  # with the seconds since the restore
 
 
-def restore(switch: str, duration: float, *events: dict, seed: int = 1, rate: float = 0.001, knew: bool = False) -> Told:
+def restore(
+    switch: str, duration: float, *events: dict, seed: int = 1, rate: float = 0.001, knew: bool = False
+) -> Told:
     """With `knew`, the localizers have read the alert's resolution, which the backup lacks."""
     fields = {"seed": seed, "duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
     simulation = Simulation(Scenario.model_validate(fields | {"events": events}))

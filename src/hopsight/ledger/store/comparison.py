@@ -96,10 +96,12 @@ def judge(
 
 
 def from_guards(config: Config) -> ChecksumsOf:
+    context = tls.calling(config.security.tls)
+
     def checksums_of(name: str) -> Checksums:
         if name not in config.stores:  # an etcd that someone else runs
             return Checksums()
-        return Checksums(*put_question(config.stores[name].guard.reach, tls.calling(config.security.tls), "checksums"))
+        return Checksums(*put_question(config.stores[name].guard.reach, context, "checksums"))
 
     return checksums_of
 

@@ -101,6 +101,7 @@ class Node:
         self._name, self._store, self._program = name, config.stores[name], find_program("etcd")
         self._tls, self._members = config.security.tls, initial_cluster(config)
         self._size = len(config.stores)
+        self._context = tls.calling(self._tls)  # now, since a renewal may later have the files half copied
         self._peers = {other: store.peer.reach for other, store in config.stores.items()}
         self._process: subprocess.Popen[bytes] | None = None
         self.member = Member(self._store.client.local, credentials(self._tls))  # at the port of the last start
@@ -203,7 +204,7 @@ class Node:
         return self._get_with_headers(address, path, STATUS_S)[0]
 
     def _get_with_headers(self, address: str, path: str, patience_s: float) -> tuple[Any, Any]:
-        (host, port), context = split_address(address), tls.calling(self._tls)
+        (host, port), context = split_address(address), self._context
         connection = (
             http.client.HTTPSConnection(host, port, timeout=patience_s, context=context)
             if context

@@ -168,7 +168,9 @@ class Trial:
 
     def seems_clean(self, now: float) -> bool:
         """Probes are crossing its fault's place, and have for a while shown no sign of it."""
-        return self.clean_s > 1 and now - self.probed[1] < SILENT_S and not (self.is_promising and not self.is_explained)
+        return (
+            self.clean_s > 1 and now - self.probed[1] < SILENT_S and not (self.is_promising and not self.is_explained)
+        )
 
     def is_over(self, now: float) -> bool:
         """Behind a policer the usual odds can take minutes. A loud fault would show at once, so in the end it is
