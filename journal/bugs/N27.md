@@ -9,7 +9,7 @@
 
 **No probe can tell, unless the leaf makes egress copies.** In A the leaf drops all that goes down. In B it is sound, and all of its ToRs die
 together, as when they share their power. In both, every packet for that pod is copied as it enters the leaf and never again, and nothing comes up.
-A must page the leaf, and B must not. The leaf stops reading healthy within 5 s. With IP-in-IP the same holds, and the margin mostly stays near 3.
+A must page the leaf, and B must not. The leaf stops reading healthy within 5 s. With IP-in-IP the same holds. The margin once let B through; see [N700](N700.md) and [N701](N701.md).
 
 **Left to do.** With egress copies at the leaf the two differ, but a probe to a silent host is still evidence against no leaf. The lab's leaves make none.
 

@@ -84,3 +84,17 @@ def test_a_link_that_is_proved_from_both_ends_in_one_pass_pages_once(bench):
         desk.prove(end, proofs[end])
     write()
     assert [{event.switch, event.peer} for _, event in desk.ledger.alerts] == [{LEAF, TOR}]
+
+
+def test_after_maintenance_only_losses_from_after_its_end_raise_an_alert(bench):
+    bench.drop(LEAF, 0.05, ahead="tor-*")
+    bench.probe(bench.to_hosts("tor-0-*"), rate=48_000)
+    desk = Desk(bench)
+    desk._writer.maintenance = {LEAF}
+    desk.write()
+    desk._writer.maintenance = set()
+    desk.prove(LEAF, bench.verdict(LEAF))
+    assert not desk.ledger.alerts
+    bench.probe(bench.to_hosts("tor-0-*"), seconds=1, rate=48_000)
+    desk.prove(LEAF, bench.verdict(LEAF))
+    assert [event.switch for _, event in desk.ledger.alerts] == [LEAF]

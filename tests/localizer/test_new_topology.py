@@ -5,13 +5,17 @@ from functools import partial
 import numpy as np
 import pytest
 
+from hopsight.config import Promise
 from hopsight.ledger.codec import decode_coverage, encode_coverage
 from hopsight.localizer.events import SIGNED, Events
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, SIDE
 from hopsight.localizer.search.trial import Aim
-from hopsight.messages import LARGE
+from hopsight.messages import LARGE, SORTS
 from hopsight.plan import Avoided
 from hopsight.records import AlertEvent
+from hopsight.site import Site
 from hopsight.topology.graph import DOWN, LOWER, NONE, ports_of
 
 GROWN = {"borders": 3}
@@ -81,6 +85,27 @@ def test_its_end_then_says_so_and_a_link_whose_far_end_was_renamed_is_found_by_i
     assert events.read_signature(node, renamed)[0]["port"] == proof.fault["port"]
     assert events.why_unproved(node, event) is events.why_unproved(node, renamed) is None
     assert "no longer has" in events.why_unproved(node, renamed.model_copy(update={"interface": None}))
+
+
+@pytest.mark.parametrize(
+    ("classes", "traffic"),
+    [(["default", "storage"], 1), (["storage", "default"], 0), (["storage"], 0), (["default"], ANY)],
+    ids=["the same", "in another order", "another is removed", "its own is removed"],
+)
+def test_an_alert_is_followed_in_its_class_and_its_end_says_if_that_is_no_longer_probed(bench, classes, traffic):
+    bench.drop("leaf-1-0", 0.05, ahead="tor-*")
+    bench.probe(bench.to_hosts("leaf-1-*"), rate=48_000, traffic=1)
+    site, proof, node = bench.site, bench.verdict("leaf-1-0"), bench.number["leaf-1-0"]
+    proof.fault["traffic"] = 1
+    event = Events(bench.evidence).of(proof, Aim(DOWN, SORTS), bench.now)
+    probing = site.probing.model_copy(update={"classes": {name: site.probing.classes[name] for name in classes}})
+    events = Events(Evidence(Site.of(site.fabric, Promise(), probing, b"hand-built"), bench.now))
+    fault, aim = events.read_signature(node, event)
+    assert (fault["traffic"], aim.cell) == (traffic, SORTS * max(traffic, 0))
+    assert ("probing.classes no longer has" in (events.why_unproved(node, event) or "")) == (traffic == ANY)
+    older = event.model_copy(update={"signature": [*event.signature[: len(SIGNED) + 3], event.signature[-1]]})
+    assert events.read_signature(node, older)[0]["place"] == proof.fault["place"]
+    assert events.why_unproved(node, older) is None
 
 
 @pytest.mark.parametrize("dies", ["long before", "during the change"])

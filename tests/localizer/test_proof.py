@@ -9,7 +9,7 @@ from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
-from hopsight.localizer.inference.proof import Proof, Wait, _spares_few_links, check
+from hopsight.localizer.inference.proof import Proof, Wait, _spares_few_links, _were_bound_for_the_dead, check
 from hopsight.localizer.inference.weigh import best_weighing, weigh
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import FEW, SILENT_S
@@ -360,3 +360,16 @@ def test_a_leaf_is_not_named_for_lone_replies_that_one_of_its_spines_eats(new_be
         bench.send(bench.to_hosts(LEAF), 8)
         is_named |= isinstance(proof := bench.verdict(LEAF), Proof) and proof.fault["port"] == NONE
     assert is_named == is_faulty
+
+
+@pytest.mark.parametrize(("peer", "counts"), [(None, False), ("spine-0-0", False), ("tor-0-0", True)])
+def test_what_was_bound_for_dead_tors_counts_against_no_part_of_a_leaf_but_its_link_to_one(bench, peer, counts):
+    routes, node, graph = bench.to_hosts("tor-0-*") + bench.loopbacks("tor-0-*"), bench.number[LEAF], bench.site.graph
+    bench.probe(routes, seconds=1)
+    bench.drop("tor-0-*", 1, eats_copy=True, shape="whole")
+    bench.probe(routes, seconds=3)
+    weighing = best_weighing(bench.evidence.known, node, bench.rows_near(LEAF))
+    weighing.fault["port"] = next(
+        (at for at in ports_of(graph, node) if graph.peer[at] == bench.number.get(peer)), NONE
+    )
+    assert (not _were_bound_for_the_dead(bench.evidence, weighing).all()) == counts

@@ -35,7 +35,9 @@ from hopsight.records import Evidence as LostProbe
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
 
-SIGNED = ("place", "slot", "port", "mode", "traffic", "sort", "pattern")  # a signature has these, and then its aim
+SIGNED = ("place", "slot", "port", "mode", "traffic", "sort", "pattern")
+# A signature has those, then its aim's way, cell and port, the DSCP of the class that was lost, and the topology.
+DSCP_AT = len(SIGNED) + 3
 # Alerts of the version before have three numbers. The second is a set of ways, which stands for this slot and side.
 OLD_SIGNED = 3
 OLD_WAYS = {
@@ -51,6 +53,7 @@ WIDEST = {"direction": "any", "traffic_class": None, "large_packets": False}
 class Events:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence, self._site = evidence, evidence.site
+        self._dscps = [traffic.dscp for traffic in self._site.probing.classes.values()]
         own = weakref.proxy(self)  # a cycle would keep the evidence long after it was dropped
         self._servers_below = lru_cache(maxsize=None)(partial(Events._count_servers, own))
 
@@ -74,7 +77,7 @@ class Events:
             ),
             evidence=[self._lost_probe(row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
             ruled_out=self._ruled_out(proof.fault, listed),
-            signature=[*(int(fault[name]) for name in SIGNED), aim.way, aim.cell, aim.port, site.fabric.fingerprint],
+            signature=self._signature(fault, aim),
         )
         event.direction = self._direction(proof)  # type: ignore[assignment]
         event.chip = self.chip_of(proof) if fault["precise"] > 2 * PRECISE_ODDS else None
@@ -87,6 +90,17 @@ class Events:
             event.interface = self._interface(node, port)
         return event
 
+    def _signature(self, fault: np.void, aim: Aim) -> list[int]:
+        dscp = self._dscps[aim.cell // SORTS if fault["traffic"] == ANY else fault["traffic"]]
+        return [
+            *(int(fault[name]) for name in SIGNED),
+            aim.way,
+            aim.cell,
+            aim.port,
+            dscp,
+            self._site.fabric.fingerprint,
+        ]
+
     def _interface(self, node: int, port: int) -> str:
         fabric, number = self._site.fabric, int(self._site.listed[port])
         return fabric.port_name[number] or f"port {number - fabric.port_start[node]}"
@@ -97,9 +111,13 @@ class Events:
         fault["place"], fault["port"], fault["traffic"] = places.first[node], NONE, ANY
         fault["pattern"] = QUEUE if event.kind == "congestion" else RANDOM
         signature = self._from_old_form(node, event) if len(event.signature) == OLD_SIGNED else event.signature
-        if len(signature) == len(SIGNED) + 4:
-            *values, way, cell, port, topology = signature
+        if len(signature) > DSCP_AT:
+            (*values, way, cell, port), (*dscp, topology) = signature[:DSCP_AT], signature[DSCP_AT:]
             signed = dict(zip(SIGNED, values, strict=True))
+            if dscp:  # older alerts have none. The classes may have been numbered anew since
+                traffic = self._dscps.index(dscp[0]) if dscp[0] in self._dscps else ANY
+                signed["traffic"] = ANY if signed["traffic"] == ANY else traffic
+                cell = max(traffic, 0) * SORTS + cell % SORTS
             if topology != self._site.fabric.fingerprint:
                 signed["place"], port = self._find_part(node, event, signed["slot"], way)
                 signed["port"] = port if signed["slot"] >= BY_PORT else NONE
@@ -156,11 +174,12 @@ class Events:
         return to_peer or [at for at in ports if site.fabric.port_name[int(site.listed[at])] == event.interface]
 
     def why_unproved(self, node: int, event: AlertEvent) -> str | None:
-        """For an alert that ends though its link was not probed."""
-        is_gone = event.peer and not self._ports_named(node, event)
-        return (
-            f"the topology no longer has its link to {event.peer}, and its other links are clean" if is_gone else None
-        )
+        """For an alert that ends though its link, or its class of traffic, was not probed."""
+        if event.peer and not self._ports_named(node, event):
+            return f"the topology no longer has its link to {event.peer}, and its other links are clean"
+        if gone := [dscp for dscp in event.signature[DSCP_AT:-1] if dscp not in self._dscps]:
+            return f"probing.classes no longer has DSCP {gone[0]}, which it was losing, and the other classes are clean"
+        return None
 
     def chip_of(self, proof: Proof) -> int | None:
         """The line chip that fits best, if one does; however narrowly."""

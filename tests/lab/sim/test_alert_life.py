@@ -56,6 +56,15 @@ def test_a_fault_that_outlasts_maintenance_is_alerted_at_once() -> None:
 
 
 @pytest.mark.parametrize(
+    "fault", [{"for": 2, "kind": "switch_down"}, {"for": 5, "kind": "loss", "rate": 0.3}], ids=["a reload", "loss"]
+)
+def test_one_that_ends_with_it_is_not(fault: dict) -> None:
+    work = {"at": 1, "for": 2 + fault["for"], "kind": "maintenance", "switch": "leaf-1-0"}
+    more = {"fabric": FABRIC | {"tors_per_pod": 4}, "noise": NOISE | {"busy_hosts": 0}}
+    assert not told(11, work, fault | {"at": 3, "switch": "leaf-1-0"}, **more)
+
+
+@pytest.mark.parametrize(
     ("fault", "drained"),
     [
         pytest.param({}, {"kind": "switch_off"}, id="a switch that is off"),

@@ -23,7 +23,7 @@ from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, KNOWN_MARGIN, LOUD,
 from hopsight.messages import DELIVERED, SCATTERED, SLOW_HOST, UNDELIVERED, UNMARKED, WHOLE_RUN
 from hopsight.records import CUT_OFF, Reason
 from hopsight.topology.fabric import EGRESS_NONE
-from hopsight.topology.graph import DOWN, NONE, UPPER, ports_of
+from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, ports_of
 
 Found = Iterator[tuple[str, int, str]]  # the kind, node and text of each
 OFF, NOT_ANSWERING = "off, so those ports are not tested", "reached, and not answering"
@@ -87,6 +87,9 @@ class Notices:
         yield from self._of_shut_links(now)
         yield from self._of_losses(reasons, now)
         yield from self._of_twins(now)
+        for node, upper in self.dark_pods(now).items():
+            text = f"all the switches below {self._site.name_of(upper)} are dead, or nothing is sent on to them"
+            yield from [("ambiguous_loss", node, text)] * bool(reasons[node] != Reason.maintenance)
         yield from self._of_probers(now)
         yield from self._of_hosts()
         yield from self._of_silent_hosts(now)
@@ -196,6 +199,19 @@ class Notices:
             names = ", ".join(map(self._site.name_of, twins[:FEW]))
             text = f"one of {names} seems dead and another switched off, and no copy shows which"
             yield from (("ambiguous_loss", twin, text) for twin in twins)
+
+    def dark_pods(self, now: float) -> dict[int, int]:
+        """Switches that have stopped with all their fellows, while routed probes die on their way to them; and for each
+        a switch above it. They may be dead, or those above may drop all that goes down."""
+        evidence, graph, found = self._evidence, self._site.graph, dict[int, int]()
+        dead = evidence.links.troubled[evidence.links.table["dead_at"][evidence.links.troubled] > now - 2 * ACTIVE_S]
+        for upper in np.unique(graph.owner[dead[np.isin(graph.peer[dead], evidence.lifeless)]]).tolist():
+            below = np.unique(graph.peer[ports_of(graph, upper, LOWER)])
+            if np.isin(below, evidence.lifeless).all() and evidence.known.faults["rate"][upper] < LOUD:
+                is_unnamed = (evidence.known.faults["rate"][below] < LOUD) & np.isin(below, graph.peer[dead])
+                is_lasting = evidence.mirrors.passed_at[below] < now - SILENT_S
+                found |= dict.fromkeys(below[is_unnamed & is_lasting].tolist(), upper)
+        return found
 
     def _keeps_losing_unseen(self, trial: Trial, now: float) -> bool:
         """With no copies, a ToR's losses fit its hosts about as well. A weighing that gives them to those clears the

@@ -161,6 +161,7 @@ class Surveyor:
         unseen = [node for node in unseen if node < len(fabric) and not is_heard[node] and node not in alerted]
         beside = [peer for node in unseen for peer in graph.peer[ports_of(graph, node)] if peer < len(fabric)]
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
+        unreachable = {*evidence.unreachable} - self.notices.dark_pods(now).keys()  # their links seem shut at times
         for reason, which in (  # the last that applies stands
             (Reason.loss_not_located, np.flatnonzero(unbounded | is_disputed(odds, clean))),
             (
@@ -187,7 +188,7 @@ class Surveyor:
             (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
             (
                 Reason.out_of_service,
-                [node for node in evidence.unreachable if not is_heard[node] and evidence.is_away(node, now)],
+                [node for node in unreachable if not is_heard[node] and evidence.is_away(node, now)],
             ),
             (Reason.maintenance, maintenance),
             (Reason.alert_open, alerted),

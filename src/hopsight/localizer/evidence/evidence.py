@@ -57,6 +57,8 @@ class Evidence:
         self.unplaced = Unplaced(self.places, now)
         self.twins = Twins(site, self.links, self.places, now)
         self.avoided_at = np.full(site.nodes, -np.inf)  # when routing last went round each node, or may have
+        self.lifeless: list[int] = []  # switches that have passed no probe since all their links from above stopped
+        self.lifeless_at = np.full(site.nodes, -np.inf)  # when each was last so
 
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
         """Returns its rows. Those that may be evidence against a switch are also logged."""
@@ -232,6 +234,8 @@ class Evidence:
         self.twins.review(now)
         self.links.review(self.mirrors.tallies, self.baselines.has_late_replies(), eaten, now)
         self.avoided_at[[*self.links.avoided(), *self.twins.nodes()]] = now
+        self.lifeless = self._find_lifeless()
+        self.lifeless_at[self.lifeless] = now
         self.unreachable = self.links.cut_off(LOWER)
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
         self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)
@@ -244,6 +248,15 @@ class Evidence:
         self.starved.review(now)
         self._gaps.review(self.can_loop, now)
         self.is_missed[[*self.starved.tors, *self._gaps.dead]] = True
+
+    def _find_lifeless(self) -> list[int]:
+        """Each is dead or off, or else nothing gets to it. Where loopbacks died long before, they do not say when."""
+        graph, found = self.site.graph, []
+        for node in np.unique(graph.peer[self.links.troubled]).tolist():
+            into = self.links.table[graph.far_port[ports_of(graph, node, UPPER)]]
+            if node < len(self.site.fabric) and into["deaths"].all():
+                found += [node] * bool(self.mirrors.passed_at[node] < into["died_at"].max() or self._has_vanished[node])
+        return found
 
     def _taken_on_way_down(self) -> np.ndarray:
         """For each switch above the racks: about what share of all the probes on their way down it is known to drop."""

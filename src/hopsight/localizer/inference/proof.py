@@ -87,6 +87,7 @@ class Proof:
     is_covered: bool  # if not, the loss is there but no alert may name the switch
     at: float
     lost_at: float  # of the latest of its losses
+    sent_by: float  # several of them were sent about then, or later
     extent: Extent
     has_damage: bool  # it has changed some probes, even if those are not among `rows`
 
@@ -142,6 +143,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing, now)  # the rest may be errors in others' rates
     is_sure &= ~_died_while_off(evidence, weighing) & ~_may_be_twins(evidence, weighing)
+    is_sure &= ~_were_bound_for_the_dead(evidence, weighing)
     is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
@@ -178,6 +180,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         is_covered,
         now,
         float(times[-1]),
+        float(np.sort(rows["sent_by"][weighing.shares > 0.5])[1 - FEW]),
         extent_of(evidence, weighing),
         bool(weighing.shares @ (rows["loss"]["flags"] & CORRUPTED > 0) > 0.5),
     )
@@ -558,6 +561,21 @@ def _may_be_twins(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     return is_so
 
 
+def _were_bound_for_the_dead(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """The losses that the next switch may have had, and that are from a time when it showed no sign of life. Switches
+    that share their power die together, so it counts for nothing that one fault here would explain them all."""
+    graph, fault, rows = evidence.site.graph, weighing.fault, weighing.rows
+    if fault["mode"] != SHOWN:
+        return np.zeros(len(rows), bool)
+    every, sent_by = np.arange(len(rows)), rows["sent_by"]
+    ahead = rows["path"][every, np.minimum(weighing.hops + 1, rows["hops"] - 1)]
+    peers, into = ahead["node"], graph.peer[evidence.links.having(State.dead)]
+    was_dead = sent_by < evidence.lifeless_at[peers] + RECENT_S
+    was_dead |= np.isin(peers, into) & (evidence.mirrors.passed_at[peers] < sent_by)  # its other links may be untried
+    was_dead &= fault["port"] == NONE or peers != graph.peer[fault["port"]]  # an alert for a link names its far end
+    return np.asarray(was_dead & (peers != NONE) & (ahead["weights"][:, EATEN] > 0.5))
+
+
 def _is_shut_the_other_way(evidence: Evidence, fault: np.void) -> bool:
     """A link on which loopbacks die both ways is shut both ways, or dead both ways. If routing goes round it one way,
     then the routed probes that seem to die the other way are those of another troubled link beside it."""
@@ -628,6 +646,7 @@ def _widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
     graph, places, fault = evidence.site.graph, evidence.places, np.array([weighing.fault])[0]
     ports, by_detour = _dead_ports(evidence, fault["node"]), evidence.links.out_of_reach()
     ports = [at for at in ports if len(_dead_ports(evidence, graph.peer[at])) == 1 or graph.far_port[at] in by_detour]
+    ports = [at for at in ports if at == fault["port"] or graph.peer[at] not in evidence.lifeless]
     if len(ports) > 1 and fault["port"] in ports:
         is_chip = graph.chip[ports_of(graph, fault["node"])].any() and len({*graph.chip[ports].tolist()}) == 1
         stage, port = fault["slot"] & 1, fault["port"]
