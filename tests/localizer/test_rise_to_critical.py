@@ -253,3 +253,22 @@ def test_corruption_is_not_taken_back_while_some_probes_are_still_seen_damaged(
         trial.proof, trial.lost_at = replace(proof, at=bench.now), bench.now
         desk.run(0.25)
     assert [event.kind for _, event in desk.ledger.alerts] == kinds
+
+
+@pytest.mark.parametrize(("silent_s", "is_down"), [(2, False), (ACTIVE_S + 1, True)])
+def test_a_tor_that_eats_one_class_is_not_called_down_between_two_turns_of_the_census(new_bench, silent_s, is_down):
+    desk = Desk(new_bench(), most=0)
+    bench, node, desk._routes = desk.bench, desk.bench.number[TOR], desk.bench.to_hosts("tor-0-0")
+    routes = bench.to_hosts("tor-3-*") + bench.loopbacks("tor-3-*")
+    bench.probe(routes, 1)
+    bench.drops[:] = [bench.drops[0]._replace(rate=1, eats_copy=True)]
+    bench.probe(routes, 4, run=2)
+    proof, evidence = bench.verdict(TOR), bench.evidence
+    said = Events(evidence).of(proof, Aim(DOWN, 0), bench.now)
+    desk.ledger.append_alert(said.model_copy(update={"kind": "loss", "traffic_class": "storage", "seq": 1}))
+    desk.run(0.5)
+    evidence.links.table["passed_at"][ports_of(bench.site.graph, node)] = bench.now - silent_s - 1
+    evidence.mirrors.passed_at[node] = bench.now - silent_s
+    bench.watch.trials[node].lost_at, desk._alerting._proofs[node] = bench.now, proof
+    desk.run(0.25)
+    assert (desk.ledger.latest_alerts()[TOR].kind == "down") == is_down
