@@ -60,3 +60,10 @@ def test_an_alert_for_corruption_lists_no_probe_that_another_switch_then_dropped
     record = simulation(2, no_decap, fault).run()
     assert "border-0" in {alert.switch for alert in record.claims}
     assert not [problem for problem in alert_evidence(record) if "border-0" in problem]
+
+
+def test_a_tor_that_drops_all_but_the_smallest_packets_is_not_said_to_lack_ip_in_ip() -> None:
+    fault = {"at": 1, "kind": "loss", "switch": "tor-1-0", "rate": 1, "direction": "down", "min_bytes": 128}
+    run = simulation(9, fault)
+    assert {alert.switch for alert in run.run().claims} == {"tor-1-0"}
+    assert ("decap_limited", "tor-1-0") not in run.noticed

@@ -111,6 +111,9 @@ class Notices:
             own = evidence.links.table[self._links_of(node)]
             is_shown = node < len(self._site.fabric) and own["shown_at"].max() > now - ACTIVE_S and not is_mute[node]
             is_shown = is_shown and evidence.mirrors.is_heard(now, node)
+            fault = evidence.known.faults[node]  # one that spares only the smallest packets takes every loopback too
+            if fault["rate"] > 1 - 1 / FEW and fault["port"] == NONE and own["passed_at"].max() > 0:
+                continue
             if is_shown and max(own["passed_at"].max(), own["dead_at"].max() + SILENT_S) < now - SILENT_S:
                 yield "decap_limited", node, "it does not end IP-in-IP, so its east-west traffic is untested"
 
