@@ -12,4 +12,4 @@
 **Fix.** Those that vanish on their way up to it count too, unless loopbacks test that way. In the simulator the alert now also stays open for a black
 hole of 2%, for random loss of 5%, and at a leaf.
 
-**Cost.** As N531's: where no loopback gets, a mended switch's alert stays open while its twin eats runs.
+**Cost.** As N531's: where no loopback gets, a mended switch's alert stays open while its twin eats runs ([N541](N541.md)).

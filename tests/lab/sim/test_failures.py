@@ -75,6 +75,13 @@ def test_a_fault_is_not_cleared_for_a_spell_that_fell_in_a_loss_of_quorum(flaps:
     assert all(at > 50 for at in resolved_at) if flaps else resolved_at[0] <= 5 + RESOLVE_S
 
 
+def test_nor_by_a_standby_that_takes_over_after_that():
+    loss = LOSS | {"at": 2, "rate": 0.02, "every": 22, "active": 3}
+    failures = fail("kill", "store-0", 23, 6), fail("kill", "store-1", 23, 6), fail("kill", "analyzer-0", 39, 4)
+    record = run(50, loss, *failures, analyzers=2)
+    assert all(alert.seen_at > 50 for alert in record.alerts if alert.state == "resolved")
+
+
 def test_an_alert_resolves_in_time_though_no_localizer_lives_for_all_of_its_clean_spell():
     record = run(64, LOSS | {"at": 1, "for": 3}, *(fail("kill", "analyzer-0", at, 1) for at in (20, 40)))
     assert states(record) == ["firing", "acknowledged", "resolved"] and record.alerts[-1].seen_at <= 4 + RESOLVE_S

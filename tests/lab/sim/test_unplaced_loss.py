@@ -66,3 +66,11 @@ def test_a_tors_own_black_hole_is_not_put_on_its_link_to_the_other_leaf() -> Non
     fields |= {"events": [no_ip_in_ip, hole | {"eats_mirror": True}]}
     firing = Simulation(Scenario.model_validate(fields)).run().firing
     assert [(alert.switch, alert.peer) for alert in firing] == [("tor-0-1", None)]
+
+
+@pytest.mark.parametrize("direction", ["down", "any"])
+def test_a_mended_leaf_is_cleared_though_its_twin_eats_replies_above_tors_without_ip_in_ip(direction: str) -> None:
+    no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "tor-*", "per_second": 0}
+    mended = {"at": 3, "for": 3, "kind": "loss", "switch": "leaf-1-0", "rate": 0.02, "direction": direction}
+    twin = {"at": 8, "kind": "loss", "switch": "leaf-1-1", "rate": 0.1, "direction": "up", "eats_mirror": True}
+    assert states(46 if direction == "down" else 66, no_ip_in_ip, mended, twin) == ["firing", "firing", "resolved"]

@@ -69,9 +69,9 @@ class Surveyor:
         for name, seconds in view.clean_s.items():
             if (trial := self._trials.get(number.get(name, -1))) and not trial.is_promising:
                 # A standby knows only of the time since it began, and in that it must not have seen the fault.
-                trial.clean_s = max(trial.clean_s, seconds * (is_new or not trial.was_seen))
-                if is_new and (unseen_s := self.unseen_s.get(trial.node)):
-                    trial.gaps = trial.clean_s, unseen_s
+                own_s, trial.clean_s = trial.clean_s, max(trial.clean_s, seconds * (is_new or not trial.was_seen))
+                if trial.clean_s > own_s and (unseen_s := self.unseen_s.pop(trial.node, 0)):
+                    trial.gaps = trial.clean_s - own_s * (not is_new), unseen_s
         if view.topology != self._site.fabric.fingerprint:
             names, ours = set(view.mirrored_names), self._names(range(len(self._site.fabric)))
             self._evidence.mirrors.take_over(np.array([name in names for name in ours]), self._started_at)

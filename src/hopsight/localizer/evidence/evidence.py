@@ -156,8 +156,8 @@ class Evidence:
         is_on_link = port != NONE and graph.far_port[port] != NONE
         return bool(self.can_loop[fault["node"]] and (not is_on_link or self.can_loop[graph.peer[port]]))
 
-    def may_eat_runs(self, node: int) -> bool:
-        return node < self.site.fabric.first_tor and self._gaps.may_take_runs(node, self.can_loop)
+    def may_eat_runs(self, node: int, going_up: bool) -> bool:
+        return node < self.site.fabric.first_tor and self._gaps.may_take_runs(node, self.can_loop, going_up)
 
     def lost_below(self, fault: np.void, rows: np.ndarray, now: float) -> np.ndarray:
         """For each row: whether it may be of a reply on its way up to it, whose next hop no copy showed. The last copy

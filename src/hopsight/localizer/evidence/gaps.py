@@ -63,10 +63,10 @@ class Gaps:
         self._lost *= math.exp((self._reviewed_at - now) / RECENT_S)
         self._reviewed_at = now
 
-    def may_take_runs(self, node: int, can_loop: np.ndarray) -> bool:
-        """Whether runs keep vanishing on their way to it, from above or below, where no loopback gets."""
+    def may_take_runs(self, node: int, can_loop: np.ndarray, going_up: bool) -> bool:
+        """Whether runs keep vanishing on their way down to it, or also up, where no loopback gets."""
         above, below = self._facing(node, UPPER), self._facing(node, LOWER)
-        is_tested = can_loop[above // 2].any(), can_loop[node] and can_loop[below // 2].any()
+        is_tested = can_loop[above // 2].any(), not going_up or (can_loop[node] and can_loop[below // 2].any())
         lost = (self._lost[np.unique(sides)].sum() for sides in (above, below))
         return any(not tested and runs > FEW for tested, runs in zip(is_tested, lost, strict=True))
 

@@ -581,7 +581,9 @@ class Trials(dict[int, Trial]):
                 trial.broken_spell = trial.clean_s, now
             trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
             trial.was_seen |= is_going_on and not trial.is_explained
-        if self._may_go_on_unnamed(trial, trial.fault, probed, now) or self._evidence.may_eat_runs(trial.node):
+        may_be_up = trial.fault["mode"] == EATEN or trial.fault["slot"] == BY_ALL
+        may_eat_runs = self._evidence.may_eat_runs(trial.node, bool(may_be_up))
+        if self._may_go_on_unnamed(trial, trial.fault, probed, now) or may_eat_runs:
             trial.clean_s = trial.clean = 0.0
         # A neighbour's new fault on their link would seem to be this one's return, and be hidden by it.
         trial.needs_proof |= trial.clean_s > 2 * ACTIVE_S and not trial.is_active(now)

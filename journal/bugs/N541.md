@@ -1,0 +1,17 @@
+# N541: Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies
+
+- **State:** partly fixed
+- **Kind:** other
+- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_a_mended_leaf_is_cleared_though_its_twin_eats_replies_above_tors_without_ip_in_ip[down]`; expected to fail: `[any]`
+- **Found by:** a tester of the fix of N536
+- **Known issue:** Where ToRs end no IP-in-IP, a mended leaf's alert can stay open for as long as another leaf of its pod drops replies with their copies.
+
+**How it showed.** A leaf lost 2% on its way down for 6 s. Then the other leaf of its pod began to eat replies, and the first was still alerted 66 s
+after its fault had ended.
+
+**Cause.** The fix of [N536](N536.md) held every alert of a switch below which replies vanish.
+
+**Fix.** It holds only those whose fault may be eating them: one that eats copies, or acts both ways. The test fails without the fix.
+
+**What is left.** No copy shows which leaf a reply was sent to. To put all such losses on the twin that is alerted would give a false all-clear
+whenever both are bad, which is worse.
