@@ -166,3 +166,24 @@ def test_clean_spells_on_either_side_of_a_gap_are_added_up_only_at_the_deadline(
         pass
     assert is_ever_over(bench, trial, (routes, round(500 / RUN)))
     assert 48 < bench.now - ended_at < 55
+
+
+@pytest.mark.parametrize("still_lost", [0, 0.001])
+def test_a_fault_that_has_only_eased_is_not_over_while_its_switchs_queues_are_full(new_bench, still_lost):
+    bench = new_bench(searching=True)
+    routes = bench.to_hosts(TOR)
+    trial = proved(bench, TOR, routes, 0.005, behind="leaf-*")
+    bench.drop(TOR, 0.07, behind="leaf-*", shape="queue")
+    bench.drop(TOR, still_lost, behind="leaf-*")
+    assert is_ever_over(bench, trial, (routes, round(1000 / RUN))) == (not still_lost)
+
+
+def test_a_full_queue_does_not_end_the_clean_spell_of_a_fault_that_is_mended(new_bench):
+    bench = new_bench(searching=True)
+    routes = bench.to_hosts(TOR)
+    trial = proved(bench, TOR, routes, 0.005, behind="leaf-*")
+    bench.drop(TOR, 0.07, behind="leaf-*", shape="queue")
+    for _ in bench.rounds(12):
+        bench.send(routes, round(200 / RUN))
+        bench.send(routes, 400, 2)  # as a suspect gets them
+    assert trial.clean_s > 8

@@ -11,7 +11,7 @@ import structlog
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.losses import EATEN, take
+from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.controls import lost_at_hosts
@@ -36,6 +36,7 @@ from hopsight.localizer.tuning import (
     ENOUGH,
     FEW,
     FULL_RATE,
+    KNOWN_MARGIN,
     LARGE_FLEET,
     LIMIT_SHARE,
     LOUD,
@@ -49,7 +50,7 @@ from hopsight.localizer.tuning import (
     SOUGHT,
     WATCH_RATE,
 )
-from hopsight.messages import LARGE, PINNED
+from hopsight.messages import HELD, LARGE, PINNED, SLOW_HOST
 from hopsight.plan import RUN
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
 
@@ -230,6 +231,8 @@ class Trials(dict[int, Trial]):
         trial.lead = weighing.fault if weighing else None
         if weighing and trial.fault is not None:
             self._note_recurrence(trial, trial.fault, weighing)
+            if weighing.is_queueing and self._has_lone_losses(trial.fault, trial.clean_s, now):
+                trial.clean_s = trial.clean = 0.0
         if not weighing or not trial.is_promising:
             trial.promising_since = math.inf
             return
@@ -328,6 +331,23 @@ class Trials(dict[int, Trial]):
             is_there &= events @ may_be_policers(self._evidence, rows) < (1 - 1 / FEW) * events.sum()
         trial.share_at_fault = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0
         trial.recurred_at = rows["at"][is_there & (weighing.shares > 1 / FEW**2)].max(initial=-math.inf)
+
+    def _has_lone_losses(self, fault: np.void, seconds: float, now: float) -> bool:
+        """In the last so many seconds, beyond background, and each the only one of a long run. A full queue seldom
+        takes so few, but among its many losses a weighing gives it these too, and a quiet fault seems to have ended."""
+        if fault["pattern"] != RANDOM or seconds < ACTIVE_S:
+            return False
+        rows = self._evidence.log.since(0)
+        rows = rows[np.searchsorted(rows["at"], now - seconds) :]
+        losses, step = rows["loss"], int(fault["mode"] == EATEN)
+        is_lone = (
+            (losses["together"] == 1) & (losses["arrived"] > RUN / 2) & (losses["flags"] & (HELD | SLOW_HOST) == 0)
+        )
+        is_lone &= rows["path"]["weights"][np.arange(len(rows)), rows["seen_at"], HOST] < 0.5
+        rows = take(rows, np.flatnonzero(is_lone & (rows["explained"] < KNOWN_MARGIN * fault["rate"])))
+        probed = rows["probed"][could_lose(self._evidence.places, fault, rows), step, fault["slot"], :, PROBES]
+        share = (RECENT_S / probed.sum(axis=1).clip(RUN)).sum() / seconds
+        return bool(len(probed) >= 2 * FEW and share > SOUGHT[QUIETER])
 
     def _second_fault(self, trial: Trial, lead: np.void, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
         """What a faulty switch seems to lose apart from the port or chip that fits best, if that may be due a page."""
