@@ -15,6 +15,7 @@ from hopsight.lab.cluster import Cluster
 from hopsight.lab.scenario import Scenario
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.store import backup
+from hopsight.localizer.alerting import RESOLVED_BEFORE
 from hopsight.records import AlertEvent, Coverage
 from hopsight.topology.load import load_fabric
 
@@ -84,3 +85,29 @@ def test_after_a_restore_only_a_fault_that_goes_on_pages(site, until, tmp_path):
     site.peer.kill()
     site.peer.start()
     until(lambda: site.peer.alerts().keys() == {back, lasting, new}, 2 * REPEAT_S)
+
+
+@pytest.mark.parametrize("restarts_all", [False, True])
+def test_a_whole_cluster_does_not_page_for_a_switch_that_was_mended_since_the_backup(
+    tools, until, tmp_path, restarts_all
+):
+    fault = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.05, "direction": "down"}
+    fabric = FABRIC | {"tors_per_pod": 2, "hosts_per_tor": 8}
+    cluster = Cluster(Scenario.model_validate({"duration": 400, "fabric": fabric, "events": [fault]}), tmp_path / "c")
+    peer = tools.alertmanager(pager := tools.receiver())
+    tools.configure(cluster.config_path, alertmanagers={"a": {"url": peer.url}})
+    with cluster:
+        cluster.wait_until_ready()
+        cluster.lab.begin(0)
+        until(lambda: pager.pages("tor-0-1"), PATIENCE_S)
+        backup.back_up(cluster.config, tmp_path / "saved")
+        cluster.lab.end(0)
+        until(lambda: pager.pages("tor-0-1")[-1] == "resolved", 2 * PATIENCE_S)
+
+        cluster.nodes.kill(*(() if restarts_all else cluster.config.stores))
+        backup.restore(cluster.config, "store-0", tmp_path / "saved")
+        cluster.nodes.start()
+        cluster.wait_until_ready()
+        until(lambda: not cluster.client.alerts().events, 2 * PATIENCE_S)
+        notes = [event.note for event in cluster.client.alert_page().events if event.state == "resolved"]
+        assert (pager.pages("tor-0-1"), RESOLVED_BEFORE in notes) == (["firing", "resolved"], not restarts_all)
