@@ -1,5 +1,8 @@
 """An api node that is cut off from the ledger knows that another sees only by the heartbeat at the Alertmanager."""
 
+import json
+from contextlib import suppress
+from email.utils import formatdate
 from types import SimpleNamespace
 
 import pytest
@@ -7,6 +10,9 @@ import pytest
 from hopsight.config import Alertmanager, Notify
 from hopsight.console.notify import alertmanager
 from hopsight.console.notify.alertmanager import BLIND_FOR_S, HEARTBEAT, HEARTBEAT_LIFE_S
+from hopsight.console.notify.courier import FIRST_RETRY_S
+from hopsight.ledger.alert_state import AlertState
+from hopsight.ledger.etcd import GIVE_UP_S, LedgerUnavailable
 
 
 @pytest.fixture
@@ -68,6 +74,68 @@ def test_a_node_that_was_cut_off_earlier_waits_from_when_the_other_last_saw(monk
     assert alertmanager.BLIND not in held
 
 
+@pytest.mark.parametrize("saw_at", [100.1, 100.6, 101.3, 101.9])
+@pytest.mark.parametrize("who_saw", ["this node", "the other"])
+def test_the_page_goes_out_on_time_though_each_step_waits_for_the_ledger(monkeypatch, who_saw, saw_at):
+    """And though the peer tells the time in whole seconds."""
+    clock = SimpleNamespace(now=102.0, monotonic=lambda: clock.now, time=lambda: clock.now)
+    monkeypatch.setattr(alertmanager, "time", clock)
+
+    def wait(seconds: float) -> None:
+        clock.now += max(seconds, 0.001)
+
+    def confirmed_alerts() -> None:
+        wait(GIVE_UP_S)
+        raise LedgerUnavailable
+
+    def post(_url, _headers, body: bytes) -> None:
+        paged_at.extend(clock.now for alert in json.loads(body) if alert["labels"]["alertname"] == alertmanager.BLIND)
+
+    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"], blind=True))
+    tracker.confirmed_alerts, tracker.saw_at = confirmed_alerts, saw_at if who_saw == "this node" else 0
+    courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
+    beat = courier._health_alert(HEARTBEAT, "none", "", saw_at - 4 * (who_saw == "this node"), HEARTBEAT_LIFE_S)
+    courier._get = lambda *_: ({"date": formatdate(clock.now, usegmt=True)}, json.dumps([beat]))
+    courier._post, courier._stopped, courier._saw_at, paged_at = post, SimpleNamespace(wait=wait), 0, []
+    while not paged_at:
+        with suppress(LedgerUnavailable):
+            courier._step()
+        wait(FIRST_RETRY_S)
+    assert paged_at[0] == pytest.approx(saw_at + BLIND_FOR_S, abs=0.1)
+
+
+@pytest.mark.parametrize("is_slow_for_both", [True, False])
+@pytest.mark.parametrize("request_s", [2.6, 4.0, 4.9])
+def test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind(monkeypatch, request_s, is_slow_for_both):
+    """The seeing node's heartbeats land at the end of each request, and the blind one reads them at any moment."""
+    clock = SimpleNamespace(now=100.0, monotonic=lambda: clock.now, time=lambda: clock.now)
+    monkeypatch.setattr(alertmanager, "time", clock)
+    landed = [(0.0, b"[]")]
+
+    def wait(seconds: float) -> None:
+        clock.now += seconds
+
+    def get(*_) -> tuple[dict, bytes]:
+        wait(request_s)
+        return {"date": formatdate(clock.now, usegmt=True)}, max(post for post in landed if post[0] <= clock.now)[1]
+
+    def courier(blindness: list[str]) -> alertmanager.AlertmanagerCourier:
+        picture = SimpleNamespace(blindness=blindness, blind=bool(blindness))
+        tracker = SimpleNamespace(picture=lambda: picture, saw_at=0, loss=None, confirmed_alerts=AlertState)
+        history = SimpleNamespace(alerts=lambda _, wait_s, limit: wait(wait_s))
+        node = alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), history, tracker)
+        node._get, node._post = get, lambda _, __, body: (wait(request_s), landed.append((clock.now, body)))
+        return node
+
+    seeing, cut_off = courier([]), courier(["no ledger"])
+    while clock.now < 200:
+        seeing._step()
+    request_s *= is_slow_for_both
+    for tenth in range(1200, 1900):
+        clock.now = tenth / 10
+        assert not alertmanager._named(alertmanager.BLIND, cut_off._own_health(*cut_off._read_peer()))
+
+
 def test_blindness_that_the_peer_holds_is_not_posted_again(monkeypatch):
     """On a slow path such a post would land after the other node's resolution, and page anew."""
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
@@ -77,3 +145,13 @@ def test_blindness_that_the_peer_holds_is_not_posted_again(monkeypatch):
     clock.now, old_beat = 100, node._health_alert(HEARTBEAT, "none", "", 80, HEARTBEAT_LIFE_S)
     (page,) = node._own_health([old_beat], 100)
     assert node._own_health([old_beat, page], 101) == []
+
+
+def test_the_last_heartbeat_before_the_peer_turned_slow_is_given_longer(monkeypatch):
+    """The next one comes after the usual wait and two requests."""
+    monkeypatch.setattr(alertmanager, "time", SimpleNamespace(monotonic=lambda: 100))
+    tracker = SimpleNamespace(picture=lambda: SimpleNamespace(blindness=["no ledger"]), saw_at=0)
+    node = alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
+    node._saw_at, node._request_s = 0, 4.5
+    beat = node._health_alert(HEARTBEAT, "none", "", 100 - alertmanager.REPEAT_S - 2 * 4.5, HEARTBEAT_LIFE_S)
+    assert node._own_health([beat], 100) == []

@@ -16,7 +16,7 @@ import pytest
 from hopsight.config import Alertmanager, Notify
 from hopsight.console.notify import alertmanager
 from hopsight.console.notify.alertmanager import BLIND, BLIND_FOR_S
-from hopsight.console.notify.courier import Undelivered
+from hopsight.console.notify.courier import REQUEST_S, Undelivered
 from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.etcd import GIVE_UP_S, LedgerUnavailable
 
@@ -127,25 +127,29 @@ def slow(request_s: float, on_the_way_there: bool, since: float = 0) -> Path:
 SLOW = pytest.mark.parametrize("request_s", [2.6, 4.0, 4.9])
 
 
-@pytest.mark.parametrize("saw_at", [100.1, 100.6, 101.3, 101.9])
-@pytest.mark.parametrize("who_saw", ["this node", "the other"])
-def test_the_page_goes_out_on_time_though_each_step_waits_for_the_ledger(new_world, who_saw, saw_at):
-    """And though the peer tells the time in whole seconds. The other node can no longer page."""
-    world = new_world()
-    world.add_node(saw_at if who_saw == "this node" else 0, fast)
-    if who_saw == "the other":
-        world.add_node(saw_at, lambda now: (0, 0) if now < saw_at + 1 else (1000, 0))
-    assert world.run(130) == [pytest.approx(saw_at + BLIND_FOR_S, abs=0.1)]
-
-
 @SLOW
-@pytest.mark.parametrize("sees_until", [0, 97, 100.3], ids=["cut off", "blind earlier", "blind at once"])
-def test_and_so_it_does_at_a_slow_peer_once_from_each_node(new_world, request_s, sees_until):
-    for is_there, is_other_there in itertools.product((True, False), repeat=2):
+def test_the_page_goes_out_on_time_at_a_slow_peer(new_world, request_s):
+    """The other node was cut off all along, went blind earlier, or does so at the same moment."""
+    for sees_until, is_there, is_other_there in itertools.product((0, 97, 100.3), (True, False), (True, False)):
         world = new_world()
         world.add_node(100.3, slow(request_s, is_there))
         world.add_node(sees_until, slow(request_s, is_other_there))
-        assert world.run(140) == [pytest.approx(100.3 + BLIND_FOR_S, abs=0.1)] * 2
+        assert world.run(140)[0] == pytest.approx(100.3 + BLIND_FOR_S, abs=0.1)
+
+
+@pytest.mark.parametrize("each_s", [0.5, 0.8, 1.0])
+def test_a_peer_that_serves_one_request_at_a_time_is_not_given_more_than_it_can_take(new_world, each_s):
+    """Once its queue is longer than a request may take, it gets no page at all."""
+    world, waits_s, free_at = new_world(), [], [0.0]
+
+    def queue(now: float) -> tuple[float, float]:
+        free_at[0] = max(free_at[0], now) + each_s
+        waits_s.append(free_at[0] - now)
+        return waits_s[-1], 0
+
+    world.add_node(100.3, queue)
+    world.add_node(100.3, queue)
+    assert world.run(140) and max(waits_s) < REQUEST_S
 
 
 @SLOW

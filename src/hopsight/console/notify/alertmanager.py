@@ -9,29 +9,25 @@ a slow path to it leaves changes of wording to the others, if they make them.
 
 After a restore the ledger holds alerts as open that may have ended long ago. One of those that the peer lacks is posted
 only once the localizer stands by it.
-
-A node that is cut off knows that another sees only by its heartbeat at the peer. So that blindness pages on time at a
-slow peer too, a second thread sends heartbeats, or looks for them, at a steady pace, and waits for no answer.
 """
 
 import json
 import math
 import threading
 import time
-from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
-from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 from urllib.parse import quote
 
 from hopsight.config import Alertmanager, Notify, read_secret
-from hopsight.console.notify.courier import JSON, REQUEST_S, Courier, Undelivered
+from hopsight.console.notify.courier import FIRST_RETRY_S, REQUEST_S, Courier
 from hopsight.console.tracker import Tracker
 from hopsight.console.wording import describe_congestion, describe_event, describe_fault
 from hopsight.ledger.alert_state import Alert, AlertState
 from hopsight.ledger.client import LedgerUnavailable
+from hopsight.ledger.etcd import GIVE_UP_S
 from hopsight.ledger.history import History
 
 REPEAT_S = 5.0  # so also how long a restarted Alertmanager may be without the open alerts
@@ -39,27 +35,15 @@ FIRING_LIFE_S = 86_400.0  # long, or our being down would read as every switch b
 RENEWED_S = 3600.0
 SLOW_S = 0.5
 HEARTBEAT_LIFE_S = 60.0
-BLIND_FOR_S = 12.0  # longer than a store's or a localizer's failover
+BLIND_FOR_S = 2 * REPEAT_S + 2  # two heartbeats missed; longer than a store's or a localizer's failover
 BLIND_REPEAT_S = 1.0
-PULSE_S = 0.75  # a pulse and a request for the heartbeat, and the same for reading it, must fit in BLIND_FOR_S
-HEARD_S = BLIND_FOR_S - PULSE_S - REQUEST_S  # a reading begun this long after a heartbeat would show the next
+REQUESTS_FOR_A_BEAT = 4  # at a slow peer, from the reading that dates one heartbeat until the next has landed
+BEAT_OVERDUE_S = BLIND_FOR_S - REQUEST_S - 2 * FIRST_RETRY_S  # one that is sent then still lands in time
 SAME_MOMENT_S = 0.1
 PROBES_LISTED = 10
 FAULT, BLIND, HEARTBEAT, LOST = "SwitchFault", "HopsightBlind", "HopsightHeartbeat", "HopsightLostWrites"
 
 Posted = dict[str, Any]  # an alert as Alertmanager's API has it
-
-
-class Reading(NamedTuple):
-    asked_at: float
-    held: list[Posted]  # our open alerts at the peer
-    peer_now: float  # its clock, rounded down: it ignores a resolution that is dated in its future
-    answered_at: float
-    exact_now: float  # its clock at that moment; by ours, as far as the two agree
-
-    def ahead_s(self) -> float:
-        """How far the peer's clock is past `peer_now` by now."""
-        return self.exact_now - self.peer_now + time.monotonic() - self.answered_at
 
 
 class AlertmanagerCourier(Courier):
@@ -75,112 +59,67 @@ class AlertmanagerCourier(Courier):
         self._saw_at = time.monotonic()  # when this node was last not blind
         self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
         self._pages_at = math.inf  # unless a node sees before then
-        self._reading: Reading | None = None  # the newest
-        self._is_unanswered = False  # a reading has failed since
-        self._back_at = self._paged_at = -math.inf  # readings begun before either are no ground for a page
-        self._is_refused = False  # its last page
+        self._rounded_off_s = 0.0  # of the peer's clock, at the last reading
+        self._request_s = 0.0  # how long the peer took to answer, at the last reading
+        self._beat_due_at, self._peer_ahead_s = math.inf, 0.0  # the next heartbeat at the latest; the peer's clock
         self._left: set[str] = set()  # the switches whose rewording it has just left to the other nodes
         self._borne_out: set[tuple[int, str]] = set()  # restored alerts, each with the ledger's generation
 
     def start(self) -> None:
         super().start()
-        self._on_the_side(self._keep_pulse)
+        threading.Thread(target=self._beat_if_overdue, name=f"{self.kind}-{self.name}-beat", daemon=True).start()
+
+    def _beat_if_overdue(self) -> None:
+        """As the peer turns slow, the next step's heartbeat comes too late. Only one is added: the peer may be busy."""
+        while not self._stopped.wait(FIRST_RETRY_S):
+            with suppress(Exception):  # the steps report what is wrong
+                if time.monotonic() >= self._beat_due_at and not self._tracker.picture().blind:
+                    self._beat_due_at, peer_now = math.inf, time.monotonic() + self._peer_ahead_s
+                    body = json.dumps([self._heartbeat(peer_now, peer_now)]).encode()
+                    self._call("POST", self._url, self._headers | {"content-type": "application/json"}, body)
 
     def _step(self) -> None:
         # The ledger is read only once the peer has answered. So nothing stale piles up at a peer that is paused,
         # and what the peer held but the ledger has not is surely over.
-        asked_at, held, peer_now, answered_at, _ = reading = self._read_peer()
+        asked_at = time.monotonic()
+        held, peer_now = self._read_peer()
         try:
             alerts = self._tracker.confirmed_alerts()
         except LedgerUnavailable:
-            self._send([])
+            self._send(self._own_health(*self._read_peer()))  # anew, since that took seconds
+            self._page_on_time()
             raise
-        is_blind = self._tracker.picture().blind
         doubted = self._doubted(alerts, held)
-        faults = self._faults(alerts, held, peer_now, answered_at - asked_at > SLOW_S)
+        faults = self._faults(alerts, held, peer_now, self._request_s > SLOW_S)
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
-        health = [] if is_blind else self._signs_of_sight(held, peer_now, reading.ahead_s())
-        self._send([*faults, *health, *self._loss(peer_now)])
-        next_at = asked_at + (BLIND_REPEAT_S if self._left or is_blind or doubted else REPEAT_S)
-        self._history.alerts(alerts.cursor, max(0.0, next_at - time.monotonic()), limit=1)
+        self._send([*faults, *self._own_health(held, peer_now), *self._loss(peer_now)])
+        next_at = asked_at + (BLIND_REPEAT_S if self._left or doubted or self._tracker.picture().blind else REPEAT_S)
+        self._history.alerts(alerts.cursor, max(0.0, min(next_at, self._pages_at) - time.monotonic()), limit=1)
+
+    def _page_on_time(self) -> None:
+        """If it falls due while the next step would be waiting for the ledger."""
+        while self._pages_at - time.monotonic() < GIVE_UP_S + 2 * FIRST_RETRY_S and self._tracker.picture().blind:
+            if self._stopped.wait(min(FIRST_RETRY_S, self._pages_at - time.monotonic())):
+                return
+            if time.monotonic() >= self._pages_at:
+                self._send(self._own_health(*self._read_peer()))
 
     def _send(self, alerts: list[Posted]) -> None:
         if alerts:
             self._post(self._url, self._headers, json.dumps(alerts).encode())
-        elif not self._is_refused:
+        else:
             self._clear_trouble()
 
-    def _keep_pulse(self) -> None:
-        while not self._stopped.is_set():
-            try:
-                self._pulse()
-            except Exception as error:  # whatever it was, blindness must still page
-                self._note_trouble(error)
-                self._stopped.wait(PULSE_S)
-
-    def _pulse(self) -> None:
-        """Until it is stopped. A node that has just gone blind sends a last heartbeat."""
-        pulse_at, was_blind = time.monotonic(), True
-        while not self._stopped.wait(max(0.0, min(pulse_at, self._pages_at) - time.monotonic())):
-            is_blind, reading, self._pages_at = self._tracker.picture().blind, self._reading, math.inf
-            if time.monotonic() >= pulse_at:
-                pulse_at = time.monotonic() + PULSE_S
-                if is_blind:
-                    self._on_the_side(self._read_peer)
-                if reading and not (is_blind and was_blind):
-                    unseen_s = (time.monotonic() - self._tracker.saw_at) * is_blind
-                    beat = self._heartbeat(reading.peer_now, reading.peer_now + reading.ahead_s() - unseen_s)
-                    self._on_the_side(partial(self._tell, [beat]))
-                was_blind = is_blind
-            if not is_blind:
-                self._saw_at, self._expects_beat, self._is_refused = time.monotonic(), True, False
-            elif reading and reading.asked_at >= max(self._back_at, self._paged_at):
-                age_s = time.monotonic() - reading.asked_at
-                if posted := self._own_health(reading.held, reading.peer_now, reading.ahead_s(), age_s):
-                    self._page(posted) if _named(BLIND, posted) else self._on_the_side(partial(self._tell, posted))
-
-    def _page(self, posted: list[Posted]) -> None:
-        """Not again until a later reading lacks it: on a slow path a second post could land after the resolution."""
-
-        def send() -> None:
-            try:
-                self._send(posted)
-                self._is_refused = False
-            except Exception as error:
-                self._is_refused = True
-                self._note_trouble(error)
-            self._paged_at = time.monotonic()
-
-        self._paged_at = math.inf
-        self._on_the_side(send)
-
-    def _tell(self, posted: list[Posted]) -> None:
-        self._call("POST", self._url, self._headers | JSON, json.dumps(posted).encode())
-
-    def _on_the_side(self, call: Callable[[], object]) -> None:
-        def run() -> None:
-            with suppress(Exception):  # `_step` makes the same requests, and reports what is wrong
-                call()
-
-        threading.Thread(target=run, name=f"{self.kind}-{self.name}-pulse", daemon=True).start()
-
-    def _read_peer(self) -> Reading:
+    def _read_peer(self) -> tuple[list[Posted], float]:
+        """Our open alerts there, and its clock, rounded down: it ignores a resolution that is dated in its future."""
         asked_at = time.monotonic()
-        try:
-            headers, body = self._get(f"{self._url}?filter={quote('source=hopsight')}", self._headers)
-        except Undelivered:
-            self._is_unanswered = True
-            raise
+        headers, body = self._get(f"{self._url}?filter={quote('source=hopsight')}", self._headers)
+        self._request_s = time.monotonic() - asked_at
         held = [alert for alert in json.loads(body) if self._is_ours(alert["labels"])]
-        date, now, last = headers.get("date"), time.monotonic(), self._reading
+        date = headers.get("date")
         peer_now = parsedate_to_datetime(date).timestamp() if date else time.time()
-        exact_now = min(max(time.time(), peer_now), peer_now + 1 + now - asked_at)
-        reading = Reading(asked_at, held, peer_now, now, exact_now)
-        if self._is_unanswered and last and now - last.answered_at > REQUEST_S:  # a node that sees was shut out too
-            self._back_at = now + PULSE_S + (now - asked_at) + SLOW_S
-        if not last or last.asked_at <= asked_at:
-            self._reading, self._is_unanswered = reading, False
-        return reading
+        self._rounded_off_s = min(max(time.time() - peer_now, 0), 1)  # by our clock, as far as the two agree
+        return held, peer_now
 
     def _is_ours(self, labels: dict[str, str]) -> bool:
         """Another hopsight, with other `notify.labels`, may share the peer."""
@@ -190,6 +129,8 @@ class AlertmanagerCourier(Courier):
     def _doubted(self, alerts: AlertState, held: list[Posted]) -> set[str]:
         """The switches of which the peer is told nothing yet. If it holds an alert, it never heard of its end."""
         generation, restored = alerts.lineage.current.id, alerts.restored()
+        if not restored:
+            return set()
         paged = {(alert["labels"].get("switch"), alert["labels"].get("severity")) for alert in _named(FAULT, held)}
         known = {switch for switch in restored if (switch, alerts.last[switch].claim.severity) in paged}
         known |= restored.intersection(self._tracker.picture().standing)
@@ -223,30 +164,31 @@ class AlertmanagerCourier(Courier):
             posted["generatorURL"] = f"{str(console).rstrip('/')}/#/{page}"
         return posted
 
-    def _signs_of_sight(self, held: list[Posted], peer_now: float, ahead_s: float) -> list[Posted]:
-        over = (_resolved(alert, peer_now) for alert in _named(BLIND, held))
-        return [self._heartbeat(peer_now, peer_now + ahead_s), *over]
-
-    def _own_health(self, held: list[Posted], peer_now: float, ahead_s: float = 0, age_s: float = 0) -> list[Posted]:
-        """By a reading that was begun `age_s` ago. The peer's clock is now `ahead_s` past `peer_now`."""
-        blindness, now, exact_now = self._tracker.picture().blindness, time.monotonic(), peer_now + ahead_s
+    def _own_health(self, held: list[Posted], peer_now: float) -> list[Posted]:
+        """A node that is cut off cannot know whether another sees. The other's heartbeat at the peer tells it."""
+        blindness, now, self._pages_at = self._tracker.picture().blindness, time.monotonic(), math.inf
+        exact_now = peer_now + self._rounded_off_s
         if not blindness:
-            return [self._heartbeat(peer_now, exact_now)]
+            self._saw_at, self._expects_beat = now, True
+            over = (_resolved(alert, peer_now) for alert in _named(BLIND, held))
+            next_is_late_s = max(0.0, REQUESTS_FOR_A_BEAT * self._request_s + 1 - BLIND_FOR_S)
+            self._beat_due_at, self._peer_ahead_s = now + next_is_late_s + BEAT_OVERDUE_S, exact_now - now
+            return [self._heartbeat(peer_now, exact_now + next_is_late_s), *over]
         ages_s = [exact_now - _unix_s(alert["endsAt"]) + HEARTBEAT_LIFE_S for alert in _named(HEARTBEAT, held)]
         if self._expects_beat and not ages_s:  # the peer has restarted, and a node that sees needs time to tell it
             self._saw_at = now
         beat_age_s, unseen_s = min(ages_s, default=math.inf), now - self._tracker.saw_at
-        self._expects_beat = beat_age_s < BLIND_FOR_S
-        if (blind_s := min(now - self._saw_at, unseen_s, beat_age_s)) < BLIND_FOR_S:
-            self._pages_at = now + BLIND_FOR_S - blind_s
+        # The last heartbeat before the peer turned slow has no allowance for that.
+        silent_s = beat_age_s - max(0.0, REPEAT_S + 2 * self._request_s + 1 - BLIND_FOR_S)
+        self._expects_beat = silent_s < BLIND_FOR_S
+        if (left_s := BLIND_FOR_S - min(now - self._saw_at, unseen_s, silent_s)) > 0:
+            self._pages_at = now + left_s
             # A node that was cut off before this one went blind can learn only here when it did.
             is_news = unseen_s < min(beat_age_s - SAME_MOMENT_S, BLIND_FOR_S)
             return [self._heartbeat(peer_now, exact_now - unseen_s)] if is_news else []
-        if blind_s - age_s < HEARD_S:
-            return []
         summary = f"hopsight is blind, so no switch is watched: {'; '.join(blindness)}"
         page, paged = self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S), _named(BLIND, held)
-        is_slow = age_s > PULSE_S + SLOW_S
+        is_slow = self._request_s > SLOW_S
         return [] if any(is_slow or _content(old) == _content(page) for old in _lasting(paged, peer_now)) else [page]
 
     def _heartbeat(self, peer_now: float, saw_at: float) -> Posted:

@@ -17,7 +17,6 @@ from hopsight.ledger.client import LedgerUnavailable
 
 REQUEST_S = 5.0
 FIRST_RETRY_S = 0.25
-JSON = {"content-type": "application/json"}
 TOO_SLOW = f"its answer takes over {REQUEST_S:g} s"
 
 log = structlog.get_logger()
@@ -103,7 +102,7 @@ class Courier(ABC):
         return reply.headers, reply.content
 
     def _post(self, url: str, headers: dict[str, str], body: bytes) -> None:
-        self._call("POST", url, headers | JSON, body)
+        self._call("POST", url, headers | {"content-type": "application/json"}, body)
         self.counters["delivered"] += 1
         self._clear_trouble()
 
