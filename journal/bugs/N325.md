@@ -4,7 +4,7 @@
 - **Kind:** wrong answer
 - **Test:** those of the bugs below. What is left has none: it has not been traced or cut down
 - **Found by:** a sweep of new seeds
-- **Known issue:** Each new set of simulated working days has a few wrong answers that are not yet traced. The last 48 had one false alert, two faulty switches that read healthy, one alert with wrong evidence and one that stayed open; the 64 before had a false all-clear.
+- **Known issue:** Each new set of simulated working days has had a few wrong answers. The last 11 had one false page, two wrong kinds and one false notice. All but one kind were mended, but too few new days have been run since to say how many more there are.
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.
 In 4500031 a due fault reads healthy, and 4500041 fails `never_falsely_healthy`, as it did at d24d86c. Four runs have an alert that does not resolve
@@ -34,4 +34,6 @@ which de23a80 did not have on those seeds. See [the scoreboard](../scoreboard.md
 | a kind, in three runs; a direction | [N604](N604.md); [N605](N605.md) |
 | an alert's evidence, in 6100038 | [N606](N606.md) |
 
-One was not traced: at 1d6fff3 the warning for `leaf-0-1` in 6400039 gave a quarter of its true rate.
+One was not traced: at 1d6fff3 the warning for `leaf-0-1` in 6400039 gave a quarter of its true rate. That seed no longer does so, but every change moves the random draws.
+
+With N600 to N604 mended, `production:6600000-6600010` had a false page ([N607](N607.md)), two wrong kinds ([N608](N608.md), [N610](N610.md)) and a false notice ([N609](N609.md)).

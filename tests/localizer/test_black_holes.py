@@ -180,3 +180,13 @@ def test_nor_do_replies_that_a_loud_border_takes_with_their_copies_missing(repea
     bench.missing["spine-*"] = bench.missing["border-0"] = 1
     bench.drop("border-0", 1, behind="spine-*")
     assert not is_leaf_a_black_hole(bench, bench.to_hosts("border-0", LEAF))
+
+
+def test_a_few_dead_flows_show_one_though_far_more_were_lost_by_faults_that_were_not_yet_known(repeats, bench) -> None:
+    repeats.survive(100)
+    bench.evidence.flows.count_afresh(bench.number[LEAF], bench.now)  # as when it is proved
+    for _ in range(4):
+        for _ in bench.rounds(0.5):
+            bench.send(bench.loopbacks(LEAF), 50, 2)
+        repeats.die(1)
+    assert repeats.kind() == "blackhole"
