@@ -13,4 +13,6 @@ In the simulator it was the same for a fault on one host's port, and for one tha
 **Fix.** There a routed probe counts only as far as its loss would have been told (`Trials._count_telling`), as it does towards `healthy`. For one port that is while its host
 answers promptly. While none counts, the 30 s without loss do not run either.
 
+On real processes all five alerts of the first case then stayed open.
+
 **Cost.** If such a fault ends while its hosts are stalled or down, its alert stays open until they have answered for 30 s.

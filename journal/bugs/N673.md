@@ -11,7 +11,7 @@
 **Cause.** Each weighing gives the losses to the leaves or to the ToRs, so the trials of both keep beginning again. The notice asked for one trial that had been promising for 3 s without a break.
 
 **Fix.** The 3 s run on through breaks of under 5 s, and the notice stays for as long (`Notices._of_lasting_doubts`). That ends once a fault is proved at the switch or beside it.
-Only the notice changes, and no probe. In the simulator it came 4 s after the loss began.
+Only the notice changes, and no probe. In the simulator it came 4 s after the loss began; on real processes, on a busy machine, after 9 s.
 
 **Cost.** The notice outlasts its loss by up to 5 s.
 

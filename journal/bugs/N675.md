@@ -14,3 +14,6 @@
 **Cost.** A queue that drops only a tenth of what meets it, and delays nothing, may hold a mended fault's alert open.
 
 **An attempt that failed.** Counting them in the trial's own weighing. In the simulator that never ended a spell.
+
+**In the simulator,** with the fix, the longest clean spell of that steady fault was about 10 s. A mended ToR beside it had its spell ended more often than before, so [N674](N674.md) may have got worse.
+It has not been run on real processes.
