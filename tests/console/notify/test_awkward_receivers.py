@@ -249,3 +249,14 @@ def test_a_receiver_that_knows_only_alerts_is_neither_held_up_by_a_recovery_nor_
     assert not run([], answer, recovered=True).courier.trouble
     world = run(ONE_ALERT, answer, recovered=True)
     assert world.accepted["a firing"] < 2.5 and world.asked_at < 90
+
+
+def test_a_firing_that_is_still_refused_after_its_resolution_was_taken_does_not_reopen_the_alert_later(run):
+    """A receiver that drops repeats by their ID would drop that of the resolution too."""
+    for back_s in (1, 5, 15, 40):
+
+        def answer(world: Run, event: str, back_s: int = back_s) -> int:
+            is_back = world.now > world.accepted.get("b resolved", world.now) + back_s
+            return 500 if event == "b firing" and not is_back else 204
+
+        assert list(run(ONE_ALERT, answer).accepted) == ["a firing", "b acknowledged", "b resolved"]

@@ -25,9 +25,11 @@ def after_holding(progress: Progress, position: int, switch: str) -> Progress:
     return progress.model_copy(update={"position": position, "held": (*progress.held, (position, switch))})
 
 
-def after_acceptance(progress: Progress, position: int, switch: str) -> Progress:
-    """If the event came late, its switch's newest is repeated, so that the receiver hears that last."""
-    kept, this = {}, entry_at(progress, position)
+def after_acceptance(progress: Progress, position: int, event: AlertEvent) -> Progress:
+    """If the event came late, its switch's newest is repeated, so that the receiver hears that last. One whose alert
+    has ended gets just one more try, in case the receiver has only now come back: it could reopen that alert."""
+    kept, this, switch = {}, entry_at(progress, position), event.switch
+    ends_alert = event.state in ("resolved", "firing")
     for old in progress.rejected:
         is_passed = old.switch == switch and old.position < position
         if old == this or (is_passed and not old.crashed):
@@ -35,7 +37,7 @@ def after_acceptance(progress: Progress, position: int, switch: str) -> Progress
         if is_passed:
             old = old._replace(passed_by=max(position, old.passed_by), holds_back=False)
         if old.crashed and (is_passed or old.tries_left is None):
-            old = old._replace(is_in_doubt=False, tries_left=LAST_TRIES)
+            old = old._replace(is_in_doubt=False, tries_left=1 if is_passed and ends_alert else LAST_TRIES)
         kept[old.position] = old
     if this and (newest := this.passed_by) > position:
         kept.setdefault(newest, Rejected(newest, switch, crashed=True, tries_left=LAST_TRIES, passed_by=newest))

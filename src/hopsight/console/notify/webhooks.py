@@ -234,7 +234,8 @@ class WebhookCourier(Courier):
                 after = set_aside.after_holding(claim, position, event.switch)
             else:
                 self._send(Message.of(event, generation))
-                after = set_aside.after_acceptance(claim, position, event.switch)
+                after = set_aside.after_acceptance(claim, position, event)
+                self._rejected_at |= {old.position: -math.inf for old in after.rejected if old.passed_by == position}
         except Undelivered as error:
             after = self._after_refusal(position, event, claim, error)
         finally:  # released after a failure too: another node may be able to reach the receiver
