@@ -86,3 +86,20 @@ def test_no_detail_is_false_on_a_policed_working_day() -> None:
     record = Simulation(load_scenario(Path(__file__).parent / "scenarios" / "policed-working-day.yaml")).run()
     wrong = {"every_alert_precise", "overdue_never_healthy"}
     assert not [str(problem) for problem in findings_of(record).problems if problem.check in wrong]
+
+
+def test_a_pages_rate_is_not_lowered_by_congestion_that_follows_its_fault() -> None:
+    fabric = FABRIC | {"pods": 1, "spines_per_plane": 1}
+    noise = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
+    loss, full = TOR | {"direction": "down"}, {"at": 4, "kind": "congestion", "rate": 0.02, "direction": "down"}
+    events = [
+        loss | {"switch": "tor-0-0", "rate": 0.005, "for": 3},
+        full | {"switch": "tor-0-0"},
+        loss | {"switch": "tor-0-1", "rate": 0.001},
+        full | {"switch": "tor-0-1"},
+        loss | {"switch": "tor-0-2", "rate": 0.001},
+        full | {"switch": "tor-0-2", "rate": 0.03, "queue_ms": 0.04},
+    ]
+    fields = {"seed": 1, "duration": 12, "fabric": fabric, "cluster": {"analyzers": 1}, "noise": noise}
+    record = Simulation(Scenario.model_validate(fields | {"events": events})).run()
+    assert not [str(problem) for problem in findings_of(record).problems if problem.check == "every_alert_precise"]
