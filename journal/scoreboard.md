@@ -28,6 +28,30 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 008932f and 6aa77ba, against d36042b
+
+The same 56 unused seeds, from 7100000, in the same lab; every run ended. The fixes for N541, N606 to N609, N626, N673, N675 and N700 to N703 came later.
+The two false alerts are gone, and as much is in time as before, to within chance. Of the faults of 1% or more, fewer were in time: 123, 117 and 120 of 132.
+The wrong answers are in [N325](bugs/N325.md).
+
+| campaign | runs | clean | wrong | due | in time | late | never | read healthy | sound named | false alerts | cpu s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| production d36042b | 32 | 2 | 27 | 544 | 84.74% | 22 | 61 | 1 | 1 | 2 | 189 |
+| production 008932f | 32 | 2 | 28 | 544 | 85.11% | 27 | 54 | 1 | 0 | 0 | 163 |
+| production 6aa77ba | 32 | 1 | 26 | 544 | 86.58% | 18 | 55 | 1 | 0 | 0 | 176 |
+| innocent d36042b | 12 | 12 | 0 | 0 | - | 0 | 0 | 0 | 0 | 0 | 90 |
+| innocent 008932f | 12 | 12 | 0 | 0 | - | 0 | 0 | 0 | 0 | 0 | 76 |
+| beside-loud d36042b | 12 | 5 | 2 | 12 | 100% | 0 | 0 | 0 | 0 | 0 | 104 |
+| beside-loud 008932f | 12 | 5 | 1 | 12 | 100% | 0 | 0 | 0 | 0 | 0 | 90 |
+
+Runs of `production` in which each check failed, in that order: every_fault_alerted 26/27/26, alerts_in_time 27/29/29, healthy_when_quiet 21/18/19, every_alert_precise 3/4/2,
+no_false_all_clear 0/1/2, no_false_alerts 2/0/0, no_needless_pages 2/0/0, alert_evidence 1/0/0, no_host_alerts 1/0/0, alert_details_true 1/1/0, alerts_resolve 1/1/0,
+no_update_storms 0/1/0, and 1 each of overdue_never_healthy and notices_in_time.
+
+### d36042b, against de23a80
+
+`production:6400032-6400055`, 402 faults: in time 82.59% and 84.08%, late 12 and 12, never 58 and 52. Neither had a false alert.
+
 ### 1d6fff3, against de23a80
 
 The same 96 unused seeds, from 6400000; every run ended. Each commit ran in its own lab, which differ only by the check of [N500](bugs/N500.md).
