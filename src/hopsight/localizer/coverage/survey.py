@@ -102,6 +102,10 @@ class Surveyor:
         self._choose_watched(odds, clean, reasons, now)
         found = [("blind", -1, why)] if (why := self.blindness(now)) else self.notices.of(reasons, now)
         found = [*dict.fromkeys([*found, *self._inherited * (now - self._started_at < WINDOW_S + SILENT_S)])]
+        # A ToR that drops all for its hosts now and then looks like hosts that fall silent, whose probes count for
+        # nothing. More probes would not tell the two apart, so this comes after the watches are chosen.
+        of_tors, was_mute = reasons[site.fabric.first_tor :], now - self._evidence.baselines.muted_at < WINDOW_S
+        of_tors[was_mute & (of_tors == Reason.watched)] = Reason.hosts_not_answering
         floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
         mirrors, mirrored = self._evidence.mirrors, self._evidence.would_show_death()[: len(site.fabric)]
         is_silent = mirrors.working_at[: len(site.fabric)] < max(mirrors.copied_at.max(), self._started_at) - SILENT_S

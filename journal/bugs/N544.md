@@ -1,0 +1,20 @@
+# N544: A ToR that drops all for its hosts one second in four reads healthy
+
+- **State:** partly fixed
+- **Kind:** late or missed
+- **Test:** `tests/lab/sim/test_flapping_last_hop.py::test_it_does_not_read_healthy_between_its_spells`; expected to fail: `::test_it_is_alerted`
+- **Found by:** a sweep of new seeds
+- **Known issue:** If a ToR does not number its copies (ERSPAN I), and drops everything for its hosts for a second now and then, it is not alerted; it reads `partial`, with `hosts_not_answering`.
+
+**How it showed.** In `production:7100019`, with ERSPAN I. The ToR lost a quarter of its rack's traffic, had no alert, and read healthy.
+
+**Cause.** Without numbered copies, those losses are the hosts' silence, which counts neither for nor against the ToR. The probes between the spells
+then bounded its loss.
+
+**Fix.** A ToR does not read healthy while its window holds a round in which its rack gave under a third of the replies that other racks do. The test
+fails without the fix.
+
+**Cost.** After a rack was wholly silent, its ToR reads `partial` for a few seconds more.
+
+**What is left.** It gets no alert. No copy or reply differs from those of a rack whose hosts all fall silent at times, which must never page. Spells
+of much under half a second leave no such round, and were not tried.

@@ -1,0 +1,28 @@
+"""A ToR that does not number its copies drops all that is bound for its hosts, for one second in four."""
+
+from functools import cache
+
+from hopsight.lab.drill.record import Record
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
+TOR = "tor-0-1"
+
+
+@cache
+def flapping() -> Record:
+    loss = {"at": 3, "kind": "loss", "switch": TOR, "rate": 1, "direction": "down", "stage": "egress"}
+    fields = {"seed": 1, "duration": 22, "fabric": FABRIC | {"erspan": 1}, "cluster": {"analyzers": 1}, "noise": NOISE}
+    return Simulation(Scenario.model_validate(fields | {"events": [loss | {"every": 4, "active": 1}]})).run()
+
+
+def test_it_does_not_read_healthy_between_its_spells() -> None:
+    readings = [reading for reading in flapping().coverage if 6 < reading.seen_at < 22]
+    assert all(TOR in reading.partial | reading.faulty for reading in readings)
+    assert readings[-1].partial <= {TOR}
+
+
+def test_it_is_alerted() -> None:
+    assert [alert.switch for alert in flapping().firing] == [TOR]
