@@ -13,3 +13,6 @@ the new address could never join. Nothing named the cure.
 **Fix.** It always does, before any client can reach it. The two then wait, and the restore stands. The test fails without the fix.
 
 **Cost.** If one store's address is changed without a restore, the other two no longer go on after a loss of quorum. The page names the cure.
+
+**Second reading.** Where the configuration has a name for the copy's address, one failed lookup condemned a sound copy. It no longer counts against
+one that has a leader (`test_a_lookup_that_fails_does_not_condemn_a_copy_that_has_a_leader`).

@@ -1,12 +1,14 @@
 """A store that is given up need not be dead: it may be cut off, paused or hung, and come back as it was."""
 
 import os
+import socket
 import subprocess
 import sys
 import time
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import yaml
@@ -167,6 +169,21 @@ def test_a_store_that_was_given_up_gets_a_new_address_by_a_restore_though_the_ot
 def test_a_name_in_the_place_of_its_address_is_no_other_store():
     assert are_same_stores(["http://127.0.0.1:1", "http://127.0.0.1:2"], ["http://localhost:2", "http://127.0.0.1:1"])
     assert not are_same_stores(["http://127.0.0.1:1"], ["http://localhost:2"])
+
+
+def test_a_lookup_that_fails_does_not_condemn_a_copy_that_has_a_leader(monkeypatch):
+    def look_up(host: str) -> str:
+        if host.endswith(".invalid"):
+            raise socket.gaierror
+        return host
+
+    monkeypatch.setattr(socket, "gethostbyname", look_up)
+    monkeypatch.setattr("hopsight.ledger.store.guard.peer_url", lambda *_: "http://store.invalid:1")
+    guard = Guard.__new__(Guard)
+    guard._config, guard._made_for = SimpleNamespace(stores=["store-0"]), []
+    guard._node = SimpleNamespace(listed_members=lambda: ["http://127.0.0.1:1"])
+    assert not guard._is_for_other_stores(has_leader=True)
+    assert guard._is_for_other_stores()
 
 
 def test_one_of_five_stores_comes_back_while_another_is_paused(start_stores):

@@ -340,7 +340,7 @@ class Guard:
             if is_loaded or not decided.empty:  # only an empty etcd needs ours to start: the others load meanwhile
                 self._update_report(round=decided, is_loading=not is_loaded)  # which tells the next starter to follow
             if not self._report.digest and self._node.status() and self._node.has_cluster_version():
-                if self._is_for_other_stores():
+                if self._is_for_other_stores(has_leader=True):
                     return False
                 if not is_led:
                     waited_s, is_led = 0.0, True
@@ -373,10 +373,11 @@ class Guard:
                 waited_s += _awake_since(began_at)
         return False
 
-    def _is_for_other_stores(self) -> bool:
+    def _is_for_other_stores(self, has_leader: bool = False) -> bool:
         """Once etcd has replayed its log. It keeps to the members that it was founded with, whatever we configure."""
         listed = self._node.listed_members()
-        if listed and not are_same_stores(listed, [peer_url(self._config, name) for name in self._config.stores]):
+        are_same = not listed or are_same_stores(listed, [peer_url(self._config, name) for name in self._config.stores])
+        if not (has_leader if are_same is None else are_same):  # a lookup may fail for a moment
             log.error("this copy is of stores at other addresses", addresses=listed)
             self._made_for, self._failed_starts, self._try_again_at = listed, FAILED_STARTS, math.inf
         return bool(self._made_for)

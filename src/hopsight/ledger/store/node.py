@@ -62,18 +62,19 @@ def initial_cluster(config: Config) -> str:
     return ",".join(f"{name}={peer_url(config, name)}" for name in config.stores)
 
 
-def are_same_stores(listed: list[str], configured: list[str]) -> bool:
-    """By their peer URLs. As for etcd, a name is as good as the address that it stands for."""
+def are_same_stores(listed: list[str], configured: list[str]) -> bool | None:
+    """By their peer URLs. As for etcd, a name is as good as its address. None if a configured one does not resolve."""
 
     def resolved(url: str) -> tuple[str, str, int]:
         parts = urlsplit(url)
         try:
             return parts.scheme, socket.gethostbyname(parts.hostname or ""), parts.port or 0
         except OSError:
-            return parts.scheme, parts.hostname or "", parts.port or 0
+            return parts.scheme, "", parts.port or 0
 
     only_listed, only_configured = set(listed) - set(configured), set(configured) - set(listed)
-    return sorted(map(resolved, only_listed)) == sorted(map(resolved, only_configured))
+    old, new = sorted(map(resolved, only_listed)), sorted(map(resolved, only_configured))
+    return None if len(old) == len(new) and not all(address for _, address, _ in new) else old == new
 
 
 def _url(address: object, files: Tls | None) -> str:
