@@ -4,7 +4,7 @@
 - **Kind:** wrong answer
 - **Test:** those of the bugs below. What is left has none: it has not been traced or cut down
 - **Found by:** a sweep of new seeds
-- **Known issue:** Each new set of simulated working days has had a few wrong answers. The last 11 had one false page, two wrong kinds and one false notice. All but one kind were mended, but too few new days have been run since to say how many more there are.
+- **Known issue:** Each new set of simulated working days has a few wrong answers that are not yet traced. The last 32 had no false alert; but two black holes of 0.1% were still only warnings when they were due a page, one alert had the wrong rate and one the wrong kind. The 11 before had a false page, since mended.
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.
 In 4500031 a due fault reads healthy, and 4500041 fails `never_falsely_healthy`, as it did at d24d86c. Four runs have an alert that does not resolve
@@ -37,3 +37,7 @@ which de23a80 did not have on those seeds. See [the scoreboard](../scoreboard.md
 One was not traced: at 1d6fff3 the warning for `leaf-0-1` in 6400039 gave a quarter of its true rate. That seed no longer does so, but every change moves the random draws.
 
 With N600 to N604 mended, `production:6600000-6600010` had a false page ([N607](N607.md)), two wrong kinds ([N608](N608.md), [N610](N610.md)) and a false notice ([N609](N609.md)).
+
+At 6aa77ba, `production:7100000-7100031` had no false alert. A faulty ToR read healthy in 7100019 ([N544](N544.md)). These are not traced: in 7100017 and 7100022 a black hole
+of 0.1% was updated as a warning when it was due a page, which fails `no_false_all_clear`; a rate in 7100025; and a kind in 7100026.
+It was also seen, in 6400041 and before its deadline, that unmarked probes alone can clear a switch against strong evidence from marked ones.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (40)
+## Open, or partly fixed (45)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -13,7 +13,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
 | [L19](L19.md) | A switch that has been switched off is paged (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py`, `localizer/test_loud_neighbours.py` |
-| [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | wrong answer | `lab/sim/test_claims.py` |
 | [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_policed_fabrics.py` |
 | [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [N27](N27.md) | Without IP-in-IP, a leaf that cuts off its whole pod is not alerted | late or missed | `lab/sim/test_total_loss.py` |
@@ -25,30 +25,35 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N124](N124.md) | Sound switches read partial beside a dead spine, or among many faults | late or missed | `lab/sim/test_simulation.py` |
 | [N200](N200.md) | In a fabric of two levels, racks that are switched off page (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py` |
 | [N228](N228.md) | Sprayed replies that a ToR loses are not pinned on it | late or missed | `lab/sim/test_working_day.py` |
-| [N260](N260.md) | A page's first rate is several times too high, and is not put right (partly fixed) | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N318](N318.md) | In single seconds the fleet gets more probes than `probing.budget` | other | `prober/test_followup.py` |
 | [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy (partly fixed) | wrong answer | see its file |
 | [N429](N429.md) | A ToR without a mirror that drops all replies on one uplink gets no notice | late or missed | `lab/sim/test_side_by_side.py` |
-| [N454](N454.md) | The stores do not go on while one that was given up is paused or hung (partly fixed) | crash or hang | `ledger/test_given_up_but_running.py` |
 | [N464](N464.md) | A policer of IP-in-IP is taken to allow a third of what it does | late or missed | `localizer/test_policed_mirrors.py` |
 | [N480](N480.md) | Without IP-in-IP, a dead spine, or a dead link above the leaves, is not alerted (partly fixed) | late or missed | `lab/sim/test_no_ip_in_ip.py` |
 | [N516](N516.md) | Without root, an analyzer's UDP capture overflows in a burst or a pause (partly fixed) | late or missed | `wire/test_spool.py` |
 | [N517](N517.md) | While just two analyzers are cut off from each other, sound switches read `partial` | other | `lab/sim/test_stutters.py` |
-| [N519](N519.md) | A webhook that is down with slow 500s loses `alert.firing` (partly fixed) | lost data | `console/notify/test_awkward_receivers.py` |
 | [N527](N527.md) | A top switch that eats probes is not paged beside a prober that loses more | late or missed | `lab/sim/test_side_by_side.py` |
 | [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted | late or missed | `lab/sim/test_side_by_side.py` |
-| [N530](N530.md) | A black-holed uplink's alert resolves once its leaf has no IP-in-IP and the ToR's mirror stops (partly fixed) | wrong answer | `lab/sim/test_unplaced_loss.py` |
 | [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_unplaced_loss.py` |
-| [N533](N533.md) | Until a dead border is proved, nearly every ToR reads `partial` | other | `lab/sim/test_simulation.py` |
-| [N534](N534.md) | The leading localizer's memory keeps growing among many faults | other | none |
-| [N535](N535.md) | Time without probes makes an all-clear later than 60 s | other | none |
+| [N541](N541.md) | Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies (partly fixed) | other | `lab/sim/test_unplaced_loss.py` |
+| [N542](N542.md) | Stalled hosts beside an overflowing capture start a mended leaf's clean spell again | other | none |
+| [N543](N543.md) | The demo without root once blamed a prober's NIC | wrong answer | none |
+| [N544](N544.md) | A ToR that drops all for its hosts one second in four reads healthy (partly fixed) | late or missed | `lab/sim/test_flapping_last_hop.py` |
+| [N610](N610.md) | A quiet black hole that begins together with other faults goes on being called loss | wrong answer | `localizer/test_black_holes.py` |
+| [N624](N624.md) | Of two spines that die together, one is alerted late (partly fixed) | late or missed | `lab/sim/test_sound_switches.py` |
+| [N640](N640.md) | A webhook that comes back from 500s between two requests can get one event late | lost data | `console/notify/test_awkward_receivers.py` |
+| [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `console/notify/test_slow_peer.py` |
+| [N673](N673.md) | When both leaves of a pod lose on their way down, there is no alert, and at equal rates no notice (partly fixed) | late or missed | `lab/sim/test_twin_leaves.py` |
+| [N674](N674.md) | A mended ToR's alert stays open for over 60 s while its host ports are congested | other | `localizer/test_all_clear.py` |
+| [N676](N676.md) | A chip's alert goes to and fro between the chip and the whole switch once that polices IP-in-IP | wrong answer | `lab/sim/test_policed_chip.py` |
+| [N701](N701.md) | When all the ToRs of a pod die together, none is alerted | late or missed | `lab/sim/test_dark_pod.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [X5](X5.md) | Congestion, a deep queue or a flapping link pages or warns as loss (partly fixed) | wrong answer | see its file |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py` |
 
-## Fixed (384)
+## Fixed (427)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -223,6 +228,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N251](N251.md) | A switch that passes probes is called down | wrong answer | `localizer/test_what_is_said.py` |
 | [N252](N252.md) | A false `link_shut` as a ToR that lost everything recovers | wrong answer | `localizer/test_notices.py` |
 | [N253](N253.md) | The fit's odds are 0.01 too high for a loss that is hardly above background | other | `localizer/test_fit.py` |
+| [N260](N260.md) | A page's first rate is several times too high, and is not put right | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N280](N280.md) | A damaged leader's snapshot goes to a store that was paused, and the two outvote the sound one | lost data | `ledger/test_spreading_damage.py` |
 | [N281](N281.md) | A plain request that waits at a cut-off api node undoes later changes | lost data | `console/test_cut_off_node.py` |
 | [N282](N282.md) | An api node that is stopped tells waiting readers that they have caught up | wrong answer | `console/test_cut_off_node.py` |
@@ -304,6 +310,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N451](N451.md) | A disk that fails while a guard reads its log or database ends the guard | crash or hang | `ledger/test_failing_disk.py` |
 | [N452](N452.md) | A store that was given up comes back with its etcd running, and overwrites the new ledger | lost data | `ledger/test_given_up_but_running.py` |
 | [N453](N453.md) | A store that was cut off during a restore never rejoins, and reads as up | crash or hang | `ledger/test_given_up_but_running.py` |
+| [N454](N454.md) | The stores do not go on while one that was given up is paused or hung | crash or hang | `ledger/test_given_up_but_running.py` |
 | [N455](N455.md) | On a starved machine the only sound store is taken for damaged | wrong answer | `ledger/test_slow_start.py` |
 | [N456](N456.md) | `query` says that outcomes are lost when they have only expired | wrong answer | `ledger/test_retention.py` |
 | [N457](N457.md) | Holes whose files were put back close only one at a time | other | `ledger/test_archive_loss.py` |
@@ -332,6 +339,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N514](N514.md) | The alert of a shut link ends as if mended when the link leaves the topology, or its far end is renamed | wrong answer | `localizer/test_new_topology.py` |
 | [N515](N515.md) | An analyzer that reaches the probers and the ledger, but no other analyzer, keeps its share of the copies | late or missed | `test_split.py` |
 | [N518](N518.md) | One rejected event blocks a webhook that is limited in rate | lost data | `console/notify/test_awkward_receivers.py` |
+| [N519](N519.md) | A webhook that is down with slow 500s loses `alert.firing` | lost data | `console/notify/test_awkward_receivers.py` |
 | [N520](N520.md) | After a short outage, a webhook that once rejected an event is called failing for good | wrong answer | `console/notify/test_awkward_receivers.py` |
 | [N521](N521.md) | With a slow Alertmanager, `HopsightBlind` pages while one api node sees, or again once it is over | wrong answer | `console/notify/test_restarted_peer.py` |
 | [N522](N522.md) | An offer of HTTP/2 on a connection that closes loses the request's body | other | `console/test_strangers.py` |
@@ -340,7 +348,16 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N525](N525.md) | A webhook that answers 500 for 45 s around a loss of writes keeps the lost alert open for ever | lost data | `console/notify/test_awkward_receivers.py` |
 | [N526](N526.md) | A ToR's dead uplink is never alerted if the leaf at its far end has no IP-in-IP | late or missed | `lab/sim/test_no_ip_in_ip.py` |
 | [N529](N529.md) | Two histories get the same generation, and the one that was given up comes back | lost data | `ledger/test_store_rules.py` |
+| [N530](N530.md) | A black-holed uplink's alert resolves once its leaf has no IP-in-IP and the ToR's mirror stops | wrong answer | `localizer/test_all_clear.py`, `lab/sim/test_unplaced_loss.py` |
 | [N531](N531.md) | Without IP-in-IP, a dead spine that comes back as a black hole gets an all-clear | wrong answer | `lab/sim/test_unplaced_loss.py` |
+| [N533](N533.md) | After a border dies, nearly every ToR reads `partial` for longer than it need | other | `lab/sim/test_simulation.py`, `localizer/test_healthy.py`, `localizer/test_bounded_work.py` |
+| [N534](N534.md) | The leading localizer's memory keeps growing among many faults | other | `localizer/test_memory.py` |
+| [N535](N535.md) | Time without probes makes an all-clear later than 60 s | other | `localizer/test_crowding.py` |
+| [N536](N536.md) | Without IP-in-IP, a dead spine that comes back as a black hole for what goes up gets an all-clear | wrong answer | `lab/sim/test_unplaced_loss.py` |
+| [N537](N537.md) | A capture that overflows is sent more copies | other | `localizer/test_healthy.py` |
+| [N538](N538.md) | A flapping fault gets an all-clear if one of its spells falls in a gap of hopsight's own | wrong answer | `lab/sim/test_failures.py`, `localizer/test_all_clear.py` |
+| [N539](N539.md) | A quiet second fault makes a dead link's page read thirty times milder | wrong answer | `lab/sim/test_two_faults.py` |
+| [N540](N540.md) | A damaged folder of marks stops the archive, and no cure is named | crash or hang | `ledger/test_damaged_day.py` |
 | [N560](N560.md) | An uplink that still loses large packets is resolved once its leaf ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
 | [N561](N561.md) | A bad uplink that is named from its leaf is resolved once that leaf loses IP-in-IP and its mirror | wrong answer | `lab/sim/test_alert_life.py` |
 | [N562](N562.md) | The alert of a dead link into a ToR goes to and fro between the link and the whole switch | wrong answer | `localizer/test_loud_faults.py` |
@@ -348,6 +365,37 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N571](N571.md) | The commands always fail over a slow path | other | `console/test_far_and_refusing_nodes.py` |
 | [N572](N572.md) | One api node that refuses a token stops the client, though another would answer | other | `console/test_far_and_refusing_nodes.py` |
 | [N573](N573.md) | A blank line in `hopsight-restores` ends a restore with a traceback | crash or hang | `ledger/test_restores_file.py` |
+| [N600](N600.md) | A stalled rack's ToR is named for replies that a border dropped | wrong answer | `analyzer/test_evidence.py`, `localizer/test_stalled_rack_lossy_mirror.py` |
+| [N601](N601.md) | A spine that loses in short outages reads healthy on lucky marked probes | wrong answer | `localizer/test_healthy.py` |
+| [N602](N602.md) | Both ends of a bad link read healthy while its alert is overdue | wrong answer | `localizer/test_healthy.py` |
+| [N603](N603.md) | Quiet loss on the way to hosts that drop a fifth is paged only by luck | late or missed | `lab/sim/test_stalled_hosts.py` |
+| [N604](N604.md) | Quiet random loss is called a black hole for flows that something else killed | wrong answer | `localizer/test_black_holes.py` |
+| [N605](N605.md) | A ToR's loss on the way down is said to be on the way up, for replies that a spine ate | wrong answer | `localizer/test_what_is_said.py` |
+| [N606](N606.md) | An alert for corruption lists probes that then died at dead ToRs | wrong answer | `localizer/test_what_is_said.py` |
+| [N607](N607.md) | A leaf is paged for replies that one of its spines eats | wrong answer | `localizer/test_proof.py` |
+| [N608](N608.md) | A ToR that eats one class of traffic is called down | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N609](N609.md) | A ToR that drops all but the smallest packets is said to lack IP-in-IP | wrong answer | `lab/sim/test_what_is_told.py` |
+| [N620](N620.md) | A ToR's black hole gets an all-clear once its mirror stops | wrong answer | `lab/sim/test_unplaced_loss.py`, `localizer/test_all_clear.py` |
+| [N621](N621.md) | A sound leaf is paged for one ToR's loss, amid what the pod's policers cut | wrong answer | `localizer/test_policed_neighbours.py` |
+| [N622](N622.md) | A leaf that drops only what goes down is called `down` for good | wrong answer | `lab/sim/test_claims.py` |
+| [N623](N623.md) | An alert for corruption turns into one for plain loss | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N625](N625.md) | A true alert for a link is widened to its whole spine | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N626](N626.md) | A page's rate is lowered by the losses of congestion that began after its fault had ended | wrong answer | `lab/sim/test_claims.py` |
+| [N641](N641.md) | `restore-ledger` fails while the last store is paused or hung | crash or hang | `ledger/test_given_up_but_running.py` |
+| [N642](N642.md) | With a proxy in the environment, `restore-ledger` fails and blames the backup | crash or hang | `ledger/test_given_up_but_running.py` |
+| [N643](N643.md) | Once a lost store's name no longer resolves, giving up two stores never brings the ledger back | crash or hang | `ledger/test_given_up_but_running.py` |
+| [N644](N644.md) | A store that was given up cannot get a new address, if the others start before it | crash or hang | `ledger/test_given_up_but_running.py` |
+| [N670](N670.md) | With ERSPAN I, a ToR that still loses on its way to its hosts is resolved once they stall or go down | wrong answer | `lab/sim/test_clear_under_a_stall.py` |
+| [N671](N671.md) | A dead ToR is never alerted while its other leaf is drained or off | late or missed | `lab/sim/test_below_a_drained_leaf.py` |
+| [N672](N672.md) | Loss on the last link down to a ToR is never alerted | late or missed | `lab/sim/test_below_a_drained_leaf.py` |
+| [N675](N675.md) | A quiet fault gets an all-clear while its switch's queues are full | wrong answer | `localizer/test_all_clear.py` |
+| [N700](N700.md) | Sound leaves are paged when all the ToRs of their pod die together, even in maintenance | wrong answer | `lab/sim/test_dark_pod.py`, `localizer/test_proof.py` |
+| [N702](N702.md) | A switch whose fault ends with its maintenance is paged when it is back | wrong answer | `lab/sim/test_alert_life.py`, `localizer/test_explained_alert.py` |
+| [N703](N703.md) | An alert resolves without a word when its class is taken out of `probing.classes` | wrong answer | `localizer/test_new_topology.py` |
+| [N720](N720.md) | After a restore, switches that were mended long ago page anew | wrong answer | `console/notify/test_stale_pages.py`, `lab/sim/test_restored_alerts.py` |
+| [N722](N722.md) | A guard can end while its key and certificate are being renewed | crash or hang | `security/test_passing_trouble.py` |
+| [N723](N723.md) | After one passing read error, an api node refuses every token until their file changes | crash or hang | `security/test_passing_trouble.py` |
+| [N724](N724.md) | `restore-ledger` waits in silence for an S3 that never answers | other | `ledger/test_silent_archive.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |
@@ -437,10 +485,11 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X11](X11.md) | A line chip that drops everything one way, with its copies, is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [X14](X14.md) | The test of a swamped capture failed on a busy machine | other | `analyzer/test_swamped.py` |
 
-## Shown to be no bug (3)
+## Shown to be no bug (4)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
+| [N721](N721.md) | A lost alert that fires again within one `group_interval` makes no new page | other | `console/notify/test_audit_of_pages.py` |
 | [R11](R11.md) | A crash of an analyzer restarts its localizer too | other | none |
 | [S23](S23.md) | One plan of store failures took 15.3 s to resume | late or missed | none |
 | [W28](W28.md) | Faults that no loopback can reach were due | other | `lab/sim/test_campaigns.py` |
