@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** those of the bugs below. What is left has none: it has not been traced or cut down
+- **Test:** those of the bugs below. Expected to fail: `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day that has not been cut down
 - **Found by:** a sweep of new seeds
 - **Known issue:** Each new set of simulated working days has a few wrong answers that are not yet traced. The last 32 had no false alert; but two black holes of 0.1% were still only warnings when they were due a page, one alert had the wrong rate and one the wrong kind. The 11 before had a false page, since mended.
 

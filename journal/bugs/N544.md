@@ -14,6 +14,9 @@ then bounded its loss.
 **Fix.** A ToR does not read healthy while its window holds a round in which its rack gave under a third of the replies that other racks do. The test
 fails without the fix.
 
+**An attempt that failed.** To compare with what racks had lately answered made every ToR `partial` when a border died, and two tests failed. It is compared with
+the same prober's other racks in the same round, so a prober with only one rack is not helped.
+
 **Cost.** After a rack was wholly silent, its ToR reads `partial` for a few seconds more.
 
 **What is left.** It gets no alert. No copy or reply differs from those of a rack whose hosts all fall silent at times, which must never page. Spells

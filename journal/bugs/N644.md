@@ -15,4 +15,5 @@ the new address could never join. Nothing named the cure.
 **Cost.** If one store's address is changed without a restore, the other two no longer go on after a loss of quorum. The page names the cure.
 
 **Second reading.** Where the configuration has a name for the copy's address, one failed lookup condemned a sound copy. It no longer counts against
-one that has a leader (`test_a_lookup_that_fails_does_not_condemn_a_copy_that_has_a_leader`).
+one that has a leader (`test_a_lookup_that_fails_does_not_condemn_a_copy_that_has_a_leader`). The other way round, with a name in the copy and its address in the
+configuration, one failed lookup still makes that store refuse its copy until it is restarted. That is by reading, and no data is lost.

@@ -6,6 +6,7 @@ import pytest
 
 from hopsight.lab.drill.checks.precision import NEARLY_ALL
 from hopsight.lab.scenario import Scenario, load_scenario
+from hopsight.lab.sim.campaigns import draw_scenario
 from hopsight.lab.sim.findings import findings_of
 from hopsight.lab.sim.simulation import Simulation
 
@@ -103,3 +104,9 @@ def test_a_pages_rate_is_not_lowered_by_congestion_that_follows_its_fault() -> N
     fields = {"seed": 1, "duration": 12, "fabric": fabric, "cluster": {"analyzers": 1}, "noise": noise}
     record = Simulation(Scenario.model_validate(fields | {"events": events})).run()
     assert not [str(problem) for problem in findings_of(record).problems if problem.check == "every_alert_precise"]
+
+
+def test_a_new_working_day_has_no_false_all_clear() -> None:
+    """A black hole of 0.1% is updated as a warning when it is due a page."""
+    problems = findings_of(Simulation(draw_scenario("production", 7100022)).run()).problems
+    assert not [str(problem) for problem in problems if problem.check == "no_false_all_clear"]

@@ -46,7 +46,7 @@ class Baselines:
         # For each rack: of the probes that get to its ToR just now, the share whose loss would be told from a slow or
         # silent host. After a stall, hosts answer promptly for seconds before their late replies have all come.
         self.telling = np.ones(len(self.hosts))
-        self.muted_at = np.full(len(self.hosts), -np.inf)  # when a round had far fewer replies than other racks have
+        self.muted_at = np.full(len(self.hosts), -np.inf)  # when it gave far fewer replies than others in that round
         self._unheard_s = np.zeros(len(site.fabric.nic_switch))  # for each NIC, for how long it was probed in vain
         self._unheard_at = np.full(len(self._unheard_s), np.inf)  # and when that began
         self._broken_at = np.full(len(self._unheard_s), -np.inf)  # the last gap before it had been long enough
@@ -76,8 +76,8 @@ class Baselines:
             sent, noticing = baseline.hosts[:, SENT], baseline.noticing if len(baseline.noticing) else 1
             prompt = (baseline.hosts[:, ANSWERED] / (sent * self.passing + 1e-9)).clip(max=1)
             self.telling[racks] = np.where(sent > 0, prompt * noticing, self.telling[racks])
-            usual = np.median(self.hosts[:, ANSWERED] / (self.hosts[:, SENT] + 1)) * (not baseline.deaf)
             replies = baseline.hosts[:, ANSWERED] + baseline.hosts[:, ANSWERED_SLOWLY]
+            usual = np.median(baseline.hosts[:, ANSWERED] / (sent + 1)) if len(sent) and not baseline.deaf else 0
             self.muted_at[racks][(sent >= ENOUGH) & (replies < MUTE_SHARE * usual * sent)] = now
 
     def _note_silence(self, baseline: Baseline, racks: slice, now: float) -> None:
