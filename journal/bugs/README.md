@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (45)
+## Open, or partly fixed (46)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -39,6 +39,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N542](N542.md) | Stalled hosts beside an overflowing capture start a mended leaf's clean spell again | other | none |
 | [N543](N543.md) | The demo without root once blamed a prober's NIC | wrong answer | none |
 | [N544](N544.md) | A ToR that drops all for its hosts one second in four reads healthy (partly fixed) | late or missed | `lab/sim/test_flapping_last_hop.py` |
+| [N546](N546.md) | After a restart of everything, a few switches read healthy after 2.7 s of probes, not 3 | other | none |
 | [N610](N610.md) | A quiet black hole that begins together with other faults goes on being called loss | wrong answer | `localizer/test_black_holes.py` |
 | [N624](N624.md) | Of two spines that die together, one is alerted late (partly fixed) | late or missed | `lab/sim/test_sound_switches.py` |
 | [N640](N640.md) | A webhook that comes back from 500s between two requests can get one event late | lost data | `console/notify/test_awkward_receivers.py` |
