@@ -1,6 +1,6 @@
 # The promises, checked from outside
 
-In five runs, at `aa4ecb1` to `7faba5f`, none of 142 alerts was false, and nothing that a disk had kept was seen to be lost or changed. Of the 50 promises, 44 held, four are broken, and two were not checked.
+In five runs, at `aa4ecb1` to `7faba5f`, none of 142 alerts was false, and nothing that a disk had kept was seen to be lost or changed. Of the 50 promises, 43 held, five are broken, and two were not checked.
 P29 and P34 held in these runs, but the cases that broke them at `d36042b` were not run again.
 
 - One of 135 faults was alerted late, beside a stuttering analyzer, on cores with room (P5, P19; [O5](bugs/O5.md)).
@@ -16,7 +16,7 @@ P29 and P34 held in these runs, but the cases that broke them at `d36042b` were 
 | run | commit | seed | probes that waited for the lab | faults in time | slowest outcome | median healthy | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `singles` | `aa4ecb1` | 75001 | 10.6% | 48 of 48 | 7.5 s | 91% | only the drill's own check: 3 s without `/coverage`, with an analyzer killed; not traced |
-| `rollbacks` | `bc7625b` | 75002 | 0.4% | 9 of 9 | not checked | not checked | |
+| `rollbacks` | `bc7625b` | 75002 | 0.4% | 9 of 9 | not checked | not checked | P35 |
 | `stutters` | `e06c770` | 75003 | 0.5% | 47 of 48 | 6.3 s | 93% | P5, P19, P28 |
 | `together` | `7faba5f` | 75004 | 6.3% | 21 of 21 | 9.5 s | 92% | P28, by the drill's own check |
 | `restores` | `7faba5f` | 75005 | 0.0% | 9 of 9 | not checked | capped | P41; and the drill's own `probe_load`, and 4 s without `/coverage` |
@@ -52,7 +52,7 @@ What is marked *earlier* rests only on the check at `d36042b`.
 | P31 blindness and lost writes page | held | 3 pages for blindness, each on time, and none without an outage; both runs with losses paged. *Earlier:* three of Prometheus's rules. No Alertmanager was slow, as in [N645](bugs/N645.md) |
 | P32 maintenance | held | 3 faults, each alerted within 1.7 s of its end |
 | P33 a change of maintenance stands | held | 0 wrong of 5,873 readings; 26 plain requests were refused as late |
-| P34 webhooks; P35 Alertmanager | held | 778 events; 139 pages within 0.6 s. *Earlier:* P34 was broken by a receiver that drops repeats ([N519](bugs/N519.md), since fixed); none was like it here |
+| P34 webhooks; P35 Alertmanager | P34 held; P35 **broken** | 778 events; 139 pages within 0.6 s, but one alert that was lost and fired again made no second page ([N721](bugs/N721.md)). *Earlier:* P34 was broken by a receiver that drops repeats ([N519](bugs/N519.md), since fixed); none was like it here |
 | P36 readers delay no alert | held | 600 readers; 13 events, within 0.2 s. *Earlier:* with S3 hung |
 | P37, P50 restores and lost writes | held | 2 of each; 8 lasting faults alerted again within 9.4 s; no ID twice in 3.0 million probes |
 | P38 one damaged disk; P39 full ledger; P40 new topology | held | 1 each. Probing resumed in 0.6 s, and the new topology showed in 12.9 s |
@@ -76,7 +76,7 @@ A tester found rules that were weaker than their promises, and a second reader j
 `HopsightBlind` comes between 12 and 13 s (P31); Alertmanager has an alert in 2 s and keeps it (P35); racing acknowledgements get one answer (P23); a notice needs a cause in the last 20 s (P29); a new topology may blind for a start
 and 5 s (P5); nothing may be lost just after a meant loss (P3); small runs' intervals are checked (P48); and alerts' probes are looked up (P11).
 
-One rule was wrong and has been replaced: if a lost alert's page is still open at the pager, it stands for the new alert's (P35; [N721](bugs/N721.md)). One page of `rollbacks` passed by that.
+`rollbacks` passed only by an excuse for one page, which has since been taken out again, so it counts as failed (P35; [N721](bugs/N721.md)).
 
 Still weaker than the words: the audit looks for stale news (P20) only in the feed, and not at the pager; it does not run Prometheus's rules; `hosts_overloaded` is not checked; `ambiguous_loss` needs only some recent fault; and no store fails in the middle of another's copy.
 A drill cannot cut an analyzer's control network alone, or the path between two nodes.
@@ -85,7 +85,7 @@ A drill cannot cut an analyzer's control network alone, or the path between two 
 
 | commit | runs | what broke |
 | --- | --- | --- |
-| `d36042b` | a tester's six, `rollbacks` twice, on 8 cores (in the three large runs, 57 to 66% of probes waited), with scripts for single cases | 37 held, one was checked in part and one not at all. 11 broke: P5, P7, P19 and P28 in the starved runs (O5, [N537](bugs/N537.md)); P1 and P21 ([N542](bugs/N542.md)); P20 ([N720](bugs/N720.md)); P29 ([N543](bugs/N543.md)); P34 ([N519](bugs/N519.md)); P35, by a wrong rule (N721); P41 (N318). 138 of 143 faults were in time, none of 151 alerts was false, and medians were 0, 0, 0 and 90% healthy |
+| `d36042b` | a tester's six, `rollbacks` twice, on 8 cores (in the three large runs, 57 to 66% of probes waited), with scripts for single cases | 37 held, one was checked in part and one not at all. 11 broke: P5, P7, P19 and P28 in the starved runs (O5, [N537](bugs/N537.md)); P1 and P21 ([N542](bugs/N542.md)); P20 ([N720](bugs/N720.md)); P29 ([N543](bugs/N543.md)); P34 ([N519](bugs/N519.md)); P35 (N721); P41 (N318). 138 of 143 faults were in time, none of 151 alerts was false, and medians were 0, 0, 0 and 90% healthy |
 | `16b72cd` | a tester's six, on 10 shared cores (in the three large runs, 46 to 54% of probes waited) | 43 held and 2 were not checked. 5 broke: P5 and P19 (O5); P21 ([N535](bugs/N535.md)); P28, when starved; P41 (N318). 141 of 143 faults were in time, and none of 151 alerts was false |
 | `73a5a24` | a tester's six, `together` twice, on 8 starved cores (in all but `restores`, 45 to 67% of probes waited), with scripts for single cases | 31 held and 3 were not checked. 8 broke: P1, P29, P31, P34, P35, P41, P42, P50. 8 more broke only when starved: P4, P5, P7, P19, P21, P28, P36, P40. None of 150 alerts was false. From it came [N518](bugs/N518.md) to [N525](bugs/N525.md) |
 | `45ee3fd` | the six, on 13 cores with room, and six more around that commit | 9 promises. The cluster did not come back after 17 s without a quorum (P4, P6, P7, P19; N333); O5 (P5); N334 (P1, P29); N332 (P31); N318 (P41). 135 of 143 faults were in time, none of 145 alerts was false, and medians were 90 to 96% healthy. The six more showed [N317](bugs/N317.md) and [N330](bugs/N330.md) |

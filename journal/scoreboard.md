@@ -28,6 +28,19 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 52b0775, against d36042b
+
+The same 72 unused seeds, from 7200000, in the same lab; every run ended. The difference is within chance. The wrong answers are in [N325](bugs/N325.md).
+
+| campaign | runs | clean | wrong | due | in time | late | never | read healthy | sound named | false alerts | cpu s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| production old | 40 | 13 | 22 | 709 | 89.42% | 16 | 59 | 0 | 0 | 0 | 211 |
+| production new | 40 | 12 | 21 | 709 | 89.70% | 16 | 57 | 0 | 0 | 1 | 194 |
+| innocent old | 12 | 10 | 0 | 0 | - | 0 | 0 | 0 | 0 | 0 | 66 |
+| innocent new | 12 | 10 | 0 | 0 | - | 0 | 0 | 0 | 0 | 0 | 58 |
+| beside-loud old | 20 | 10 | 6 | 20 | 85.00% | 1 | 2 | 0 | 3 | 3 | 94 |
+| beside-loud new | 20 | 10 | 5 | 20 | 90.00% | 0 | 2 | 0 | 2 | 2 | 84 |
+
 ### 008932f and 6aa77ba, against d36042b
 
 The same 56 unused seeds, from 7100000, in the same lab; every run ended. The fixes for N541, N606 to N609, N626, N673, N675 and N700 to N703 came later.

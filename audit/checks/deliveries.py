@@ -66,11 +66,8 @@ def a_critical_alert_reaches_the_pager(record: Record) -> Findings:
     for alert in record.firings:
         if alert["severity"] == "critical" and not _open_alerts(record, alert["seen_at"] - 0.001, alert["switch"]):
             pages = [at for at in _pages(record, "SwitchFault", alert["switch"]) if at > alert["seen_at"] - PROMPT_S]
-            paged_at, due_at = min(pages, default=float("inf")), record.clock_starts(alert["seen_at"]) + RESENT_S
-            if paged_at > due_at and _keeps_page_of_lost_alert(record, alert, due_at):
-                continue
-            waits_s.append(paged_at - alert["seen_at"])
-            if paged_at > due_at:
+            waits_s.append(min(pages, default=float("inf")) - alert["seen_at"])
+            if alert["seen_at"] + waits_s[-1] > record.clock_starts(alert["seen_at"]) + RESENT_S:
                 yield f"{waits_s[-1]:.1f} s for {alert['switch']}, from {record.when(alert['seen_at'])}"
     return f"{len(waits_s)} pages, within {max(waits_s, default=0):.1f} s of the feed"
 
@@ -121,19 +118,6 @@ def a_crowd_of_readers_delays_no_alert(record: Record) -> Findings:
                 if waits_s[-1] > PROMPT_S:
                     yield f"an event took {waits_s[-1]:.1f} s to a reader, at {record.when(event['at'])}"
     return f"{len(waits_s)} events reached a reader within {max(waits_s):.2f} s" if waits_s else None
-
-
-def _keeps_page_of_lost_alert(record: Record, alert: dict, due_at: float) -> bool:
-    """The stores lost the switch's last alert while it was open, and the pager, which was paged for that one, has never
-    been told of an end. One fault is then one incident, with no gap in it."""
-    switch, kept = alert["switch"], {key_of(event) for event in record.alerts("again")}
-    before = [event for event in record.log if event["switch"] == switch and event["seen_at"] < alert["seen_at"]]
-    fired = [event for event in before if event["state"] == "firing"]
-    if not fired or key_of(fired[-1]) in kept or before[-1]["state"] == "resolved":
-        return False
-    rows = (row for row in record.answers["pages"] if (row["receiver"], row.get("switch")) == ("network", switch))
-    told = [row["status"] for row in rows if fired[-1]["at"] < row["seen_at"] <= due_at]
-    return told[-1:] == ["firing"]
 
 
 def _is_blind(reading: dict) -> bool:

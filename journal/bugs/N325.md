@@ -4,7 +4,7 @@
 - **Kind:** wrong answer
 - **Test:** those of the bugs below. Expected to fail: `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day that has not been cut down
 - **Found by:** a sweep of new seeds
-- **Known issue:** Each new set of simulated working days has a few wrong answers that are not yet traced. The last 32 had no false alert; but two black holes of 0.1% were still only warnings when they were due a page, one alert had the wrong rate and one the wrong kind. The 11 before had a false page, since mended.
+- **Known issue:** Each new set of simulated runs has a few wrong answers that are not yet traced. In the last 72, two beside a loud fault paged a sound ToR as down, one working day had a false update and one a storm of updates, and a few alerts had the wrong kind or detail.
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.
 In 4500031 a due fault reads healthy, and 4500041 fails `never_falsely_healthy`, as it did at d24d86c. Four runs have an alert that does not resolve
@@ -41,3 +41,6 @@ With N600 to N604 mended, `production:6600000-6600010` had a false page ([N607](
 At 6aa77ba, `production:7100000-7100031` had no false alert. A faulty ToR read healthy in 7100019 ([N544](N544.md)). These are not traced: in 7100017 and 7100022 a black hole
 of 0.1% was updated as a warning when it was due a page, which fails `no_false_all_clear`; a rate in 7100025; and a kind in 7100026.
 It was also seen, in 6400041 and before its deadline, that unmarked probes alone can clear a switch against strong evidence from marked ones.
+
+At 52b0775, `beside-loud:7200014` and `:7200017` page a sound ToR, as they do at d36042b. `production:7200032` has a false update, which d36042b did not have, and `:7200003` a storm of updates.
+None is traced.

@@ -1,15 +1,16 @@
 # N721: A lost alert that fires again within one `group_interval` makes no new page
 
-- **State:** no bug
+- **State:** open
 - **Kind:** other
-- **Test:** `tests/console/notify/test_audit_of_pages.py`
+- **Test:** none: `python -m audit rollbacks` shows it now and then
 - **Found by:** a tester of the clients
+- **Known issue:** If the stores lose an alert and it fires again within a second or so, the pager keeps its first incident open and gets no second page.
 
-**How it showed.** `python -m audit rollbacks --seed 74005`, once in two runs. The stores lost a paged alert. Alertmanager had it resolved, and half a second later firing
-again, so the pager heard of neither and its incident stayed open. The audit wanted a second page.
+**How it showed.** With seeds 74005 and 75002. The stores lost a paged alert. Alertmanager had it resolved, and half a second later firing again, so
+the pager heard of neither and its incident stayed open. The audit wants a second page.
 
-**Decision.** The audit's rule was wrong. P35 promises Alertmanager the present state, and P37 a new alert; both held. P21 says that one fault is one alert, not
-resolved while it lasts. To force a second page, the courier would have to hold back a true alert until the pager had been given a false all-clear.
+**Not fixed.** To force one, the courier would have to hold back a true alert until the pager had been given a false all-clear. So the audit's rule
+may be what is wrong.
 
-**The rule now.** A new page is still due for every critical alert, but for one case: the switch's last alert was lost while open, the pager was
-paged for it, and at the deadline its last word is still `firing`. If it was told `resolved`, or never paged, the check fails as before.
+**An attempt that was undone.** The audit was made to accept the page that is still open. That is an excuse, and no rule as strict, so the rule is as
+it was.

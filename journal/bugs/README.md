@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (46)
+## Open, or partly fixed (48)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -40,6 +40,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N543](N543.md) | The demo without root once blamed a prober's NIC | wrong answer | none |
 | [N544](N544.md) | A ToR that drops all for its hosts one second in four reads healthy (partly fixed) | late or missed | `lab/sim/test_flapping_last_hop.py` |
 | [N546](N546.md) | After a restart of everything, a few switches read healthy after 2.7 s of probes, not 3 | other | none |
+| [N547](N547.md) | An alert's evidence once did not show in SQL as network timeouts | other | `console/notify/test_monitoring.py` |
 | [N610](N610.md) | A quiet black hole that begins together with other faults goes on being called loss | wrong answer | `localizer/test_black_holes.py` |
 | [N624](N624.md) | Of two spines that die together, one is alerted late (partly fixed) | late or missed | `lab/sim/test_sound_switches.py` |
 | [N640](N640.md) | A webhook that comes back from 500s between two requests can get one event late | lost data | `console/notify/test_awkward_receivers.py` |
@@ -48,6 +49,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N674](N674.md) | A mended ToR's alert stays open for over 60 s while its host ports are congested | other | `localizer/test_all_clear.py` |
 | [N676](N676.md) | A chip's alert goes to and fro between the chip and the whole switch once that polices IP-in-IP | wrong answer | `lab/sim/test_policed_chip.py` |
 | [N701](N701.md) | When all the ToRs of a pod die together, none is alerted | late or missed | `lab/sim/test_dark_pod.py` |
+| [N721](N721.md) | A lost alert that fires again within one `group_interval` makes no new page | other | none |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [X5](X5.md) | Congestion, a deep queue or a flapping link pages or warns as loss (partly fixed) | wrong answer | see its file |
@@ -486,11 +488,10 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X11](X11.md) | A line chip that drops everything one way, with its copies, is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [X14](X14.md) | The test of a swamped capture failed on a busy machine | other | `analyzer/test_swamped.py` |
 
-## Shown to be no bug (4)
+## Shown to be no bug (3)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
-| [N721](N721.md) | A lost alert that fires again within one `group_interval` makes no new page | other | `console/notify/test_audit_of_pages.py` |
 | [R11](R11.md) | A crash of an analyzer restarts its localizer too | other | none |
 | [S23](S23.md) | One plan of store failures took 15.3 s to resume | late or missed | none |
 | [W28](W28.md) | Faults that no loopback can reach were due | other | `lab/sim/test_campaigns.py` |

@@ -11,7 +11,7 @@ FIRED, ENDED, AGAIN = (10, "firing"), (25, "resolved"), (31, "firing")
 @pytest.mark.parametrize(
     ("events", "is_lost", "pages", "holds"),
     [
-        ([FIRED, AGAIN], True, [FIRED], True),
+        ([FIRED, AGAIN], True, [FIRED], False),
         ([FIRED, AGAIN], True, [FIRED, (30, "resolved"), AGAIN], True),
         ([FIRED, AGAIN], True, [FIRED, (30, "resolved")], False),
         ([FIRED, AGAIN], True, [FIRED, (32, "resolved"), (38, "firing")], False),
@@ -20,7 +20,7 @@ FIRED, ENDED, AGAIN = (10, "firing"), (25, "resolved"), (31, "firing")
         ([FIRED, ENDED, AGAIN], False, [FIRED], False),
     ],
 )
-def test_only_a_lost_alerts_open_page_stands_for_a_new_one(monkeypatch, events, is_lost, pages, holds):
+def test_each_new_alert_is_due_a_new_page(monkeypatch, events, is_lost, pages, holds):
     monkeypatch.syspath_prepend(Path(__file__).parents[3])
     from audit.checks.deliveries import a_critical_alert_reaches_the_pager
 
