@@ -25,7 +25,7 @@ whatever it answers (`test_and_so_does_one_that_is_always_too_busy_for_a_repeat`
 **Second fix.** With nothing to repeat, after those 10 minutes, or at a receiver that answers repeats without its backend, an event was still lost.
 So was one that waited for a day or behind 100 others, and `ledger.recovered` after 1.5 s of 500s or 404s. Now nothing is given up for 500s until the
 receiver has accepted a new event and refused this one six more times (`notify/set_aside.py`). An event in doubt holds back its own switch's later
-events, and no others. An acknowledgement holds back nothing. What is overtaken comes late ([N640](N640.md)). News of the ledger is put off, not
+events, and no others. An acknowledgement holds back nothing. What is overtaken comes late ([N640](N640.md), [N810](N810.md)). News of the ledger is put off, not
 dropped. The tests fail without the fix.
 
 **Seen from outside.** Before that fix, three of three receivers that answered repeats with 200, and new events with 500 for about a minute, lost a

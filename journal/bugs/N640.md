@@ -1,18 +1,23 @@
-# N640: A webhook that comes back from 500s between two requests can get one event late
+# N640: A webhook that comes back from 500s between two requests can lose an event
 
-- **State:** open
+- **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/console/notify/test_awkward_receivers.py::test_nor_does_it_come_late`
-- **Found by:** the fix of [N519](N519.md), before which that event was lost
-- **Known issue:** A webhook that is down with 500s can get an acknowledgement after its switch's next event; and any event, if it answers repeats with 2xx while it is down. That switch's newest event then comes again, and a receiver that drops it as a repeat may be left with an ended alert open. If its alert's end overtook the event, and one more try fails, it is not sent again. Go by `data.seq`, or answer 503 while down.
+- **Test:** `tests/console/notify/test_awkward_receivers.py::test_but_it_is_sent_as_history_however_long_that_takes`, and in that file `test_a_receiver_that_is_up_for_one_request_between_two_outages_loses_nothing`, `test_nor_does_it_lose_news_of_the_ledger`, `test_a_receiver_that_comes_and_goes_gets_every_event_and_is_left_with_just_the_open_alerts`, `test_an_end_that_was_overtaken_does_not_close_the_next_alert`
+- **Found by:** the fix of [N519](N519.md)
 
-**Cause.** An event that crashes its receiver must hold back no other (P34). So its switch's next event is tried at some moment, just after one more
-try of the first. A receiver that was only down, and comes back between those two requests, has given exactly the same answers until then.
+**Cause.** An event was given up after some 500s, once the receiver had accepted another. But a receiver can be up for one request and go down again.
+And an event that its alert's end had overtaken got only one more try, since it could reopen that alert; at a receiver that drops repeats by their ID, that
+one try did.
 
-**Why it stays.** No sender can keep both promises for both receivers. Where nothing shows that the receiver is up, order wins, but for
-acknowledgements. Where it takes a repeat, the later events go on.
+**Fix.** No number of 500s gives an event up. Once the receiver has heard that its alert is over, it is sent as `history.firing` or the like, with the event
+inside, which reopens nothing and so can be tried for as long as it takes. A refusal of the ledger's news counts only if the receiver takes a repeat just
+after it. The tests fail without the fix.
 
-**Attacked.** A receiver that answered 500 only to firings got one up to 30 s after its resolution, since an overtaken event had six more tries. Once
-its alert has ended it now has one, at once, and then counts as rejected
-(`test_a_firing_that_is_still_refused_after_its_resolution_was_taken_does_not_reopen_the_alert_later`). The cost: if the receiver comes back just
-between the two requests and fails that one try as well, the event is lost.
+**Cost.** A new type of message, and a new field in a webhook's record. A receiver that crashes on an event for good gets one more request every 10 s from
+each api node, and `HopsightWebhookRejecting` stays up until it answers 2xx or a rejection. One that knows only alerts gets six repeats after a recovery.
+
+**Limits.** Only the newest 1,000 events of ended alerts are kept; each took a receiver that refused it and accepted a later one of its switch. That an
+event can be overtaken at all is [N810](N810.md).
+
+**Tests changed.** One required that a firing which always gets 500 be given up; it now requires that it be kept, as history. One that looks for an
+overtaken event now finds it in either form.

@@ -18,6 +18,7 @@ class Rejected(NamedTuple):
     holds_back: bool = False  # its switch's later events
     tries_left: int | None = None  # counted once the receiver has accepted a new event
     passed_by: int = 0  # the newest event of its switch that was accepted before it
+    is_history: bool = False  # the receiver has heard that its alert is over
 
 
 class Behind(NamedTuple):

@@ -3,6 +3,7 @@
 import base64
 import itertools
 import json
+import random
 from collections.abc import Callable, Iterator
 from types import SimpleNamespace
 
@@ -31,6 +32,7 @@ class Run:
         self.monotonic = self.time = lambda: self.now
         self.accepted: dict[str, float] = {}  # first, in that order
         self.last_accepted: str | None = None
+        self.history: list[str] = []  # those that it accepted as that, and so not as their switch's present state
         self.asked_at = -1.0
         self.courier = courier(self)
         self.courier._stopped, self.courier._post = self, self._post
@@ -58,11 +60,16 @@ class Run:
         self.progress = Progress.model_validate_json(claim.model_copy(update=changes).model_dump_json())
 
     def _post(self, _url: str, _headers: dict, body: bytes) -> None:
-        event = "{switch} {state}".format(**{"switch": "ledger", "state": "news"} | json.loads(body)["data"])
+        data = json.loads(body)["data"]
+        event = "{switch} {state}".format(**{"switch": "ledger", "state": "news"} | data.get("event", data))
         if (status := self._answer(self, event)) != 204:
             raise Undelivered(f"it answers {status}", status)
-        self.accepted.setdefault(event, self.now)
-        self.last_accepted = event
+        if "event" in data:
+            assert json.loads(body)["type"] == f"history.{data['event']['state']}" and "state" not in data
+            self.history.append(event)
+        else:
+            self.accepted.setdefault(event, self.now)
+            self.last_accepted = event
         self.courier._clear_trouble()
 
 
@@ -200,7 +207,7 @@ NEVER_SURE = pytest.mark.parametrize(
 def test_an_event_that_was_overtaken_as_the_receiver_came_back_is_not_lost(run, events, knows_repeats):
     for back_at in range(30, 200):
         world = run(events, down_until(back_at, knows_repeats), until=300)
-        assert (world.accepted.keys(), world.last_accepted) == (set(names(events)), "b resolved")
+        assert ({*world.accepted, *world.history}, world.last_accepted) == (set(names(events)), "b resolved")
 
 
 @NEVER_SURE
@@ -213,7 +220,8 @@ def test_a_first_event_that_crashes_the_receiver_holds_back_its_own_switch_only_
     world = run([*UPDATED[1:], (100, "c", "firing")], lambda _, event: 500 if event == "b firing" else 204, until=300)
     assert list(world.accepted) == ["c firing", "b updated", "b resolved"]
     assert world.accepted["c firing"] < 101 and world.accepted["b resolved"] < 170
-    assert not (world.progress.rejected or world.progress.held or world.courier.trouble)
+    assert [(old.position, old.is_history) for old in world.progress.rejected] == [(1, True)]
+    assert not (world.progress.held or world.courier.trouble)
 
 
 def test_an_event_that_was_held_back_and_crashes_the_receiver_does_not_hold_back_the_rest(run):
@@ -260,3 +268,91 @@ def test_a_firing_that_is_still_refused_after_its_resolution_was_taken_does_not_
             return 500 if event == "b firing" and not is_back else 204
 
         assert list(run(ONE_ALERT, answer).accepted) == ["a firing", "b acknowledged", "b resolved"]
+
+
+@pytest.mark.parametrize("back_s", [0, 1, 40, 90_000])
+def test_but_it_is_sent_as_history_however_long_that_takes(run, back_s):
+    def answer(world: Run, event: str) -> int:
+        is_back = world.now >= world.accepted.get("b resolved", world.now + 1) + back_s
+        return 500 if event == "b firing" and not is_back else 204
+
+    world = run(ONE_ALERT, answer, until=back_s + 200)
+    assert (world.history, world.last_accepted, world.progress.rejected) == (["b firing"], "b resolved", ())
+
+
+def test_a_receiver_that_is_up_for_one_request_between_two_outages_loses_nothing(run):
+    events = [(5, f"tor-{n}", "firing") for n in range(120)]
+
+    def answer(world: Run, _: str) -> int:
+        return 204 if world.now > 900 or (world.now > 300 and not world.accepted) else 500
+
+    world = run(events, answer, until=920)
+    assert world.accepted.keys() == set(names(events)) and not world.progress.rejected
+
+
+@pytest.mark.parametrize("status", [404, 500])
+@pytest.mark.parametrize("lost", [False, True])
+def test_nor_does_it_lose_news_of_the_ledger(run, lost, status):
+    def answer(world: Run, event: str) -> int:
+        return 204 if world.now > 900 or (event == "a firing" and not world.accepted) else status
+
+    assert "ledger news" in run(ONE_ALERT[:1], answer, 930, lost, recovered=True).accepted
+
+
+@pytest.mark.parametrize("knows_repeats", [False, True])
+def test_a_receiver_that_comes_and_goes_gets_every_event_and_is_left_with_just_the_open_alerts(run, knows_repeats):
+    """Even if it drops repeats by their ID, and does not look at `seq`."""
+    for seed in range(60):
+        draw, states = random.Random(seed), ("firing", "acknowledged", "updated", "resolved")
+        events = [(draw.uniform(5, 400), f"tor-{n}") for n in range(3) for _ in range(3 + n % 2)]
+        turns = {switch: iter(states) for _, switch in events}
+        events = [(at, switch, next(turns[switch])) for at, switch in sorted(events)]
+
+        def answer(world: Run, event: str, draw: random.Random = draw) -> int:
+            world.wait(draw.random())
+            is_up = world.now > 1500 or draw.random() < 0.03 or (knows_repeats and event in world.accepted)
+            return 204 if is_up else 500
+
+        world = run(events, answer, until=1600)
+        assert {*world.accepted, *world.history} == set(names(events)) and not world.progress.rejected
+        last = dict(name.split() for name in world.accepted)
+        assert [switch for switch, state in last.items() if state == "resolved"] == ["tor-1"]
+
+
+@pytest.mark.parametrize("status", [404, 500, 503])
+def test_a_receiver_that_does_not_know_history_is_neither_held_up_nor_flooded_nor_called_failing(run, status):
+    events = [(200 * n + 5, f"tor-{n}", state) for n in range(8) for state in ("firing", "acknowledged", "resolved")]
+    asked_at = []
+
+    def answer(world: Run, event: str) -> int:
+        is_history = "acknowledged" in event and event.replace("acknowledged", "resolved") in world.accepted
+        asked_at.append(world.now)
+        return status if is_history else 500 if "acknowledged" in event else 204
+
+    world = run([*events, (2000, "tor-0", "updated")], answer, until=2200)
+    assert world.accepted["tor-0 updated"] < 2001 and len(world.progress.rejected) == 8 and not world.courier.trouble
+    assert sum(at > 2100 for at in asked_at) <= 11
+
+
+def test_an_end_that_was_overtaken_does_not_close_the_next_alert(run):
+    events = [(0, "b", "firing"), (5, "b", "resolved"), (6, "b", "updated")]
+    world = run(events, lambda world, event: 500 if event == "b resolved" and world.now < 150 else 204)
+    assert (list(world.accepted), world.history) == (["b firing", "b updated"], ["b resolved"])
+
+
+def test_a_node_that_cannot_reach_the_receiver_leaves_the_next_events_to_one_that_can(run, monkeypatch):
+    """The other node takes a tenth of a second longer to hear of each."""
+    events, asked_at = [(20 * n, f"tor-{n}", "firing") for n in range(5)], []
+
+    def read(world: Run, *_: object) -> Progress:
+        world.progress = Progress(position=sum(at + 0.1 < world.now for at, *_ in events))
+        return world.progress
+
+    def answer(world: Run, _: str) -> None:
+        asked_at.append(world.now)
+        world.wait(5)
+
+    monkeypatch.setattr(Run, "read", read)
+    monkeypatch.setattr(Run, "claim", lambda world, _, seen: seen if read(world) == seen else None)
+    run(events, answer)
+    assert len(asked_at) == 1

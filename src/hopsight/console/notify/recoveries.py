@@ -29,6 +29,12 @@ class Message(NamedTuple):
         data = {"summary": describe_event(event), **event.model_dump(mode="json"), "generation": generation}
         return cls(f"alert.{event.state}", event.at, data)
 
+    def as_history(self) -> "Message":
+        """With no `state` of its own, so that no receiver takes it for its switch's present state."""
+        which = {name: self.data[name] for name in ("switch", "seq", "generation")}
+        data = {"summary": f"Sent late, and over since: {self.data['summary']}", **which, "event": self.data}
+        return Message(self.type.replace("alert.", "history."), self.at, data)
+
 
 def untold(progress: Progress, lineage: Lineage) -> list[Generation]:
     """Those that began before the webhook's next event."""

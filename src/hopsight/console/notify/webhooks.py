@@ -5,7 +5,7 @@ a later event of its switch is accepted, so each switch's events still come in o
 
 A 500 may be about the event or the receiver. So the event that was accepted last is repeated: if that goes through and
 the new one still does not, it is rejected. Without that sign it is set aside in doubt, and its switch's later events
-wait behind it: see `set_aside`.
+wait behind it. Either way it is kept until the receiver takes it: see `set_aside`.
 
 Any api node may send, after claiming the attempt in the ledger. A node that dies or stalls between sending and saying
 so causes a repeat, with the same `webhook-id`. Where the ledger began a generation, see `recoveries`.
@@ -32,13 +32,14 @@ from hopsight.console.notify.set_aside import LAST_TRIES, MOST_ASIDE
 from hopsight.console.tracker import LostAlert
 from hopsight.inputs import BadInput
 from hopsight.ledger.alert_state import AlertState
-from hopsight.ledger.deliveries import Deliveries, Progress
+from hopsight.ledger.deliveries import Deliveries, Progress, Rejected
 from hopsight.ledger.history import History
 from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.records import AlertEvent
 
 CLAIM_S = REQUEST_S + 1.0  # a claim that has stood this long is taken over
 CLAIM_POLL_S = 0.2
+YIELD_S = 2 * CLAIM_POLL_S  # so that a node which was waiting for the claim has it first
 SHORTEST_KEY_BYTES = 24
 
 # Any other answer, such as 401, 404, 429 or 503, is about the receiver, and the next event would get it too.
@@ -75,11 +76,14 @@ class WebhookCourier(Courier):
         self._crashed_at, self._crashing_s = math.inf, 0.0  # its last answer there if CRASH, and how long those stood
         self._wants_repeat = self._took_repeat = False  # there, to learn whether the receiver is up
         self._was_down = self._was_busy = False  # by its answers there: to a repeat, and to the last new event
+        self._was_unanswered = False  # this node's last request
         self._crashes_since_repeat, self._tries_left = 0, math.inf  # the latter for news of the ledger
         self._repeats_until = math.inf
         self._put_off_until: float | None = None  # news of the ledger that keeps failing lets events pass
+        self._has_try_to_count = False
         self._put_off_after = 0  # the event that had been accepted last by then
         self._rejected_at: dict[int, float] = {}  # when this node last tried each rejected event
+        self._seldom_at = -math.inf  # when it last failed with one that has had its last tries
         self._leading_to: tuple[int, int] | None = None  # the position reached, and that of the event to be sent
         self._led_by: set[int] = set()  # the rejected events that have just had their try before it
 
@@ -103,9 +107,11 @@ class WebhookCourier(Courier):
             self._stopped.wait(CLAIM_POLL_S)
         elif (begun := untold(progress, lineage)) and time.monotonic() >= (self._put_off_until or 0):
             self._tell_of(begun, progress)
+        elif begun and self._has_try_to_count and progress.accepted:
+            self._count_try_if_up(progress, lineage.writer_of("alerts", progress.accepted).id)
         elif self._wants_repeat and self._tried_after == _place(progress) and progress.accepted:
             self._repeat(progress, lineage.writer_of("alerts", progress.accepted).id)
-        elif (due := self._next(progress)) and (claim := self._deliveries.claim(self.name, progress)):
+        elif (due := self._next(progress)) and (claim := self._claim_in_turn(progress)):
             led_by, self._led_by = self._led_by, set()
             try:
                 self._deliver(*due, claim, lineage.writer_of("alerts", due[0]).id)
@@ -117,6 +123,12 @@ class WebhookCourier(Courier):
             if self._leading_to != (progress.position, due[0]):
                 self._led_by = led_by | {due[0]}
                 self._stopped.wait(LIMITED_S * self._was_busy)
+
+    def _claim_in_turn(self, progress: Progress) -> Progress | None:
+        """A node that had no answer goes last. If only its own path is broken, it would hold each event for seconds."""
+        if self._was_unanswered:
+            self._stopped.wait(YIELD_S)
+        return self._deliveries.claim(self.name, progress)
 
     def _begin(self, lineage: Lineage) -> None:
         """It may only seem new, because the ledger has lost its record. So it is told of a loss that is recent."""
@@ -144,7 +156,7 @@ class WebhookCourier(Courier):
                 raise
             self._put_off_after = self._put_off_after if was_put_off else progress.accepted
             is_up = progress.accepted != self._put_off_after
-            self._tries_left = min(self._tries_left - 1, LAST_TRIES if is_up else math.inf)
+            self._has_try_to_count = is_up
             if error.status in statuses and self._tries_left > 0:
                 self._put_off_until = time.monotonic() + RETRY_REJECTED_S
                 if error.status == CRASH and message.type != "ledger.recovered" and not is_up:
@@ -161,7 +173,21 @@ class WebhookCourier(Courier):
             changes = {"told": reached.told, "closed": reached.closed, "accepted": accepted}
             self._deliveries.release(self.name, claim, changes)
         self._forget_crashes()
-        self._put_off_until, self._tries_left = None, math.inf
+        self._put_off_until, self._tries_left, self._has_try_to_count = None, math.inf, False
+
+    def _count_try_if_up(self, progress: Progress, generation: int) -> None:
+        """A receiver that refuses the news may have taken a later event, and gone down again."""
+        event, self._has_try_to_count = self._event_at(progress.accepted), False
+        if not (claim := self._deliveries.claim(self.name, progress)):
+            return
+        try:
+            self._send(Message.of(event, generation))
+        except Undelivered as error:
+            if error.status not in (*REJECTIONS, TOO_MANY):
+                return
+        finally:
+            self._deliveries.release(self.name, claim, {})
+        self._tries_left = min(self._tries_left, LAST_TRIES) - 1
 
     def _forget_crashes(self) -> None:
         self._crashed_at, self._crashing_s, self._repeats_until = math.inf, 0.0, math.inf
@@ -197,12 +223,12 @@ class WebhookCourier(Courier):
     def _next(self, progress: Progress) -> tuple[int, AlertEvent] | None:
         """New events come first, but each just after its switch's that got CRASH: the receiver may be back."""
         self._rejected_at = {old.position: self._rejected_at.get(old.position, -math.inf) for old in progress.rejected}
-        due = [
-            old for old in progress.rejected if time.monotonic() - self._rejected_at[old.position] > RETRY_REJECTED_S
-        ]
+        due = self._due_again(progress)
         new = self._first_untried(progress, 0 if due else RETRY_REJECTED_S)
         if not new and not due:
             return None
+        if not new and (retry := max(due)).is_history:
+            return retry.position, self._event_at(retry.position)
         position, switch = (new[0], new[1].switch) if new else max(due)[:2]
         if self._leading_to != (progress.position, position):
             self._leading_to, self._led_by = (progress.position, position), set()
@@ -210,9 +236,17 @@ class WebhookCourier(Courier):
             old.position
             for old in progress.rejected
             if old.switch == switch and old.position < position and (old.crashed or old.is_in_doubt or not new)
+            if not old.is_history
         }
         position = min(earlier - self._led_by, default=position)
         return new if new and new[0] == position else (position, self._event_at(position))
+
+    def _due_again(self, progress: Progress) -> list[Rejected]:
+        """Those that have had their last tries take turns, since they may be many and stay for good."""
+        since = time.monotonic() - RETRY_REJECTED_S
+        due = [old for old in progress.rejected if self._rejected_at[old.position] < since]
+        seldom = sorted((old for old in due if old.tries_left == 0), key=lambda old: self._rejected_at[old.position])
+        return [old for old in due if old.tries_left != 0] + seldom[: self._seldom_at < since]
 
     def _first_untried(self, progress: Progress, wait_s: float) -> tuple[int, AlertEvent] | None:
         held_back = set_aside.held_back(progress)
@@ -228,10 +262,13 @@ class WebhookCourier(Courier):
         if self._tried_after != _place(claim):
             self._tried_after = _place(claim)
             self._forget_crashes()
-        after = claim
+        after, was_history = claim, set_aside.is_history(claim, position, event)
         try:
             if position > claim.position and event.switch in set_aside.held_back(claim):
                 after = set_aside.after_holding(claim, position, event.switch)
+            elif was_history:
+                is_answered = self._send_history(position, Message.of(event, generation))
+                after = set_aside.after_history(claim, position, is_answered=is_answered)
             else:
                 self._send(Message.of(event, generation))
                 after = set_aside.after_acceptance(claim, position, event)
@@ -241,9 +278,22 @@ class WebhookCourier(Courier):
         finally:  # released after a failure too: another node may be able to reach the receiver
             changes = {field: getattr(after, field) for field in ("position", "rejected", "held", "accepted")}
             self._deliveries.release(self.name, claim, changes)
-        kept = {old.position for old in after.rejected} | {after.accepted}
-        if given_up := sorted({old.position for old in claim.rejected} - kept):
+        kept = {old.position for old in after.rejected} | {after.accepted, position * was_history}
+        if given_up := sorted({old.position for old in claim.rejected if old.passed_by != old.position} - kept):
             log.error(f"webhook {self.name} rejected the events at positions {given_up}, and will not get them again")
+
+    def _send_history(self, position: int, message: Message) -> bool:
+        """Whether it was accepted or rejected. No other answer holds up an alert, or makes the receiver count as
+        failing: it may not know the type."""
+        try:
+            self._send(message.as_history())
+        except Undelivered as error:
+            self.counters["failed"] += 1
+            if error.status not in REJECTIONS:
+                self._rejected_at[position] = self._seldom_at = time.monotonic()
+                return False
+            log.error(f"webhook {self.name} rejected the event at position {position}, and will not get it again")
+        return True
 
     def _after_refusal(self, position: int, event: AlertEvent, claim: Progress, error: Undelivered) -> Progress:
         """Raises the error if that is about the receiver."""
@@ -266,6 +316,8 @@ class WebhookCourier(Courier):
         after = set_aside.after_refusal(
             claim, position, event, crashed=crashed, is_in_doubt=is_in_doubt, now=time.time()
         )
+        if any(old.position == position and old.tries_left == 0 for old in claim.rejected):
+            self._seldom_at = time.monotonic()
         in_doubt = {old.position for old in after.rejected if old.is_in_doubt}
         if position in in_doubt:  # it has taken nothing since, so it may take nothing
             self._note_trouble(error)
@@ -279,7 +331,12 @@ class WebhookCourier(Courier):
     def _send(self, message: Message) -> None:
         timestamp = datetime.fromtimestamp(message.at, UTC).isoformat()
         body = json.dumps({"type": message.type, "timestamp": timestamp, "data": message.data}).encode()
-        self._post(self._url, _signed_headers(self._key, body, int(time.time())), body)
+        self._was_unanswered = False
+        try:
+            self._post(self._url, _signed_headers(self._key, body, int(time.time())), body)
+        except Undelivered as error:
+            self._was_unanswered = error.status is None
+            raise
 
     def _keeps_crashing(self, error: Undelivered) -> bool:
         return self._keeps_answering(error, {CRASH}, CRASHING_FOR_S)
