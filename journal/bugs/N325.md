@@ -4,7 +4,7 @@
 - **Kind:** wrong answer
 - **Test:** those of the bugs below. Expected to fail: `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day that has not been cut down
 - **Found by:** a sweep of new seeds
-- **Known issue:** Each new set of simulated runs has a few wrong answers that are not yet traced. In the last 72, two beside a loud fault paged a sound ToR as down, one working day had a false update and one a storm of updates, and a few alerts had the wrong kind or detail.
+- **Known issue:** Each new set of simulated runs has a few wrong answers that are not yet traced. Beside a loud fault a sound switch is paged in about one run in twenty, and a few alerts have the wrong kind or detail.
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.
 In 4500031 a due fault reads healthy, and 4500041 fails `never_falsely_healthy`, as it did at d24d86c. Four runs have an alert that does not resolve
@@ -43,4 +43,5 @@ of 0.1% was updated as a warning when it was due a page, which fails `no_false_a
 It was also seen, in 6400041 and before its deadline, that unmarked probes alone can clear a switch against strong evidence from marked ones.
 
 At 52b0775, `beside-loud:7200014` and `:7200017` page a sound ToR, as they do at d36042b. `production:7200032` has a false update, which d36042b did not have, and `:7200003` a storm of updates.
-None is traced.
+The two ToRs are switched off without maintenance, in fabrics of two levels whose top switches make no egress copies: that is [N200](N200.md), and the loud fault has no part in it.
+The false update is [N751](N751.md), and the storm [N750](N750.md).

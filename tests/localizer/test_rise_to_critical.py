@@ -103,6 +103,18 @@ def paged(bench, most: float) -> Desk:
     return desk
 
 
+def test_a_neighbours_black_hole_does_not_change_the_kind_of_a_fault_that_has_long_been_gone(new_bench, monkeypatch):
+    desk = paged(new_bench(searching=True), most=24_000)
+    bench = desk.bench
+    bench.drops.clear()
+    desk.run(21)
+    written, trial = desk.written(), bench.watch.trials[bench.number[TOR]]
+    monkeypatch.setattr(Events, "kind", lambda *_: "blackhole")
+    trial.lost_at = bench.now  # as by a few probes that the next switch ate with their copies
+    desk.run(1)
+    assert desk.written() == written
+
+
 @pytest.mark.parametrize("most", [24_000, 2000])
 def test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds(new_bench, most: int) -> None:
     """A page rests on a few losses, which may have come close together by chance."""

@@ -334,7 +334,8 @@ class Events:
         is_telling = np.where(is_pinned, (arrived >= FEW) | (fault["pattern"] == OUTAGE), arrived > 1)
         is_unlike = np.count_nonzero(flags & np.where(is_pinned, WHOLE_RUN, SCATTERED) * is_telling) > 1
         is_black_hole = evidence.flows.is_black_hole(fault, fault["pattern"] != RANDOM, now, fault["pattern"] == FLOWS)
-        return "blackhole" if is_black_hole and (fault["rate"] > 0.5 or not is_unlike) else "loss"
+        # One that goes with size reads high or low by the sizes that were last sent, and its kind must not follow.
+        return "blackhole" if is_black_hole and (evidence.flows.loudest(node) > 0.5 or not is_unlike) else "loss"
 
     def _lost_probe(self, row: np.void, at: int) -> LostProbe:
         """`at` counts the prober as 0."""

@@ -1,5 +1,7 @@
 """A black hole and random loss are told apart by what becomes of a lost flow that is sent again."""
 
+from itertools import groupby
+
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim.simulation import Simulation
 
@@ -17,6 +19,12 @@ def kinds_told(switch: str, *faults: dict, **fabric: object) -> list[str]:
 def test_heavy_bit_errors_are_never_called_a_black_hole() -> None:
     fault = {"kind": "loss", "switch": "leaf-1-1", "direction": "up", "rate": 0.6, "per_bytes": 1500}
     assert set(kinds_told("leaf-1-1", fault)) == {"loss"}
+
+
+def test_bit_errors_that_take_every_large_packet_keep_one_kind() -> None:
+    """Both are true of them. Their rate reads high or low by the sizes that the trial last sent."""
+    fault = {"kind": "loss", "switch": "border-0", "stage": "egress", "rate": 1, "per_bytes": 1500}
+    assert len([*groupby(kinds_told("border-0", fault, borders=4))]) <= 2
 
 
 def test_a_black_hole_is_called_one_at_a_tor_without_egress_copies() -> None:

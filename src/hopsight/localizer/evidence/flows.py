@@ -49,6 +49,9 @@ class Flows:
         tally = self._tallies.get(node)
         return tally is not None and now < tally.asks_until and len(tally.moments) < 2 * FEW
 
+    def loudest(self, node: int) -> float:
+        return self._tallies[node].loudest
+
     def is_black_hole(self, fault: np.void, by_runs: bool, now: float, by_flows: bool = False) -> bool:
         """Unless the fault takes whole runs, flows that all die on one link may be dying at its far end. It goes
         `by_flows` if it takes routed runs whole and loopbacks one by one, as no outage does."""
@@ -92,7 +95,7 @@ def _kills_flows(tally: _Tally, rate: float, by_runs: bool, by_flows: bool) -> b
     # A count that began before a loud fault understates it; but then few of the repeats are of others' losses.
     slack = 1 / FEW**2 / (1 + tally.is_black_hole)  # or one that is at the bar would go to and fro
     share = max(slack + 2 * tally.loudest, (1 - 1 / FEW) * (by_runs and not by_flows and rate > LOUD))
-    return died > 1 + min(share, NEARLY_ALL) * (died + tally.survived)
+    return died > 1 + min(share, NEARLY_ALL - tally.is_black_hole / FEW**2) * (died + tally.survived)
 
 
 @inner

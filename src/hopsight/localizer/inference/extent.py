@@ -10,7 +10,7 @@ from hopsight.localizer.evidence.losses import EATEN, HOST
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES, RUNS, Places
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.fit import probed_by
-from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
+from hopsight.localizer.inference.patterns import OUTAGE, RANDOM, unit_of
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import FEW, NARROW_COST, PRECISE_ODDS, RIVAL_ODDS, SURE
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS
@@ -121,15 +121,19 @@ def _chances(weighing: Weighing, counts: np.ndarray) -> np.ndarray:
 
 
 def _at_its_worst(places: Places, weighing: Weighing, is_large: np.ndarray) -> np.void:
-    """Bit errors take some small probes too, and a mean over both sizes would follow whichever the trial last sent."""
+    """Bit errors take some small probes too, and a mean over both sizes would follow whichever the trial last sent.
+    Where they take most large ones, they take runs whole, and pass for outages or a black hole."""
     fault, large, losses = weighing.fault, np.array([weighing.fault])[0], weighing.rows["loss"]
     large["sort"] |= LARGE
-    large["probed"], lost = probed_by(places, large), losses["probes"] * weighing.shares
+    units = [unit_of.py_func(fault["pattern"], is_pinned) for is_pinned in (False, True)]
+    by_runs = np.where(losses["nic"] < 0, units[True], units[False]) == RUNS
+    large["probed"] = probed_by(places, large)
+    lost = np.where(by_runs, losses["runs"], losses["probes"]) * weighing.shares
     times_mean = lost[is_large].sum() / lost.sum() * probed_by(places, fault) / max(large["probed"], 1)
     large["events"] *= np.average(is_large, weights=losses["events"] * weighing.shares)
     large["rate"] = min(fault["rate"] * times_mean, 1)
     is_worse = times_mean > 1 and large["events"] * (np.log(times_mean) - 1 + 1 / times_mean) > RIVAL_ODDS
-    return large if is_worse and fault["pattern"] == RANDOM else fault
+    return large if is_worse and (fault["pattern"] == RANDOM or large["rate"] > 1 / 2) else fault
 
 
 def _less_hosts(fault: np.void, weighing: Weighing, hops: np.ndarray) -> np.void:
