@@ -10,11 +10,12 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, SIDE, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference import proof
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.weigh import _count_own, weigh
 from hopsight.localizer.tuning import DEAD_ODDS
 from hopsight.messages import PINNED
-from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, ports_of
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, ports_of
 
 LEAF, TWIN, SPINE, TOR = "leaf-0-0", "leaf-0-1", "spine-0-0", "tor-0-0"
 
@@ -149,6 +150,36 @@ def test_a_link_that_routing_goes_round_one_way_is_not_dead_the_other_way_beside
     port = port_of(bench, SPINE, "border-0")
     place = bench.evidence.places.of_port[port, 0] + ENTERING
     assert is_proved(bench, SPINE, place, slot=BY_PORT + ENTERING, port=port, mode=EATEN) == is_named
+
+
+def test_nor_is_it_named_for_its_old_losses_once_it_has_come_to_read_as_shut(new_bench, monkeypatch):
+    bench = new_bench(spine_chips=1)
+    monkeypatch.setattr(proof, "_is_like_a_policer", lambda _: False)  # as when routed probes die on the other link
+    bench.drop("border-0", 1, ahead=SPINE)
+    port = port_of(bench, "border-0", SPINE)
+    set_state(bench, "border-0", SPINE, State.dead)
+    bench.probe(bench.loopbacks(), 1, run=2)
+    for ends in (("border-0", SPINE), (SPINE, "border-0"), ("border-0", "spine-1-1")):
+        set_state(bench, *ends, State.shut)
+    links = bench.evidence.links.table
+    links["dead_at"][port], back = bench.now, links[port_of(bench, SPINE, "border-0")]
+    back["odds"], back["shown"] = -DEAD_ODDS, 100
+    place = bench.evidence.places.of_port[port, 0] + LEAVING
+    assert not is_proved(bench, "border-0", place, slot=BY_PORT + LEAVING, port=port, mode=SHOWN)
+
+
+@pytest.mark.parametrize(("way", "is_named"), [(ACROSS, False), (DOWN, True)])
+def test_replies_for_a_spine_that_eats_what_comes_from_below_are_not_the_leafs(bench, monkeypatch, way, is_named):
+    """Its trial sent only east-west loopbacks, so its fault is known for that way alone."""
+    monkeypatch.setattr(proof, "_went_to_one", lambda *_: False)  # as when it has eaten far more runs whole
+    bench.drop(SPINE, 0.01, behind=LEAF, eats_copy=True)
+    bench.probe(bench.to_hosts(TOR, SPINE), 2)
+    theirs, port = np.zeros(1, FAULT)[0], port_of(bench, LEAF, TOR)
+    theirs["node"], theirs["place"], theirs["slot"] = bench.number[SPINE], first_place(bench, SPINE) + WAY + way, BY_WAY
+    theirs["port"], theirs["traffic"], theirs["mode"], theirs["rate"] = NONE, ANY, EATEN, 1
+    bench.evidence.known.faults[theirs["node"]] = theirs
+    place = bench.evidence.places.of_port[port, 0] + ENTERING
+    assert is_proved(bench, LEAF, place, slot=BY_PORT + ENTERING, port=port, mode=SHOWN) == is_named
 
 
 @pytest.mark.parametrize(("spine_loses", "is_named"), [(4e-5, False), (3e-4, True)])

@@ -19,7 +19,7 @@ from hopsight.localizer.evidence.starved import StarvedRacks
 from hopsight.localizer.evidence.twins import Twins
 from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
-from hopsight.localizer.tuning import FEW, SILENT_S, TEST_RATE
+from hopsight.localizer.tuning import FEW, LOUD, SILENT_S, TEST_RATE
 from hopsight.messages import LARGE, SILENT_HOST, SLOW_HOST, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.fabric import EGRESS_NONE
@@ -231,6 +231,7 @@ class Evidence:
         self._has_vanished = self._vanished(now)
         faults = self.known.faults
         eaten = faults["rate"] * ((faults["mode"] == EATEN) & (faults["port"] == NONE))
+        eaten[self.lifeless] = eaten[self.lifeless] > LOUD  # a policed mirror makes a dead switch's rate read low
         self.twins.review(now)
         self.links.review(self.mirrors.tallies, self.baselines.has_late_replies(), eaten, now)
         self.avoided_at[[*self.links.avoided(), *self.twins.nodes()]] = now

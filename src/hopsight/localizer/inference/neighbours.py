@@ -24,6 +24,7 @@ from hopsight.localizer.evidence.places import (
     LEAVING,
     PROBES,
     SIDE,
+    WAY,
     note_recent,
 )
 from hopsight.localizer.inference.fit import probed_by
@@ -47,6 +48,22 @@ def is_apart(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray, logged
     is_theirs = FEW * rates > own[:, None]
     events = np.bincount(nodes.ravel() + 1, (is_theirs * (rows["loss"]["events"] * is_sure)[:, None]).ravel())
     return ~(is_theirs & (nodes == events.argmax() - 1)).any(axis=1)
+
+
+def lost_beside_known_way(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """The losses that a far louder neighbour could have had on another way through the side that faces the accused.
+    Its fault is fitted to the way that its trial last probed, which seldom shows that the other way is spared."""
+    places, fault, rows = evidence.places, weighing.fault, weighing.rows
+    stage, step, mode = (LEAVING, -1, SHOWN) if fault["mode"] == EATEN else (ENTERING, 1, EATEN)
+    nodes = rows["path"]["node"][np.arange(len(rows)), np.minimum(weighing.hops + step, rows["hops"] - 1)]
+    is_so = np.zeros(len(rows), bool)
+    for theirs in evidence.known.faults[np.setdiff1d(nodes, [NONE, fault["node"]])]:
+        if theirs["slot"] == BY_WAY and theirs["mode"] == mode and theirs["rate"] > max(LOUD, FEW * fault["rate"]):
+            way = theirs["place"] - (first := places.first[theirs["node"]]) - WAY
+            theirs["place"] = first + SIDE + 2 * stage + (way & 1 if stage == LEAVING else way >> 1)
+            theirs["slot"], theirs["sort"] = BY_SIDE + stage, theirs["sort"] & ~PINNED
+            is_so |= could_lose(places, theirs, rows)
+    return is_so
 
 
 def do_top_switches_lose_alike(evidence: Evidence, fault: np.void, now: float) -> bool:

@@ -36,6 +36,7 @@ from hopsight.localizer.inference.neighbours import (
     do_top_switches_lose_alike,
     has_twins,
     is_apart,
+    lost_beside_known_way,
     odds_of_hidden_links,
     policed_apart,
 )
@@ -143,7 +144,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.rival
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing, now)  # the rest may be errors in others' rates
     is_sure &= ~_died_while_off(evidence, weighing) & ~_may_be_twins(evidence, weighing)
-    is_sure &= ~_were_bound_for_the_dead(evidence, weighing)
+    is_sure &= ~_were_bound_for_the_dead(evidence, weighing) & ~lost_beside_known_way(evidence, weighing)
     is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
@@ -155,7 +156,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         return Wait.rival
     if (is_like_gear and _may_be_flapping(evidence, weighing)) or (is_dead and _is_switched_off(evidence, fault)):
         return Wait.link
-    if is_dead and _is_shut_the_other_way(evidence, fault):
+    if _is_shut_the_other_way(evidence, fault):  # even if it no longer reads as dead: its old losses still count
         return Wait.link
     least_s = (
         SILENT_S / 2
