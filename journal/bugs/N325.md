@@ -45,3 +45,5 @@ It was also seen, in 6400041 and before its deadline, that unmarked probes alone
 At 52b0775, `beside-loud:7200014` and `:7200017` page a sound ToR, as they do at d36042b. `production:7200032` has a false update, which d36042b did not have, and `:7200003` a storm of updates.
 The two ToRs are switched off without maintenance, in fabrics of two levels whose top switches make no egress copies: that is [N200](N200.md), and the loud fault has no part in it.
 The false update is [N751](N751.md), and the storm [N750](N750.md).
+
+At e6c266b, 4 of 60 runs from `beside-loud:8100000` paged a sound switch: two for N200, and [N752](N752.md) and [N753](N753.md). Three had the false notice of [N754](N754.md).

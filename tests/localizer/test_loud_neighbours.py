@@ -168,6 +168,18 @@ def test_nor_is_it_named_for_its_old_losses_once_it_has_come_to_read_as_shut(new
     assert not is_proved(bench, "border-0", place, slot=BY_PORT + LEAVING, port=port, mode=SHOWN)
 
 
+def test_a_switch_that_passes_nothing_takes_all_routed_probes_whatever_its_rate_reads(bench):
+    """Or those that it takes would make a shut link beside it read as dead."""
+    bench.probe(bench.loopbacks(), 1, run=2)
+    bench.drop(SPINE, 1, eats_copy=True)
+    bench.probe(bench.loopbacks(), 1, run=2)
+    theirs, told = bench.evidence.known.faults[bench.number[SPINE]], []
+    theirs["port"], theirs["mode"], theirs["rate"] = NONE, EATEN, 0.4
+    bench.evidence.links.review = lambda tallies, has_late_replies, eaten, now: told.append(eaten[bench.number[SPINE]])
+    bench.evidence.review(bench.now)
+    assert told == [1]
+
+
 @pytest.mark.parametrize(("way", "is_named"), [(ACROSS, False), (DOWN, True)])
 def test_replies_for_a_spine_that_eats_what_comes_from_below_are_not_the_leafs(bench, monkeypatch, way, is_named):
     """Its trial sent only east-west loopbacks, so its fault is known for that way alone."""

@@ -88,6 +88,20 @@ def test_quiet_loss_at_the_last_hop_is_noticed_within_ten_seconds(new_bench, rat
         assert is_noticed, seed
 
 
+@pytest.mark.parametrize("is_lasting", [False, True])
+def test_replies_that_seem_lost_at_the_hosts_as_a_leaf_dies_are_no_loss_at_the_last_hop(bench, is_lasting) -> None:
+    """They lack the ToR's copy. The far more that have it are told of half a second later."""
+    noticed, bench.missing[TOR] = [], 0.1
+    for seconds, drop in ((1, None), (0.5, "host"), (2, "host" if is_lasting else "leaf-*")):
+        bench.drops.clear()
+        if drop:
+            bench.drop(drop, 0.02 if drop == "host" else 0.5, behind=TOR, eats_copy=True)
+        for _ in bench.rounds(seconds):
+            bench.send(bench.to_hosts(TOR), 40, 4)
+            noticed.append(bench.watch.surveyor.notices.has_last_hop_loss(bench.now)[bench.number[TOR]])
+    assert any(noticed) == is_lasting
+
+
 def test_so_it_is_every_time_with_few_probes(new_bench) -> None:
     for seed in range(6200000, 6200040):
         bench, is_noticed = new_bench(seed=seed), False

@@ -37,6 +37,7 @@ class Notices:
         self._at_hosts = np.zeros((self._site.nodes, 2))  # fading: marked runs lost at its hosts; probes sent to them
         # For each switch, by how many those losses exceed quiet loss: as they fade, and since they last did not.
         self._lately, self._excess = np.zeros((2, len(self._site.fabric)))
+        self._leapt_at = np.full(len(self._site.fabric), -np.inf)  # when they last did so all at once
         self._faded_at, self._refused_at = -math.inf, np.full(self._site.nodes, -np.inf)
         # Fading: the loopbacks that each prober lost to each border and back, from amid their runs as no policer would.
         self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
@@ -57,10 +58,12 @@ class Notices:
         _count_bounced(rows, self._bounced)
 
     def has_last_hop_loss(self, now: float) -> np.ndarray:
-        """For each switch."""
+        """For each switch. When a loud fault begins above it, the replies that lack its copy are told of at once, and
+        those that make up for them only at a second look. So a sudden excess must last."""
         places, seconds, self._faded_at = self._evidence.places, min(now - self._faded_at, SILENT_S), now
         self._at_hosts[:, 1] += seconds * places.rates(places.first[:-1] + WAY + DOWN, now)[..., PROBES].sum(axis=1)
         news = self._beyond_quiet() - self._lately
+        self._leapt_at[(news > FEW / 2) & (self._lately < FEW / 2)] = now
         for counts in (self._at_hosts, self._evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]):
             counts *= math.exp(-seconds / SILENT_S)
         self._bounced *= min(
@@ -69,7 +72,8 @@ class Notices:
         self._lately, if_due = self._beyond_quiet(), self._site.promise.loss * self._at_hosts[: len(news), 1]
         # With few probes the promised loss takes too few in so short a time, and a cumulative sum must tell.
         self._excess = (self._excess + news).clip(0, 2 * FEW) * (if_due < 2 * FEW) * (if_due > 1 / FEW)
-        return np.asarray((self._lately > FEW) | ((self._excess > FEW - 1) & (self._lately > FEW / 2)))
+        is_beyond = (self._lately > FEW) | ((self._excess > FEW - 1) & (self._lately > FEW / 2))
+        return np.asarray(is_beyond & (now - self._leapt_at > SILENT_S / 2))
 
     def _beyond_quiet(self) -> np.ndarray:
         lost, probed = self._at_hosts[: len(self._site.fabric)].T
