@@ -63,6 +63,21 @@ def test_after_a_start_healthy_takes_the_probes_that_the_promise_needs(bench, sw
     assert max(SILENT_S, HEALTHY_ODDS / (PROMISED * rate)) <= first_s <= earned_s
 
 
+@pytest.mark.parametrize("idle_s", [0.125, 0.375, 1.125, 4.25, 4.375])
+@pytest.mark.parametrize("switch", [SPINE, TOR])
+def test_the_three_seconds_are_counted_from_the_first_probe(bench, switch, idle_s):
+    """Until then the mirrors copy what is left of earlier probes, and there is a view every half second."""
+    timeline, first_probe_at = Timeline(bench, 20), bench.now + idle_s
+    while bench.now + ROUND_S < first_probe_at + SILENT_S:
+        for _ in bench.rounds(ROUND_S):
+            bench.send(bench.loopbacks(switch), 8, 2)
+            if bench.now > first_probe_at:
+                bench.report_unmarked(timeline.looped, timeline.routed)
+        if bench.now % RECENT_S == 0:
+            assert bench.reason(switch) != Reason.watched
+    assert timeline.run(1, switch)[-1] == Reason.watched
+
+
 @pytest.mark.parametrize("switch", [SPINE, TOR])
 def test_too_few_probes_never_add_up_to_healthy(bench, switch):
     timeline = Timeline(bench, HEALTHY_ODDS / (PROMISED * WINDOW_S) / bench.site.rates.needed)

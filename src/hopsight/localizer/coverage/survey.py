@@ -168,13 +168,7 @@ class Surveyor:
         unreachable = {*evidence.unreachable} - self.notices.dark_pods(now).keys()  # their links seem shut at times
         for reason, which in (  # the last that applies stands
             (Reason.loss_not_located, np.flatnonzero(unbounded | is_disputed(odds, clean))),
-            (
-                Reason.too_few_probes,
-                np.flatnonzero(
-                    ~is_bounded(clean)
-                    | (now - np.maximum(self._started_at, self._unwatched_at)[: len(fabric)] < SILENT_S)
-                ),
-            ),
+            (Reason.too_few_probes, np.flatnonzero(~is_bounded(clean) | (now - self._probed_since() < SILENT_S))),
             (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
             (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),
             (Reason.loss_not_located, beside + self.far_ends),
@@ -202,6 +196,12 @@ class Surveyor:
         ends = np.array([graph.owner[self.lossy_links.lossy], graph.peer[self.lossy_links.lossy]])
         reasons[ends[:, (reasons[ends] == Reason.watched).all(axis=0)]] = Reason.loss_not_located
         return reasons[: len(fabric)]
+
+    def _probed_since(self) -> np.ndarray:
+        """For each switch. The first probe may have come a little after the start, or the last view without any."""
+        since = np.maximum(self._started_at, self._unwatched_at)[: len(self._site.fabric)]
+        resumed_at = self._evidence.baselines.resumed_at
+        return np.where(resumed_at - since < SILENT_S, np.maximum(since, resumed_at), since)
 
     def _choose_watched(self, odds: np.ndarray, clean: np.ndarray, reasons: np.ndarray, now: float) -> None:
         """Once begun, a watch goes on until its test has odds to spare. Those that will pass soonest come first."""

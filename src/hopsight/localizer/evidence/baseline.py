@@ -41,6 +41,7 @@ class Baselines:
         self._site, self.multipath, self._reviewed_at = site, Multipath(site.fabric), now
         self._latest: dict[str, tuple[float, Baseline]] = {}
         self.sent_at = now  # when a prober last told of having sent any probe
+        self.resumed_at = self._probed_at = -math.inf  # when the baseline last began after a gap; its last report
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
         self.hosts = np.zeros((len(site.fabric) - site.fabric.first_tor, 3))  # as in Baseline, fading
         # For each rack: of the probes that get to its ToR just now, the share whose loss would be told from a slow or
@@ -67,6 +68,10 @@ class Baselines:
             if not before or before.counters.get("probes_sent") != baseline.counters.get("probes_sent"):
                 self.sent_at = now
             self._latest[prober] = now, baseline
+            if baseline.hosts[:, SENT].any():
+                if now - self._probed_at > SILENT_S / 2:
+                    self.resumed_at = now - baseline.seconds + baseline.idle_s
+                self._probed_at = now
             self.hosts[racks] += baseline.hosts * (not baseline.deaf)
             self.late_reply_at[self._tors][racks][baseline.hosts[:, ANSWERED_SLOWLY] > 0] = now
             self.counts.ravel()[baseline.loopbacks["key"]] += baseline.loopbacks["probes"]
