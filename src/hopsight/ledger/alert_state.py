@@ -72,6 +72,7 @@ class AlertState:
     earlier: dict[str, list[Alert]] = field(default_factory=dict)  # the alerts before the last
     lineage: Lineage = field(default_factory=Lineage)  # of the ledger that they were read from
     claimed: dict[str, int] = field(default_factory=dict)  # the position of each switch's last claim
+    fired: dict[str, int] = field(default_factory=dict)  # and of its last firing
 
     def followed_by(self, events: list[AlertEvent]) -> "AlertState":
         if not events:
@@ -88,7 +89,14 @@ class AlertState:
             last[switch] = last.get(switch, Alert(())).followed_by(event)
         still_open = frozenset(switch for switch, alert in last.items() if alert.last.state != "resolved")
         claimed = {event.switch: at for at, event in enumerate(events, self.cursor + 1) if event.state in CLAIMS}
-        return AlertState(self.cursor + len(events), last, still_open, earlier, self.lineage, self.claimed | claimed)
+        fired = {event.switch: at for at, event in enumerate(events, self.cursor + 1) if event.state == "firing"}
+        cursor = self.cursor + len(events)
+        return AlertState(cursor, last, still_open, earlier, self.lineage, self.claimed | claimed, self.fired | fired)
+
+    def loss_before(self, switch: str) -> int:
+        """The last generation that began with lost writes before its alert fired, or 0."""
+        before = (each for each in self.lineage.generations if each.alerts < self.fired.get(switch, 0))
+        return max((generation.id for generation in before if generation.lost), default=0)
 
     def restored(self) -> set[str]:
         """The open alerts that have claimed nothing since writes were lost. Their resolution may have been one."""

@@ -123,7 +123,7 @@ class AlertmanagerCourier(Courier):
 
     def _is_ours(self, labels: dict[str, str]) -> bool:
         """Another hopsight, with other `notify.labels`, may share the peer."""
-        own = {name: labels[name] for name in ("severity", "switch") if name in labels}
+        own = {name: labels[name] for name in ("severity", "switch", "after_lost_writes") if name in labels}
         return labels == self._labels(labels.get("alertname", ""), **own)
 
     def _doubted(self, alerts: AlertState, held: list[Posted]) -> set[str]:
@@ -131,15 +131,14 @@ class AlertmanagerCourier(Courier):
         generation, restored = alerts.lineage.current.id, alerts.restored()
         if not restored:
             return set()
-        paged = {(alert["labels"].get("switch"), alert["labels"].get("severity")) for alert in _named(FAULT, held)}
-        known = {switch for switch in restored if (switch, alerts.last[switch].claim.severity) in paged}
+        paged = [alert["labels"] for alert in held]
+        known = {switch for switch in restored if self._fault_labels(alerts, switch) in paged}
         known |= restored.intersection(self._tracker.picture().standing)
         self._borne_out |= {(generation, switch) for switch in known}
         return {switch for switch in restored if (generation, switch) not in self._borne_out}
 
     def _faults(self, alerts: AlertState, held: list[Posted], peer_now: float, is_slow: bool) -> list[Posted]:
-        """Severity is a label, so a warning that becomes critical is a new alert to the peer, and is routed afresh."""
-        firing = {switch: self._fault(alerts.last[switch], peer_now) for switch in alerts.open}
+        firing = {switch: self._fault(alerts, switch, peer_now) for switch in alerts.open}
         over = [
             alert
             for alert in _named(FAULT, held)
@@ -151,16 +150,22 @@ class AlertmanagerCourier(Courier):
         self._left = {switch for switch, alert in news.items() if is_slow and alert["labels"] in labels} - self._left
         return [*(news[switch] for switch in news.keys() - self._left), *(_resolved(old, peer_now) for old in over)]
 
-    def _fault(self, alert: Alert, peer_now: float) -> Posted:
-        claim = alert.claim
+    def _fault_labels(self, alerts: AlertState, switch: str) -> dict[str, str]:
+        """Other labels make it a new alert to the peer, which is routed and paged afresh: a warning that has become
+        critical, and an alert that takes the place of a lost one."""
+        severity, loss = alerts.last[switch].claim.severity, alerts.loss_before(switch)
+        return self._labels(FAULT, severity=severity, switch=switch, after_lost_writes=str(loss or ""))
+
+    def _fault(self, alerts: AlertState, switch: str, peer_now: float) -> Posted:
+        alert = alerts.last[switch]
         posted = {
-            "labels": self._labels(FAULT, severity=claim.severity, switch=claim.switch),
+            "labels": self._fault_labels(alerts, switch),
             "annotations": _annotations(alert),
             "startsAt": _timestamp(min(alert.raised.at, peer_now)),
             "endsAt": _timestamp(peer_now + FIRING_LIFE_S),
         }
         if console := self._settings.console_url:
-            page = f"alert/{quote(claim.switch, safe='')}/{alert.fired.seq}"
+            page = f"alert/{quote(switch, safe='')}/{alert.fired.seq}"
             posted["generatorURL"] = f"{str(console).rstrip('/')}/#/{page}"
         return posted
 
