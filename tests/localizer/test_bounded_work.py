@@ -11,7 +11,7 @@ from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.proof import Proof, Wait, check
 from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS, MOST_WORK, allowance
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.topology.graph import DOWN
+from hopsight.topology.graph import DOWN, NONE
 
 SPINE, TOR = "spine-0-0", "tor-1-1"
 
@@ -97,3 +97,17 @@ def test_when_work_is_short_the_rival_that_others_wait_for_is_weighed_before_a_b
     trials._was_late, trials._weigh = True, lambda trial, *_: weighed.append(trial.node)
     trials.advance(bench.now, False)
     assert weighed.index(rival.node) < weighed.index(bystander.node)
+
+
+def test_when_work_is_short_a_loud_fault_that_goes_on_is_weighed_before_it_would_lapse(new_bench):
+    bench, weighed = new_bench(searching=True), []
+    trials, fault = bench.watch.trials, np.zeros(1, FAULT)[0]
+    fault["rate"], fault["events"], fault["port"] = 0.3, 100, NONE
+    dead = Trial(bench.number[SPINE], Stage.followed, Aim(DOWN, 0), bench.now, fault=fault, lost_at=bench.now - 1.6)
+    neighbour = Trial(bench.number["border-0"], Stage.suspect, Aim(DOWN, 0), bench.now)
+    for trial in (dead, neighbour):
+        trials.count_afresh(trial, bench.now)
+        trial.weighed_at, trial.cost_s, bench.evidence.news[trial.node] = bench.now - 1.6, 0.02, 1000
+    trials._was_late, trials._weigh = True, lambda trial, *_: weighed.append(trial.node)
+    trials.advance(bench.now, True)
+    assert weighed == [dead.node, neighbour.node]

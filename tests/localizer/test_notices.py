@@ -5,10 +5,11 @@ import pytest
 
 from hopsight import messages
 from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.plan import Avoided
-from hopsight.topology.graph import DOWN
+from hopsight.topology.graph import DOWN, LOWER
 
 TOR = "tor-1-1"
 
@@ -74,6 +75,19 @@ def test_a_fault_that_was_only_read_from_an_old_alert_is_no_unobserved_loss(benc
     trial = Trial(node, Stage.followed, Aim(DOWN, 0), bench.now, fault=fault, lost_at=bench.now, was_seen=was_seen)
     bench.watch.trials[node] = trial
     assert (("unobserved_loss", TOR) in noticed(bench)) == was_seen
+
+
+@pytest.mark.parametrize(("overrun", "is_noticed"), [(1, True), (4, False)])
+def test_loss_on_links_is_not_called_ambiguous_while_the_tors_policers_are_overrun(bench, overrun, is_noticed) -> None:
+    node, lead = bench.number["leaf-1-1"], np.zeros(1, FAULT)[0]
+    lead["node"], lead["rate"], lead["events"] = node, 0.01, 100
+    aim = Aim(DOWN, 0, side=LOWER)
+    bench.watch.trials[node] = Trial(node, Stage.suspect, aim, 0, lead=lead, wait=Wait.rival, promising_since=bench.now)
+    for _ in bench.rounds(4):
+        report(bench)
+    tors = [bench.number[f"tor-1-{rack}"] for rack in range(overrun)]
+    bench.evidence.policers.policed_at[LOOPBACKS, tors] = bench.now - 1
+    assert (("ambiguous_loss", "leaf-1-1") in noticed(bench)) == is_noticed
 
 
 @pytest.mark.parametrize("rate", [1000, 8000])

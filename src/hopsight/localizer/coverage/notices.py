@@ -14,7 +14,7 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.places import PROBES, WAY
-from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Wait
 from hopsight.localizer.search.trial import Trial
@@ -174,8 +174,18 @@ class Notices:
         fabric, lead = self._site.fabric, trial.lead
         if lead is None or not trial.is_doubted or trial.rival != NONE or trial.aim.side == NONE:
             return False
+        if self._is_amid_overrun_policers(trial.node, now):
+            return False
         is_told = fabric.level[trial.node] == 0 and now - self._alone_at[len(fabric) :].min() < ACTIVE_S
         return bool(lead["pattern"] == RANDOM and lead["events"] > ENOUGH / 2 and not is_told)
+
+    def _is_amid_overrun_policers(self, node: int, now: float) -> bool:
+        """Most of its neighbours on one side have just been cutting runs or copies, as when a loud fault makes suspects
+        of them all. The single probes that then lack a copy seem lost on its links."""
+        graph, ports = self._site.graph, self._links_of(node)
+        is_overrun = now - self._evidence.policers.policed_at[[LOOPBACKS, COPIES]].max(axis=0) < SILENT_S
+        sides = (graph.peer[np.intersect1d(ports, ports_of(graph, node, side))] for side in (UPPER, LOWER))
+        return any(2 * is_overrun[peers].sum() > len(peers) for peers in sides)
 
     def _of_lasting_doubts(self, now: float) -> Found:
         """Where two levels fit alike, each weighing gives the losses to one or the other, and the trials of both keep

@@ -88,6 +88,7 @@ class Trials(dict[int, Trial]):
         if self._was_late:
             blamed = {trial.rival for trial in order if trial.is_promising and trial.wait is Wait.rival}
             order.sort(key=lambda trial: -_claim(trial, by_news[trial.node], trial.node in blamed, now))
+            order.sort(key=lambda trial: is_crowded or not _is_lapsing(trial, by_news[trial.node], now))
         self._is_short, self._was_late = self._was_late, False
         for trial in order:
             if self.get(trial.node) is not trial:
@@ -625,6 +626,13 @@ class Trials(dict[int, Trial]):
 def _has_paged(trial: Trial) -> bool:
     """Its fault is only followed, and is loud enough that more weighing could not raise its alert's severity."""
     return trial.stage is Stage.followed and trial.fault is not None and trial.fault["rate"] > SOUGHT[LOUDER]
+
+
+def _is_lapsing(trial: Trial, news: float, now: float) -> bool:
+    """Its loud fault seems to go on, and will explain nothing more unless it is weighed. Its neighbours would then all
+    be suspects, and take all the work. In a large fleet there may be too many such to put them first."""
+    is_loud = trial.fault is not None and trial.fault["rate"] > LOUD and news > trial.weighed + ENOUGH
+    return bool(is_loud and now - trial.weighed_at > SILENT_S / 2 and trial.weighed_at - trial.lost_at < SILENT_S)
 
 
 def _claim(trial: Trial, news: float, is_blamed: bool, now: float) -> float:
