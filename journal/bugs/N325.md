@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** those of the bugs below. Expected to fail: `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day that has not been cut down
+- **Test:** those of the bugs below. Also `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day
 - **Found by:** a sweep of new seeds
 - **Known issue:** Each new set of simulated runs has a few wrong answers that are not yet traced. Beside a loud fault a sound switch is paged in about one run in twenty, and a few alerts have the wrong kind or detail.
 
@@ -40,7 +40,18 @@ With N600 to N604 mended, `production:6600000-6600010` had a false page ([N607](
 
 At 6aa77ba, `production:7100000-7100031` had no false alert. A faulty ToR read healthy in 7100019 ([N544](N544.md)). These are not traced: in 7100017 and 7100022 a black hole
 of 0.1% was updated as a warning when it was due a page, which fails `no_false_all_clear`; a rate in 7100025; and a kind in 7100026.
+Those, and four wrong details from 7200000 on, have since been traced:
+
+| what was wrong | bug |
+| --- | --- |
+| a warning for a page, in 7100017 and 7100022 | [N770](N770.md), [N771](N771.md) |
+| a kind, in 7200022, 7100026 and 7200039 | [N772](N772.md), [N775](N775.md), [N776](N776.md) |
+| a size in 7200026; a direction in 7200027 | [N773](N773.md); [N774](N774.md) |
+
+The rate in 7100025 was of a fault that eats its copies, behind policed mirrors. Much of its loss was given to others, and the rest spread over the whole switch. It did not come back, which shows little.
+
 It was also seen, in 6400041 and before its deadline, that unmarked probes alone can clear a switch against strong evidence from marked ones.
+To let marked ones forbid that was counted on those eight seeds, and dropped. Of 16,195 healthy readings it would have taken 285 from sound switches and 2 from a faulty one, both long before its deadline.
 
 At 52b0775, `beside-loud:7200014` and `:7200017` page a sound ToR, as they do at d36042b. `production:7200032` has a false update, which d36042b did not have, and `:7200003` a storm of updates.
 The two ToRs are switched off without maintenance, in fabrics of two levels whose top switches make no egress copies: that is [N200](N200.md), and the loud fault has no part in it.

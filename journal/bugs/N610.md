@@ -1,14 +1,18 @@
 # N610: A quiet black hole that begins together with other faults goes on being called loss
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_black_holes.py::test_a_few_dead_flows_show_one_though_far_more_were_lost_by_faults_that_were_not_yet_known`
+- **Test:** `tests/localizer/test_black_holes.py::test_repeats_are_sought_for_as_long_as_some_die_and_none_is_halved`; expected to fail: `tests/localizer/test_black_holes.py::test_a_few_dead_flows_show_one_though_far_more_were_lost_by_faults_that_were_not_yet_known`
 - **Found by:** a sweep of new seeds
-- **Known issue:** A black hole of about 0.1% that begins while other faults are still unproved may keep the kind `loss`. The right switch is paged in time.
+- **Known issue:** A black hole of about 0.1% that begins while other faults are still unproved may keep the kind `loss` for over 10 s. The right switch is paged in time.
 
 **How it showed.** In `production:6600008`, `spine-0-2` black-holed 0.1% of flows. It was paged after 1.3 s, as `loss`, and stayed so.
 
 **Cause.** Before it was proved, 102 lost flows had passed it when sent again. Most were other faults', not yet known, and 85 counted against a black hole.
 Against so many, eight flows must die there. Four did, and no more repeats are sought after 5 s. [N604](N604.md)'s rules left none of them out.
 
-**No fix has been tried.** Those to try: go on seeking repeats while some die and none is halved; or count the survivors again once other faults are proved.
+**Fix.** Repeats are sought for 5 s after each death while none is halved, and no longer stop at eight deaths, which could be just too few. The first test fails without the fix.
+
+**Cost.** Up to 2,000 unmarked probes a second, for longer.
+
+**What is left.** It still takes eight or nine deaths. To discount the early survivors would be quicker, but they are also what keeps stray deaths from making random loss a black hole ([N604](N604.md)). That was not tried.

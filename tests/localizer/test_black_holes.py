@@ -190,3 +190,38 @@ def test_a_few_dead_flows_show_one_though_far_more_were_lost_by_faults_that_were
             bench.send(bench.loopbacks(LEAF), 50, 2)
         repeats.die(1)
     assert repeats.kind() == "blackhole"
+
+
+def test_repeats_are_sought_for_as_long_as_some_die_and_none_is_halved(repeats, bench) -> None:
+    flows, leaf = bench.evidence.flows, bench.number[LEAF]
+    repeats.survive(100)
+    flows.count_afresh(leaf, bench.now)
+    for _ in range(9):
+        assert flows.needs_repeats(leaf, bench.now)
+        repeats.die(1)
+        kind = repeats.kind()
+    assert kind == "blackhole"
+
+
+@pytest.mark.parametrize(("dark_s", "is_black_hole"), [(0, True), (0.75, False)])
+def test_a_policers_survivors_do_not_hide_one_that_takes_whole_runs_unless_it_may_be_flapping(
+    repeats, bench, dark_s, is_black_hole
+) -> None:
+    for _ in range(6):
+        for _ in bench.rounds(0.25):
+            repeats.die(4)
+            repeats.survive(8)
+            bench.send(bench.loopbacks(LEAF), 50, 2)
+        list(bench.rounds(dark_s))
+    fault = known_fault(bench, LEAF, 0.026, SHOWN)
+    assert bench.evidence.flows.is_black_hole(fault, True, bench.now) == is_black_hole
+
+
+def test_flows_that_all_die_on_the_way_to_a_black_hole_show_no_other_wherever_that_is_thought_to_be(repeats, bench):
+    routes, theirs = bench.to_hosts(LEAF, "tor-1-0"), known_fault(bench, "tor-1-0", 0.001, EATEN)
+    bench.drop("tor-1-0", 1, behind=LEAF, eats_copy=True)
+    for _ in bench.rounds(2.5):
+        bench.lose_unmarked(routes, 4)
+    assert bench.evidence.flows.is_black_hole(theirs, True, bench.now)
+    bench.evidence.known.faults["traffic"][bench.number["tor-1-0"]] = 1  # its latest fit is too narrow
+    assert not is_leaf_a_black_hole(bench, routes)

@@ -129,7 +129,7 @@ def test_one_bad_link_is_not_called_its_chip_before_the_chips_other_links_are_pr
     bench.drop(SPINE, 0.04, ahead=bad)
     bench.probe([route for leaf in (bad, *others) for route in bench.loopbacks(SPINE, leaf)])
     [fault] = best_fault(
-        bench.evidence.places, bench.number[SPINE], rows := bench.rows_near(SPINE), np.full(len(rows), 1e-5), False
+        bench.evidence.places, bench.number[SPINE], rows := bench.rows_near(SPINE), np.full(len(rows), 1e-5), RANDOM
     )
     assert fault["port"] != NONE or fault["precise"] < PRECISE_ODDS
 

@@ -92,6 +92,19 @@ def test_a_warning_that_is_about_to_page_is_not_said_again_for_a_new_kind(new_be
     assert desk.ledger.latest_alerts()[TOR].kind == "blackhole"
 
 
+def test_nor_is_one_whose_rate_reads_under_half_of_the_critical_while_it_leans_that_way(new_bench, monkeypatch):
+    desk = Desk(new_bench(searching=True), most=1500)
+    bench, node = desk.bench, desk.bench.number[TOR]
+    monkeypatch.setattr(Events, "kind", lambda *_: "blackhole" if desk.written() else "loss")
+    bench.watch.trials.count_afresh(Trial(node, Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
+    while not desk.written():
+        desk.run(0.125)
+    bench.watch.trials[node].fault["rate"] = 0.00045
+    desk._alerting._tell_kind(bench.watch.trials[node], desk.ledger.latest_alerts()[TOR], bench.now)
+    desk.run(0.125)
+    assert ("updated", "warning") not in desk.written()
+
+
 def paged(bench, most: float) -> Desk:
     """For a ToR that loses 0.1%, and 0.35% more until then."""
     desk = Desk(bench, most)

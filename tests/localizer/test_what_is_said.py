@@ -1,12 +1,13 @@
 """An alert says no more of a fault than its probes showed, and lists none that sound gear may have dropped."""
 
+import numpy as np
 import pytest
 
 from hopsight.localizer.alerting import DOWN_S
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import HOST
-from hopsight.localizer.evidence.places import BY_PORT, LEAVING
+from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, LEAVING
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.extent import extent_of
 from hopsight.localizer.inference.proof import Proof
@@ -280,3 +281,60 @@ def test_damaged_probes_that_were_lost_further_on_give_way_to_those_that_came_ho
     losses["first_lost_after"][-12:] = 2 * losses["hops"][-12:]
     listed = {int(probe.probe_id) for probe in said_of(bench, "spine-0-0").evidence}
     assert len(listed) > 2 and listed <= {*losses["probe_id"][-12:].tolist()}
+
+
+def test_a_tor_whose_rack_goes_on_answering_is_not_down_though_its_copies_are_late(bench) -> None:
+    bench.drop("tor-1-1", 1, behind="leaf-*", eats_copy=True)
+    bench.probe(bench.to_hosts("tor-1-*") + bench.loopbacks("tor-1-*"), 4, run=2, large=True)
+    assert said_of(bench, "tor-1-1").kind == "down"
+    bench.report_unmarked(bench.unmarked(0), np.full((16, bench.site.classes, 2), 1000.0), answering=0.7)
+    kind = Events(bench.evidence).kind(bench.verdict("tor-1-1"), bench.now - DOWN_S, bench.now)
+    assert kind != "down"
+
+
+@pytest.mark.parametrize(("kind", "direction"), [("loss", "across"), ("blackhole", "any")])
+def test_loopbacks_that_survived_one_crossing_do_not_show_that_a_black_hole_spares_the_next(bench, kind, direction):
+    tors = [f"tor-1-{number}" for number in range(4)]
+    bench.drop("leaf-1-1", 0.004, behind="tor-*", ahead="tor-*")
+    bench.probe([[*way[:4], "leaf-1-1", tor, *way[4:]] for way in bench.loopbacks("leaf-1-1") for tor in tors])
+    bench.evidence.flows.is_black_hole = lambda *_: kind == "blackhole"
+    bench.evidence.flows.count_afresh(bench.number["leaf-1-1"], bench.now)
+    event = said_of(bench, "leaf-1-1")
+    assert (event.kind, event.direction) == (kind, direction)
+
+
+def test_a_black_holes_rate_is_not_thinned_by_loopbacks_that_it_does_not_meet(bench) -> None:
+    """It takes routed runs. A policer has cut a few long runs of loopbacks, which have more probes than those."""
+    bench.drop("tor-1-1", 0.002, behind="leaf-*", ahead="host", shape="whole")
+    for turn, _ in enumerate(bench.rounds(2)):
+        bench.send(bench.to_hosts("tor-1-1"), 600, 2)
+        bench.send(bench.loopbacks("tor-1-1"), 1200, 2)
+        bench.drop("tor-1-1", 1, behind="leaf-*", shape="tail")
+        bench.send(bench.loopbacks("tor-1-1"), 1) if turn % 4 == 1 else None
+        bench.drops.pop()
+    fault = best_weighing(bench.evidence.known, bench.number["tor-1-1"], bench.rows_near("tor-1-1")).fault
+    assert fault["rate"] == pytest.approx(0.002, rel=0.4)
+
+
+@pytest.mark.parametrize(("small_loss", "is_belied"), [(0.2, True), (0.01, False)])
+def test_large_packets_are_taken_back_if_small_ones_are_lost_as_often_though_fewer_are_sent(
+    bench, small_loss: float, is_belied: bool
+) -> None:
+    routes = bench.to_hosts("tor-1-1")
+    for _ in bench.rounds(2):
+        for large, loss in [(True, 0.2)] * 4 + [(False, small_loss)]:
+            bench.drops.clear()
+            bench.drop("tor-1-1", loss, behind="leaf-*")
+            bench.send(routes, 5, 2, large=large)
+    said = said_of(bench, "tor-1-1").model_copy(update={"large_packets": True})
+    assert Events(bench.evidence).belies(bench.verdict("tor-1-1"), said) == is_belied
+
+
+def test_a_few_losses_to_background_on_the_way_down_give_an_east_west_fault_no_direction(bench) -> None:
+    bench.drop("leaf-1-1", 0.002, ahead="tor-*")
+    bench.probe(bench.loopbacks("leaf-1-*"))
+    proof, events = bench.verdict("leaf-1-1"), Events(bench.evidence)
+    proof.fault["slot"], proof.fault["probed"] = BY_SIDE + LEAVING, 30_000
+    assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "down"
+    proof.extent.lost[DOWN] *= 2 / proof.extent.lost[DOWN].sum() + 1e-6
+    assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "any"

@@ -26,9 +26,9 @@ from hopsight.localizer.evidence.places import (
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
-from hopsight.localizer.inference.proof import Proof
+from hopsight.localizer.inference.proof import Proof, odds_against
 from hopsight.localizer.search.trial import Aim
-from hopsight.localizer.tuning import FEW, FULL_SHARE, LOUD, PRECISE_ODDS, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, FEW, FULL_SHARE, LOUD, PRECISE_ODDS, RECENT_S, SILENT_S
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, WHOLE_RUN
 from hopsight.records import AlertEvent, Kind, Loss
 from hopsight.records import Evidence as LostProbe
@@ -48,6 +48,12 @@ OLD_WAYS = {
     1 << ACROSS: (BY_WAY, LOWER),
 }
 WIDEST = {"direction": "any", "traffic_class": None, "large_packets": False}
+
+
+def direction_for(kind: Kind, direction: str) -> str:
+    """A loopback that goes up through a switch has crossed it east-west before, with the same flow inside. So a black
+    hole on the way up takes it at that crossing, and seems to spare what goes up."""
+    return "any" if (kind, direction) == ("blackhole", "across") else direction
 
 
 class Events:
@@ -79,7 +85,7 @@ class Events:
             ruled_out=self._ruled_out(proof.fault, listed),
             signature=self._signature(fault, aim),
         )
-        event.direction = self._direction(proof)  # type: ignore[assignment]
+        event.direction = direction_for(event.kind, self._direction(proof))  # type: ignore[assignment]
         event.chip = self.chip_of(proof) if fault["precise"] > 2 * PRECISE_ODDS else None
         if (port := int(fault["port"])) != NONE:
             peer = int(graph.peer[port])
@@ -290,7 +296,8 @@ class Events:
         lost, classes = proof.extent.lost, [*self._site.probing.classes]
         spared = {"down": [UP], "up": [DOWN], "across": [DOWN, UP], "any": []}[said.direction]
         by_class = lost[:, [said.traffic_class not in (None, name) for name in classes]].sum()
-        small = lost[..., 0].sum() * (said.large_packets and lost[..., 0].sum() > lost[..., LARGE].sum())
+        hits_small = proof.extent.hits_small or lost[..., 0].sum() > lost[..., LARGE].sum()
+        small = lost[..., 0].sum() * (said.large_packets and hits_small)
         return bool(max(lost[spared].sum(), by_class, small) >= FEW)
 
     def _direction(self, proof: Proof) -> str:
@@ -304,7 +311,9 @@ class Events:
             is_down = (way & 1 if stage else way >> 1) == stage
             # East-west probes alone show none: what goes up or down over the same link may be spared.
             ways = [DOWN if is_down else UP, *[BOUNCE] * bool(fault["port"] != NONE)]
-            is_shown = proof.extent.lost[ways].sum() >= FEW / 2 and proof.extent.is_one_way
+            lost = float(proof.extent.lost[ways].sum())
+            is_shown = lost >= FEW / 2 and proof.extent.is_one_way
+            is_shown = is_shown and odds_against(lost, BACKGROUND * max(fault["probed"], 1), lost) > CLEAR_ODDS
             return "any" if not is_shown else "down" if is_down else "up"
         is_told_apart = proof.extent.is_across or way != ACROSS
         return {DOWN: "down", UP: "up", ACROSS: "across"}.get(way, "any") if fault["slot"] and is_told_apart else "any"
@@ -323,6 +332,7 @@ class Events:
             looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
             routed_at = evidence.mirrors.passed_at[node] + RECENT_S / 2 * (not evidence.can_loop[node])
             passed_at = max(looped_at + RECENT_S / 2, routed_at)  # each is told of about so long after it was sent
+            passed_at = max(passed_at, evidence.baselines.answered_at[node])  # copies may be late, and replies are not
             if fault["rate"] > 0.5 and passed_at < silent_since:
                 return "down"
             if fault["pattern"] == OUTAGE and passed_at < proof.lost_at:

@@ -55,6 +55,7 @@ class Baselines:
         self._least_s = _longer_than_a_stall_s(site)
         self._reported_at = np.full(site.nodes, -np.inf)  # when a prober last told of probing each ToR's hosts
         self.late_reply_at = np.full(site.nodes, -np.inf)  # for each ToR, when a prober last told of one
+        self.answered_at = np.full(site.nodes, -np.inf)  # for each ToR: its rack has answered many that were sent since
         self.is_probed = np.zeros(site.nodes, bool)
         self.passing = 1.0  # the share of routed probes that get past dead switches, both ways
         self.looped = np.zeros(site.nodes)  # loopbacks a second
@@ -84,6 +85,8 @@ class Baselines:
             replies = baseline.hosts[:, ANSWERED] + baseline.hosts[:, ANSWERED_SLOWLY]
             usual = np.median(baseline.hosts[:, ANSWERED] / (sent + 1)) if len(sent) and not baseline.deaf else 0
             self.muted_at[racks][(sent >= ENOUGH) & (replies < MUTE_SHARE * usual * sent)] = now
+            is_answering = baseline.hosts[:, ANSWERED] > np.maximum(MUTE_SHARE * sent, ENOUGH)
+            self.answered_at[self._tors][racks][is_answering] = now - baseline.seconds - RECENT_S
 
     def _note_silence(self, baseline: Baseline, racks: slice, now: float) -> None:
         """A prober waits afresh after each gap, and whenever a rack changes hands. Here the spells add up. But

@@ -47,14 +47,17 @@ class Flows:
 
     def needs_repeats(self, node: int, now: float) -> bool:
         tally = self._tallies.get(node)
-        return tally is not None and now < tally.asks_until and len(tally.moments) < 2 * FEW
+        if tally is None or now >= tally.asks_until:
+            return False
+        return len(tally.moments) < (2 * FEW if tally.is_black_hole or tally.halved else FEW**2)
 
     def loudest(self, node: int) -> float:
         return self._tallies[node].loudest
 
     def is_black_hole(self, fault: np.void, by_runs: bool, now: float, by_flows: bool = False) -> bool:
-        """Unless the fault takes whole runs, flows that all die on one link may be dying at its far end. It goes
-        `by_flows` if it takes routed runs whole and loopbacks one by one, as no outage does."""
+        """Unless the fault takes whole runs, flows that all die on one link may be dying at its far end; and so may
+        those runs, if that is a black hole. It goes `by_flows` if it takes routed runs whole and loopbacks one by one,
+        as no outage does."""
         rows, rate = self._log.since(0), float(fault["rate"])
         tally = self._tallies.setdefault(int(fault["node"]), _Tally(now - SILENT_S))
         fault = np.array([fault])[0]
@@ -70,7 +73,10 @@ class Flows:
         )
         tally.links.update(links.tolist())
         tally.moments.update((times // MOMENT_S).astype(int).tolist())
-        is_located = len(tally.links) > 1 or by_runs or fault["port"] != NONE
+        if len(links) and not tally.halved and not tally.is_black_hole:  # it may be one, so more repeats are sought
+            tally.asks_until = max(tally.asks_until, now + ACTIVE_S)
+        far_ends = self._known.places.graph.peer[[link for link in tally.links if link != NONE]]
+        is_located = len(tally.links) > 1 or (by_runs and not np.isin(far_ends, holes).any()) or fault["port"] != NONE
         tally.is_black_hole = bool(is_located and _kills_flows(tally, rate, by_runs, by_flows))
         return tally.is_black_hole
 
@@ -92,6 +98,11 @@ def _kills_flows(tally: _Tally, rate: float, by_runs: bool, by_flows: bool) -> b
     is_often = len(tally.moments) >= 2 * FEW and tally.died > FEW * by_chance
     if rate >= LOUD and not by_runs and tally.loudest < 1 / 2 and is_often:
         return True
+    # Outages that come in most moments, and yet take so little, are over before a lost flow is sent again.
+    if rate >= LOUD and tally.loudest < 1 / (2 * FEW) and len(tally.moments) >= 2 * FEW:
+        is_steady = 2 * len(tally.moments) > max(tally.moments) - min(tally.moments)
+        if is_steady and died > FEW * tally.loudest * (died + tally.survived) / (1 + tally.is_black_hole):
+            return True
     # A count that began before a loud fault understates it; but then few of the repeats are of others' losses.
     slack = 1 / FEW**2 / (1 + tally.is_black_hole)  # or one that is at the bar would go to and fro
     share = max(slack + 2 * tally.loudest, (1 - 1 / FEW) * (by_runs and not by_flows and rate > LOUD))

@@ -24,6 +24,7 @@ class Extent(NamedTuple):
     lost: np.ndarray  # the events that are surely its own, by way, class and whether large
     traffic: int  # the one class that it hits, or ANY
     spares_small: bool
+    hits_small: bool  # about as often as large ones
     is_across: bool  # it spares what goes down through it, and what goes up
     is_one_way: bool  # not so for a link whose lost probes were all to cross it both ways, one after the other
     worst: np.void  # the fault; but fitted to the large probes alone, if it loses far more of those
@@ -50,6 +51,8 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     by_class = seen[..., int(is_large) :].sum(axis=3)
     hit = by_class[:, :, classes].sum(axis=2)
 
+    of_small = _odds_of_sparing(seen[..., LARGE], seen[..., 0])
+
     def is_spared(odds: np.ndarray, field: str, value: int) -> bool:
         other = np.array([fault])[0]
         other[field] = value
@@ -59,7 +62,8 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     return Extent(
         by_size,
         int(fault["traffic"]) if is_spared(_odds_of_sparing(hit, by_class.sum(axis=2) - hit), "traffic", ANY) else ANY,
-        is_spared(_odds_of_sparing(seen[..., LARGE], seen[..., 0]), "sort", fault["sort"] & ~LARGE),
+        is_spared(of_small, "sort", fault["sort"] & ~LARGE),
+        bool(of_small.sum() < -RIVAL_ODDS and _is_alike(seen[..., LARGE], seen[..., 0])),
         all(_odds_of_sparing(hit[:, ACROSS], hit[:, way]) > SPARED_ODDS for way in (DOWN, UP)),
         bool(fault["port"] == NONE or rows["loss"]["events"] @ (is_sure & ~_turned_back(rows)) >= FEW / 2),
         _less_hosts(_at_its_worst(places, weighing, hops["cell"] & LARGE != 0), weighing, hops),
@@ -97,6 +101,11 @@ def _odds_of_sparing(hit: np.ndarray, others: np.ndarray) -> np.ndarray:
     ratio = others[1].clip(0) / hit[1].clip(1)
     alike = (hit[0] + others[0]) * np.log((1 + ratio) / (1 + SPARED_SHARE * ratio))
     return (hit[1] > 0) * (alike + others[0] * np.log(SPARED_SHARE))
+
+
+def _is_alike(hit: np.ndarray, others: np.ndarray) -> bool:
+    """Whether the others lose at least half as much, on the same ways and in the same classes."""
+    return bool(others[0].sum() > (others[1] * hit[0] / hit[1].clip(1)).sum() / 2)
 
 
 def _lost_besides(weighing: Weighing, logged: np.ndarray, began: float) -> tuple[np.ndarray, np.ndarray]:

@@ -18,7 +18,7 @@ from hopsight.localizer.evidence.places import (
     Places,
     total_at,
 )
-from hopsight.localizer.inference.patterns import QUEUE, RANDOM, unit_of
+from hopsight.localizer.inference.patterns import QUEUE, unit_of
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, NARROW_COST
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SORTS
 from hopsight.topology.graph import NONE
@@ -91,8 +91,8 @@ def _settle(fault, rows, others, scale, weights):
         for number in range(len(rows)):
             if weights[number]:
                 ratio = rate * weights[number] / others[number]
-                lost += rows[number]["loss"]["probes"] * ratio / (1 + ratio)
-                gain += rows[number]["loss"]["probes"] * math.log1p(ratio)
+                lost += size_of(rows[number]["loss"], fault["pattern"]) * ratio / (1 + ratio)
+                gain += size_of(rows[number]["loss"], fault["pattern"]) * math.log1p(ratio)
         rate = lost / probed
         if before - rate < rate / 1000:
             fault["rate"], fault["odds"] = rate, scale * (gain - before * probed) - narrowness(fault)
@@ -111,9 +111,9 @@ def _fit(places, fault, rows, others, scale, weights):
         for number, row in enumerate(rows):
             if weights[number]:
                 ratio = rate * weights[number] / others[number]
-                lost += row["loss"]["probes"] * ratio / (1 + ratio)
+                lost += size_of(row["loss"], fault["pattern"]) * ratio / (1 + ratio)
                 events += row["loss"]["events"] * ratio / (1 + ratio)
-                gain += row["loss"]["probes"] * math.log1p(ratio)
+                gain += size_of(row["loss"], fault["pattern"]) * math.log1p(ratio)
         rate = min(lost / max(fault["probed"], 1.0), 1.0)
     fault["rate"], fault["events"], fault["odds"] = rate, events, scale * (gain - lost) - narrowness(fault)
     if 0 < rate < NEAR_BACKGROUND and np.count_nonzero(weights) <= 2 * FEW and len(rows) <= ENOUGH:
@@ -121,11 +121,11 @@ def _fit(places, fault, rows, others, scale, weights):
 
 
 @kernel
-def best_fault(places, node, rows, others, is_congestion):
+def best_fault(places, node, rows, others, pattern):
     """`precise` is by how much it beats the best of another extent: the switch, one chip or one link."""
     graph, has_classes, faults = places.graph, places.total.shape[1] > SORTS, np.zeros(4, FAULT)
     fault, tried, weights = faults[3], {(0, 0, 0)}, np.zeros(len(rows))
-    fault["node"], fault["pattern"] = node, QUEUE if is_congestion else RANDOM
+    fault["node"], fault["pattern"], is_congestion = node, pattern, pattern == QUEUE
     faults["odds"][:] = -np.inf
     telling, events, probes = np.zeros(len(rows)), 0.0, 1e-9
     for number, row in enumerate(rows):
@@ -133,7 +133,7 @@ def best_fault(places, node, rows, others, is_congestion):
             telling[number] += (hop["node"] == node and weight_of(hop) == 1 and not row["is_deniable"]) / others[number]
     chosen = np.flatnonzero(telling > telling.max() / ENOUGH)
     for each in chosen:
-        events, probes = events + rows[each]["loss"]["events"], probes + rows[each]["loss"]["probes"]
+        events, probes = events + rows[each]["loss"]["events"], probes + size_of(rows[each]["loss"], pattern)
     for each in chosen[:: 1 + len(chosen) // (ENOUGH // 4)]:
         row = rows[each]
         for hop in row["path"][row["seen_at"] : min(row["seen_at"] + 2, row["hops"])]:

@@ -45,6 +45,7 @@ from hopsight.localizer.tuning import (
     LARGE_FLEET,
     LOUD,
     NARROW_COST,
+    PRECISE_ODDS,
     RECENT_S,
     RIVAL_ODDS,
     SURE,
@@ -84,7 +85,7 @@ def best_weighing(
     work = allowance() if work is None else work
     others, first, weighing = _floors(known, node, rows), None, None
     for _ in range(MOST_TRIES):
-        [supposed] = best_fault(known.places, node, rows, others, is_congestion)
+        [supposed] = best_fault(known.places, node, rows, others, QUEUE if is_congestion else RANDOM)
         # One that was supposed far too loud, for what its hosts lose, cannot be proved. As many losses are then enough.
         is_misread = bool(weighing and not is_congestion and _is_misread(weighing))
         fewest = (weighing.fault["events"] * 0.75 if is_misread else weighing.fault["events"] + 1) if weighing else 0
@@ -102,6 +103,9 @@ def best_weighing(
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
     if weighing and weighing.margin < RIVAL_ODDS and not is_congestion and work[0] > 0:
         weighing = _if_copies_were_missed(known, weighing, rows, work) or weighing
+    if weighing and not is_congestion and work[0] > 0 and (part := _place_of_own(known, weighing)):
+        found = weigh(known, part[0], rows, work)
+        weighing = found if found and found.margin > RIVAL_ODDS and not _is_misread(found) else weighing
     if weighing and not is_congestion and work[0] > 0 and (damaging := _place_of_damage(known, weighing)):
         found = weigh(known, damaging[0], rows, work)
         weighing = found if found and found.margin > RIVAL_ODDS else weighing
@@ -139,9 +143,24 @@ def _if_copies_were_missed(known: Known, weighing: Weighing, rows: np.ndarray, w
     node = int(weighing.fault["node"])
     if weighing.fault["mode"] != EATEN or not len(copied := copied_rows(known, node, rows)):
         return None
-    [shown] = best_fault(known.places, node, copied, _floors(known, node, copied), False)
+    [shown] = best_fault(known.places, node, copied, _floors(known, node, copied), RANDOM)
     found = weigh(known, shown, rows, work) if shown["odds"] > 0 and shown["mode"] == SHOWN else None
     return found if found and found.margin > weighing.margin and found.fault["events"] > FEW / 2 else None
+
+
+def _place_of_own(known: Known, weighing: Weighing) -> list[np.void]:
+    """The part of its switch that fits its own losses, if it loses far more there. The first fit counts every probe
+    of a run, and those that other causes took. One run that a policer cuts elsewhere in the switch can so make it
+    too wide, and its rate is then thinned by probes that never met the fault."""
+    fault, rows, node = weighing.fault, weighing.rows, int(weighing.fault["node"])
+    is_all_own = np.average(weighing.shares, weights=rows["loss"]["probes"]) > SURE
+    if weighing.margin < RIVAL_ODDS or fault["slot"] >= BY_CHIP or (is_all_own and fault["pattern"] == RANDOM):
+        return []
+    others = np.maximum(_floors(known, node, rows), weighing.others)
+    [part] = best_fault(known.places, node, rows, others, int(fault["pattern"]))
+    is_plain = part["slot"] < BY_PORT and part["sort"] & PINNED <= fault["sort"] and part["precise"] > PRECISE_ODDS
+    is_worse = part["events"] > 0.75 * fault["events"] and part["rate"] > KNOWN_MARGIN * fault["rate"]
+    return [part] * bool(is_plain and is_worse)
 
 
 def _place_of_damage(known: Known, weighing: Weighing) -> list[np.void]:
@@ -152,7 +171,7 @@ def _place_of_damage(known: Known, weighing: Weighing) -> list[np.void]:
     if fault["slot"] >= BY_PORT or is_damaged.all() or 2 * np.count_nonzero(is_sure & is_damaged) <= is_sure.sum():
         return []
     damaged, node = take(rows, np.flatnonzero(is_damaged)), int(fault["node"])
-    [narrow] = best_fault(known.places, node, damaged, _floors(known, node, damaged), False)
+    [narrow] = best_fault(known.places, node, damaged, _floors(known, node, damaged), RANDOM)
     return [narrow] * bool(narrow["slot"] >= BY_CHIP and narrow["place"] != fault["place"] and narrow["odds"] > 0)
 
 
