@@ -4,7 +4,7 @@
 - **Kind:** wrong answer
 - **Test:** those of the bugs below. Also `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day
 - **Found by:** a sweep of new seeds
-- **Known issue:** Each new set of simulated runs has a few wrong answers that are not yet traced. Beside a loud fault a sound switch is paged in about one run in twenty, and a few alerts have the wrong kind or detail.
+- **Known issue:** Each new set of simulated runs has a few wrong answers that are not yet traced. In the latest, a few alerts had the wrong kind or detail, and a switch that dropped all of its east-west traffic and nothing else was not always alerted.
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.
 In 4500031 a due fault reads healthy, and 4500041 fails `never_falsely_healthy`, as it did at d24d86c. Four runs have an alert that does not resolve
@@ -57,4 +57,18 @@ At 52b0775, `beside-loud:7200014` and `:7200017` page a sound ToR, as they do at
 The two ToRs are switched off without maintenance, in fabrics of two levels whose top switches make no egress copies: that is [N200](N200.md), and the loud fault has no part in it.
 The false update is [N751](N751.md), and the storm [N750](N750.md).
 
-At e6c266b, 4 of 60 runs from `beside-loud:8100000` paged a sound switch: two for N200, and [N752](N752.md) and [N753](N753.md). Three had the false notice of [N754](N754.md).
+At e6c266b, 4 of 60 runs from `beside-loud:8100000` paged a sound switch: two for N200, and [N752](N752.md) and [N753](N753.md). Three had the false notice of [N754](N754.md). Others had [N755](N755.md) and [N756](N756.md).
+With N750 to N754 mended, 51 new runs from `beside-loud:8100200` had three false pages, all N200. A dozen of `innocent`, `loud` and `real-gear` had none, and no faulty switch read healthy.
+
+On 28 of the first seeds, which include those that were traced, from e6c266b to 9c10fe1: runs with a wrong answer 8 to 3, false alerts 2 to 0, alerts in time 25 and 25, median 0.76 s and 0.77 s.
+
+These are not mended:
+
+| what is wrong | seeds |
+| --- | --- |
+| loss of 84% is called a black hole; behind policed mirrors its rate reads 100% | `beside-loud:8100016` |
+| with one prober, a top switch's loss on the way down is put on its link to that prober | `beside-loud:8100119` |
+| total loss of east-west traffic alone gets no alert; not traced | `beside-loud:8100005`, `8100028`, `8100041`, `8100227`, `8100250`, `8100266` |
+| a black hole is called `loss`; not traced | `loud:8100005`, `8100006` |
+| a dead link's alert does not name the link; not traced | `loud:8100016` |
+| a false `ambiguous_loss` notice, which may be N755; not run again | `beside-loud:8100252`, `8100266` |
