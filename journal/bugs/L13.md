@@ -2,8 +2,8 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_stutters.py::test_faults_beside_a_prober_that_loses_probes_are_alerted_in_time_under_policed_mirrors`
-- **Known issue:** While a `prober_loss` notice is up, quiet loss can be alerted late or never, in a large fleet; stop that prober.
+- **Test:** `tests/lab/sim/test_stutters.py::test_faults_beside_a_prober_that_loses_probes_are_alerted_in_time_under_policed_mirrors`; expected to fail: `tests/lab/sim/test_stutters.py::test_tors_that_drop_replies_are_alerted_in_time_beside_a_prober_that_drops_a_few_more`
+- **Known issue:** While a `prober_loss` notice is up, quiet loss can be alerted late or never, from about 50 racks on; stop that prober.
 
 **How it showed.** In a simulated audit, 5 of 8 misses were beside a prober that lost 0.2%. With one that lost 1.1% and every mirror
 policed (`production:700004`), a spine that lost 0.1% and a border that lost 0.9% were never alerted. With 48 ToRs and no policer, four
@@ -19,4 +19,5 @@ only the losses that it did copy.
 
 **Fix.** Behind policed mirrors the cause was [N460](N460.md): the lossy prober explained the border's uncopied losses as well. The test was an expected failure until then.
 
-**What is left.** The large fleet was not looked at again, and no small case shows it.
+**What is left.** With 50, 100 or 200 ToRs and a prober that loses 0.2% of its replies, three of its ToRs that lose 0.1% of replies are not alerted in 11 s. They do not
+read healthy. Loss on the way down is alerted in time, and with a sound prober so is all of it.

@@ -1,16 +1,20 @@
 # N542: Stalled hosts beside an overflowing capture start a mended leaf's clean spell again
 
-- **State:** open
+- **State:** fixed
 - **Kind:** other
-- **Test:** none: it has shown only where real captures overflow, and then for some leaves and not others
+- **Test:** `tests/lab/sim/test_overflowing_capture.py::test_the_alerts_of_mended_leaves_above_them_resolve_in_time`
 - **Found by:** the check from outside
-- **Known issue:** If a rack stalls while an analyzer's `copies_overflowed` grows, the alert of a mended leaf above it can take over 60 s to resolve.
 
 **How it showed.** At d36042b three alerts of the audit took 60 to 72 s to resolve. In a drill, ten leaves were mended; then racks below them stalled
-while an analyzer stuttered. Three resolved 25 to 39 s later than the rest, and none did without the stalls. Once the localizers logged a sound leaf
-as proved to lose a third or more, though no alert was written.
+while an analyzer stuttered. Three resolved 25 to 39 s later than the rest, and none did without the stalls. With a capture that overflows in each pause,
+the simulator shows it too: in four seeds of four, one leaf of four took 43 to 65 s, and the others about 33.
 
-**Cause.** Not traced. It seems that what stalled hosts leave unanswered is put on the leaf when the copies below it are lost in the overflow. Eight
-simulations with gaps in the mirrors did not repeat it.
+**Cause.** Where the overflow took a ToR's copies and left the leaf's, a probe that a stalled host had not answered seemed lost on the link between them.
+That proved nothing, but it was enough to count as the fault's return.
 
-**Not known.** Whether the fixes of [N537](N537.md) and [N600](N600.md), which came later, have mended it.
+**Fix.** Above the ToRs, where loopbacks can cross the fault's place, a probe to a slow host no longer ends a clean spell, unless such probes prove a fault.
+All 16 leaves then resolve within 35 s, and four that go on losing stay open. The test fails without the fix.
+
+**Cost.** A flapping fault that takes no loopbacks, and only probes to stalled hosts, must be proved again to keep its alert open between its spells.
+
+**Not traced.** In the drill the localizers once logged a sound leaf as proved to lose a third or more, though no alert was written. No simulation named a sound switch.

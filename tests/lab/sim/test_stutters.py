@@ -61,3 +61,10 @@ def test_sound_switches_read_healthy_while_just_two_analyzers_are_cut_off_from_e
     record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 3}})).run()
     unwatched = [len(reading.partial | reading.unobserved) for reading in record.coverage if reading.seen_at > 6]
     assert max(unwatched) <= 0.2 * len(record.layout.switches)
+
+
+def test_tors_that_drop_replies_are_alerted_in_time_beside_a_prober_that_drops_a_few_more() -> None:
+    """With so many racks, marked probes cannot watch all of that prober's."""
+    lossy = {"at": 0, "kind": "prober_loss", "prober": "prober-0", "direction": "up", "rate": 0.002}
+    faults = [{"at": 3, "kind": "loss", "switch": f"tor-0-{n}", "rate": 0.001, "direction": "up"} for n in (0, 6, 12)]
+    assert_in_time(lossy, *faults, tors_per_pod=25, leaves_per_pod=4, spines_per_plane=4, borders=4)

@@ -331,6 +331,9 @@ class Trials(dict[int, Trial]):
         if weighing.fault["pattern"] == OUTAGE != fault["pattern"] and fault["rate"] < 1 / 2:
             is_there &= events @ may_be_policers(self._evidence, rows) < (1 - 1 / FEW) * events.sum()
         trial.share_at_fault = float(events[is_there].sum() / events.sum()) if events.sum() else 1.0
+        if fault["node"] < self._site.fabric.first_tor and self._evidence.can_loop_at(fault):
+            # With its ToR's copies lost, a stalled host's probe seems lost here. A fault would take loopbacks too.
+            is_there &= rows["loss"]["flags"] & SLOW_HOST == 0
         trial.recurred_at = rows["at"][is_there & (weighing.shares > 1 / FEW**2)].max(initial=-math.inf)
 
     def _has_lone_losses(self, fault: np.void, seconds: float, now: float) -> bool:
