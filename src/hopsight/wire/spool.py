@@ -1,6 +1,7 @@
 """Room for bursts without privilege. One socket then holds only `net.core.rmem_max`, so several share the port."""
 
 import ctypes
+import select
 import socket
 import struct
 import time
@@ -37,7 +38,13 @@ class Spool:
     def __init__(self, receivers: list[TrainReceiver], slots: int) -> None:
         self._receivers, self._slots = receivers, slots
         self._waiting = deque[tuple[float, int, np.ndarray]]()  # each train's arrival, size of packet, and bytes
-        self._complete_until = -np.inf
+        self._complete_until, self._any = -np.inf, select.epoll()
+        for receiver in receivers:
+            self._any.register(receiver.fileno(), select.EPOLLIN)
+
+    def wait(self, seconds: float) -> bool:
+        """Whether a train is there, or comes within that time."""
+        return bool(self._waiting or select.select([self._any], [], [], seconds)[0])
 
     def receive(self) -> Packets | None:
         if not self._has_one():

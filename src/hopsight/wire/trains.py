@@ -8,6 +8,7 @@ import contextlib
 import ctypes
 import errno
 import math
+import select
 import socket
 import time
 from typing import NamedTuple
@@ -182,6 +183,10 @@ class TrainReceiver:
 
     def fileno(self) -> int:
         return self.socket.fileno()
+
+    def wait(self, seconds: float) -> bool:
+        """Whether a train is there, or comes within that time."""
+        return bool(select.select([self.socket], [], [], seconds)[0])
 
     def receive(self, clock_offset: float | None = None) -> Packets | None:
         """Some of what is waiting, without blocking. It is valid until the next call."""

@@ -15,10 +15,11 @@ from typer.testing import CliRunner
 from hopsight.cli.lab import app
 from hopsight.config import Config, split_address
 from hopsight.inputs import BadInput
+from hopsight.lab.network import director
 from hopsight.lab.network.control import Lab
 from hopsight.lab.scenario import parse_event
 from hopsight.lab_socket import LabError
-from hopsight.wire.trains import TrainSender, pack
+from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 
 pytestmark = pytest.mark.cluster
 
@@ -191,3 +192,17 @@ def test_the_lab_dies_with_its_parent(rig, outside, tmp_path, still_running):
         parent.kill()
     assert len(processes) == 3
     assert still_running(processes, 5) == []
+
+
+@pytest.mark.parametrize("workers", [1, 2], ids=["one worker", "two workers"])
+def test_without_privilege_no_probe_is_lost_while_the_workers_wait_for_a_core(outside, tmp_path, monkeypatch, workers):
+    """It would look like the prober's own loss. The burst is three times what one socket is given here."""
+    start = TrainReceiver.__init__
+    monkeypatch.setattr(
+        TrainReceiver, "__init__", lambda own, at, _, *more, **named: start(own, at, 200_000, *more, **named)
+    )
+    monkeypatch.setattr(director, "fork_worker", lambda *_: None)
+    lab = director.Director(outside.rig.scenario, outside.config, tmp_path, workers)
+    for _ in range(500):
+        outside.sockets["prober-0"].sendto(bytes(1400), split_address(outside.config.probers["prober-0"].gateway))
+    assert lab.counters()["overflows"] == 0

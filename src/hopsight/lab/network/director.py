@@ -21,10 +21,11 @@ from hopsight.lab.network.clos import topology_of
 from hopsight.lab.network.control import EventReport, Recording
 from hopsight.lab.network.dataplane.tables import TRUTH
 from hopsight.lab.network.model import Network
-from hopsight.lab.network.worker import TRAINS_AT_ONCE, Turns, fork_worker
+from hopsight.lab.network.worker import TRAINS_AT_ONCE, Gateway, Turns, fork_worker
 from hopsight.lab.scenario import Event, ProcessFailure, Scenario, parse_event
 from hopsight.lab_socket import LabError
 from hopsight.topology.load import build_fabric
+from hopsight.wire.spool import with_room
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 
 NICS_PER_WORKER = 20_000  # each counts once, and again for each class; these keep one core about half busy
@@ -53,10 +54,11 @@ class Director:
             self._network.set_cut(elsewhere, True)
         self._network.steer(config.analyzers)
         gateway_bytes = GATEWAY_BYTES // (1 if nics_each > NICS_PER_WORKER / 2 else 4)
-        self._gateways = [
-            TrainReceiver(str(config.probers[name].gateway), gateway_bytes, TRAINS_AT_ONCE) for name in probers
-        ]
-        _load_socket_kernels(self._gateways[0])
+        # Without privilege one socket is too small. Several keep their trains in order only for a single reader.
+        open_gateway = with_room if each == 1 else TrainReceiver
+        addresses = [str(config.probers[name].gateway) for name in probers]
+        self._gateways = [open_gateway(address, gateway_bytes, TRAINS_AT_ONCE) for address in addresses]
+        _load_socket_kernels(self._gateways[0], addresses[0])
         turns = [Turns(each) for _ in probers]
         self.workers = [
             fork_worker(self._network, config, at * each + place, prober, self._gateways[at], turns[at])
@@ -177,9 +179,9 @@ class Director:
             yield np.frombuffer(os.pread(self._spool.fileno(), size, offset), TRUTH)
 
 
-def _load_socket_kernels(gateway: TrainReceiver) -> None:
+def _load_socket_kernels(gateway: Gateway, address: str) -> None:
     """Before the fork, so that every worker starts with them."""
-    sender = TrainSender("{}:{}".format(*gateway.socket.getsockname()))
+    sender = TrainSender(address)
     sender.send(pack([b"warm-up"]))
     sender.close()
     while gateway.receive() is not None:

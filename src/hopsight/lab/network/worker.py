@@ -11,6 +11,7 @@ import traceback
 from hopsight.config import Config
 from hopsight.lab.network.model import Network
 from hopsight.lab.network.wiring import zeros
+from hopsight.wire.spool import Spool
 from hopsight.wire.trains import TrainReceiver, TrainSender
 
 PR_SET_PDEATHSIG = 1
@@ -19,6 +20,8 @@ COPY_GAP_S = 0.008  # adds to every copy's delay, and makes trains several times
 # than carrying the train does. Each keeps the kernel's time of arrival.
 POLL_S, TRAINS_AT_ONCE = 0.001, 48
 LONGEST_SLEEP_S = 0.25  # garbage has to start even while no probe comes
+
+Gateway = TrainReceiver | Spool
 
 
 class Turns:
@@ -32,9 +35,7 @@ class Turns:
         self.last_signal, self.read_at = zeros(1, int, shared=True), zeros(1, float, shared=True)
 
 
-def fork_worker(
-    network: Network, config: Config, number: int, prober: str, gateway: TrainReceiver, turns: Turns
-) -> int:
+def fork_worker(network: Network, config: Config, number: int, prober: str, gateway: Gateway, turns: Turns) -> int:
     """Starts a worker that lives no longer than this process, and returns its process ID."""
     parent = os.getpid()
     if pid := os.fork():
@@ -53,7 +54,7 @@ def fork_worker(
         os._exit(1)
 
 
-def _forward(network: Network, config: Config, number: int, prober: str, gateway: TrainReceiver, turns: Turns) -> None:
+def _forward(network: Network, config: Config, number: int, prober: str, gateway: Gateway, turns: Turns) -> None:
     senders = {name: TrainSender(str(each.replies)) for name, each in config.probers.items()}
     senders |= {name: TrainSender(str(each.capture)) for name, each in config.analyzers.items()}
     network.copy_gap_s = max(COPY_GAP_S, COPY_GAP_S * len(config.analyzers) / 3)  # each one's trains are shorter
@@ -62,7 +63,7 @@ def _forward(network: Network, config: Config, number: int, prober: str, gateway
     while True:
         packets = None
         if _take(turns.reading):
-            if select.select([gateway], [], [], _until_due(network))[0]:
+            if gateway.wait(_until_due(network)):
                 if (wait_s := turns.read_at[0] - time.monotonic()) > 0:
                     time.sleep(wait_s)
                 packets = gateway.receive()
