@@ -16,3 +16,5 @@ of up to 5 s, on real processes too. But a peer that is slow because it is busy,
 
 **Left to try.** A heartbeat for each node, which it takes back with one request as it goes blind; then one reading, and the page by a timer. That adds
 no steady load. It would still be late if the last node that saw is killed.
+Every node would have to hold one at all times, not only at a slow peer: otherwise a page by the timer is false when the peer turns slow for a node that
+sees, just as another goes blind.
