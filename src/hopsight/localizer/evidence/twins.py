@@ -2,20 +2,21 @@
 
 Without egress copies from above, nothing shows which one a lost routed probe was sent to. If one is off, as many die
 as pass each of the switches that still work; if both are dead, twice as many. Until that shows, neither can be named.
+But if one was in maintenance as they stopped, that is the one that is off.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 import numpy as np
 
 from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.places import LEAVING, RUNS, Places
-from hopsight.localizer.tuning import FEW, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, FEW, RECENT_S, SHUT_S, SILENT_S
 from hopsight.messages import PINNED
 from hopsight.site import Site
 from hopsight.topology.fabric import EGRESS_ALL
-from hopsight.topology.graph import LOWER, UPPER, ports_of
+from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of, side_of
 
 Pair = tuple[int, int]
 BOTH_DEAD = 1.7  # measured: for each run that is counted as passing, 1.2 die if one is off, and 2.4 if both are dead
@@ -29,6 +30,9 @@ class Twins:
         self._runs: dict[Pair, np.ndarray] = {}
         self.both_dead: set[Pair] = set()
         self.in_doubt: list[Pair] = []
+        self.in_maintenance: Container[str] = ()
+        self._worked_on: dict[Pair, list[int]] = {}  # those of each that were in maintenance as they stopped
+        self.off: dict[int, int] = {}  # by the switch that is taken for dead: its twin
         self.losing_at = np.full(site.nodes, -np.inf)  # when each was last of a pair that may not both have been off
 
     def nodes(self) -> list[int]:
@@ -38,6 +42,18 @@ class Twins:
         """Of those in doubt, the ones that are not both merely off."""
         return [pair for pair in self.in_doubt if self._runs[pair][0] > max(self._runs[pair][1] / 2, FEW)]
 
+    def twin_of(self, node: int) -> int:
+        """Of one that is taken for dead; or else NONE."""
+        return next((sum(pair) - node for pair in self.both_dead if node in pair), self.off.get(node, NONE))
+
+    def may_have_gone_to(self, twin: int, rows: np.ndarray) -> np.ndarray:
+        """For each loss: whether that was its next hop, or could have been."""
+        graph, every = self._site.graph, np.arange(len(rows))
+        last = rows["path"][every, rows["seen_at"]]
+        ahead = rows["path"]["node"][every, np.minimum(rows["seen_at"] + 1, rows["hops"] - 1)]
+        facing = [2 * graph.peer[port] + 1 - side_of(graph, port) for port in ports_of(graph, twin)]
+        return np.asarray((ahead == twin) | ((ahead == NONE) & np.isin(2 * last["node"] + (last["way"] & 1), facing)))
+
     def review(self, now: float) -> None:
         """Before that of the links, which clears their counts."""
         seconds, self._reviewed_at, table, runs = now - self._reviewed_at, now, self._links.table, {}
@@ -45,16 +61,35 @@ class Twins:
             down, lately = self._links_down_to([*pair]), self._passed_lately(pair[0], working, now)
             runs[pair] = np.array([0, 0, lately])
             if (before := self._runs.get(pair)) is None:
+                self._worked_on[pair] = self._stopped_in_maintenance(pair)
                 continue
             news = table["dying"][down].sum(), max(lately - before[2] * math.exp(-seconds / RECENT_S), 0)
             runs[pair][:2] = dying, passed = before[:2] * math.exp(-seconds / SILENT_S) + news
             if dying > max(BOTH_DEAD * passed, passed + FEW * math.sqrt(dying + passed)):
                 self.both_dead.add(pair)
         self._runs, self.both_dead = runs, self.both_dead & runs.keys()
+        self._worked_on = {pair: self._worked_on[pair] for pair in runs}
         self.in_doubt = [pair for pair in runs if pair not in self.both_dead]
+        self._settle(now)
         self.losing_at[[node for pair, (dying, passed, _) in runs.items() if dying >= passed / 2 for node in pair]] = (
             now
         )
+
+    def _stopped_in_maintenance(self, pair: Pair) -> list[int]:
+        """If they were never seen to work, the work may be on one that died long ago."""
+        has_worked = all(self._links.table["passed_at"][self._links_down_to([node])].max() > 0 for node in pair)
+        return [node for node in pair if has_worked and self._site.name_of(node) in self.in_maintenance]
+
+    def _settle(self, now: float) -> None:
+        """Once there has been time to show that both are dead. The other's links are then judged as any are."""
+        before, self.off = self.off, {}
+        for pair in [pair for pair in self.in_doubt if len(self._worked_on[pair]) == 1]:
+            [off], stopped_at = self._worked_on[pair], self._links.table["died_at"][self._links_down_to([*pair])].min()
+            other = sum(pair) - off
+            if other in before or (pair in self.losing() and 2 * SHUT_S < now - stopped_at < ACTIVE_S):
+                self.off[other] = off
+                self.in_doubt.remove(pair)
+                self._links.note_off(off)
 
     def _pairs(self) -> Iterator[tuple[Pair, list[int]]]:
         """Each with the switches that share its traffic and still work, if any do."""

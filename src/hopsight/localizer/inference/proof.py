@@ -549,16 +549,12 @@ def _died_while_off(evidence: Evidence, weighing: Weighing) -> np.ndarray:
 def _may_be_twins(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     """The losses that were bound for other switches, or may have been, while those had stopped together. Until one of
     them is proved, no known fault explains these."""
-    graph, rows, losing_at = evidence.site.graph, weighing.rows, evidence.twins.losing_at
+    rows, losing_at = weighing.rows, evidence.twins.losing_at
     is_so, twins = np.zeros(len(rows), bool), np.flatnonzero(losing_at >= rows["sent_by"].min())
     if not len(twins) or weighing.fault["node"] in twins:
         return is_so
-    last = rows["path"][np.arange(len(rows)), rows["seen_at"]]
-    ahead = rows["path"]["node"][np.arange(len(rows)), np.minimum(rows["seen_at"] + 1, rows["hops"] - 1)]
     for twin in twins.tolist():
-        facing = [2 * graph.peer[port] + 1 - side_of(graph, port) for port in ports_of(graph, twin)]
-        is_unnamed = (ahead == NONE) & np.isin(2 * last["node"] + (last["way"] & 1), facing)
-        is_so |= ((ahead == twin) | is_unnamed) & (rows["sent_by"] <= losing_at[twin] + RECENT_S)
+        is_so |= evidence.twins.may_have_gone_to(twin, rows) & (rows["sent_by"] <= losing_at[twin] + RECENT_S)
     return is_so
 
 

@@ -15,6 +15,7 @@ from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.controls import lost_at_hosts
+from hopsight.localizer.inference.dead_twin import weigh_as_dead
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, rows_elsewhere, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_at_port, probed_by
 from hopsight.localizer.inference.last_uplink import is_last_way_down
@@ -219,7 +220,7 @@ class Trials(dict[int, Trial]):
                 rows = take(rows, np.flatnonzero(~could_lose(evidence.places, trial.worked_on, rows)))
             if trial.aside is not None:
                 rows = rows_elsewhere(evidence.places, trial.aside, rows)
-            weighing = self._fault_or_congestion(trial, rows, work)
+            weighing = weigh_as_dead(evidence, node, rows, work) or self._fault_or_congestion(trial, rows, work)
             if not weighing or weighing.margin <= 0:
                 break
         if weighing and weighing.is_policer and weighing.margin < 0 and weighing.fault["events"] > ENOUGH / 2:
