@@ -43,3 +43,4 @@ The simulator's `notices_true` counts the notice at the one that is off as havin
 **What is left.** To name the dead one. Hopsight does not know the switches' hash, so swapping the two turns the one case into the other, probe for probe. Only the path that a flow took before they stopped could tell,
 and only on gear that keeps flows in place when a link goes. On gear that hashes them all anew no fix is possible. For the other, the analyzers would have to keep the paths of answered flows and the localizer have them sent again; that has not been tried.
 Where no third switch shares the traffic, all of it dies whether one is off or both are dead. A page may then be wrong, but no page would leave total loss unalerted.
+`tests/lab/sim/test_same_packets.py` shows it: whichever is off, and if both are dead, hopsight receives the same bytes at the same times. If the one that is off is in maintenance, see [N790](N790.md).

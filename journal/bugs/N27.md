@@ -11,6 +11,8 @@
 together, as when they share their power. In both, every packet for that pod is copied as it enters the leaf and never again, and nothing comes up.
 A must page the leaf, and B must not. The leaf stops reading healthy within 5 s. With IP-in-IP the same holds. The margin once let B through; see [N700](N700.md) and [N701](N701.md).
 
+`tests/lab/sim/test_same_packets.py` shows it: in the two runs hopsight receives the same bytes at the same times.
+
 **Left to do.** With egress copies at the leaf the two differ, but a probe to a silent host is still evidence against no leaf. The lab's leaves make none.
 
 **Also seen.** If that pod is one prober's whole share, it hears no reply, takes itself for cut off, and leaves about a seventh of those probes undecided.

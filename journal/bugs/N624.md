@@ -1,15 +1,17 @@
 # N624: Of two spines that die together, one is alerted late
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_sound_switches.py::test_and_both_of_them_are_paged`
+- **Test:** `tests/lab/sim/test_dead_twins.py::test_if_both_die_both_are_paged_within_three_seconds`, `tests/lab/sim/test_sound_switches.py::test_and_both_of_them_are_paged`
 - **Found by:** a control for [L19](L19.md), in the simulator
-- **Known issue:** If two spines of one plane die in the same moment, one or both may be paged only after 5 to 8 s, and now and then later than 10 s.
 
-**How it showed.** With two borders, and two or three spines to a plane. In seven runs the later page came after 0.7 to 7.5 s, and once not within 10 s. It is so with and without L19's last fix.
+**How it showed.** With two borders, and two or three spines to a plane. In seven runs the later page came after 0.7 to 7.5 s, and once not within 10 s.
 
-**Cause.** The routed probes that they eat are last seen at the borders, and name no spine. Loopbacks soon go round both, so few losses do. A fault in each of the two borders then fits as well as one in each spine.
+**Cause.** A dead spine that is not proved in its first second soon loses only what comes from above. Its mirror is by then thought to miss copies, so a loopback that was to cross it three times counted as three
+probes, of which it lost one. Each border's port counted it once. A fault on each of those ports then fitted as well as one in the spine. What its twin ate added to the borders' case.
 
-**Attempt that failed.** To call their links dead once as many routed probes die as two dead switches would take. The runs were no different: the wait is for `rival`.
+**Fix.** Once both are known to be dead and neither shows a sign of life, each is weighed by its side towards the borders, without the losses that may be its twin's (`inference/dead_twin.py`).
+Every rival is still set against it. Both were paged within 1.1 s in four runs of four; two of those had taken 2.5 and 6.9 s.
 
-**Since then.** The test's four seeds came to pass, among other changes to the localizer. Which one did that was not traced, and the cause above has not been mended.
+**Attempts that failed.** To call their links dead once as many routed probes die as two dead switches would take. To put the routed probes that vanish beside them on the two before either is proved.
+To leave out the twin's losses and no more; and to weigh loopbacks alone. After each, some runs were as late as before.

@@ -10,6 +10,7 @@
 
 **No probe can tell, unless the leaves make egress copies.** It is [N27](N27.md) with more leaves. Whether the ToRs are dead or the leaves drop all, each packet for that pod is copied as it enters a leaf
 and never again, no ToR sends a copy, and nothing comes up. To name either side is to page sound switches in the other case. If one ToR lives, the others are alerted within 2 s.
+`tests/lab/sim/test_same_packets.py` shows it: in the two runs hopsight receives the same bytes at the same times.
 
 **What there is.** The notices came within 4 s in the simulator, and stayed for the 65 s of the fault.
 

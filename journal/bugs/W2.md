@@ -21,7 +21,7 @@ hardly any odds against it. Those runs now count, less what the hosts' own losse
 **Cost.** Six frequent outages were paged after 1.8 to 3.8 s, and not 1.2 to 2.2 s.
 
 **What is left.** The runs that tell the two apart grow rarer as the share nears one, and a queue that drops everything leaves the very
-copies that an outage does. In the lab the two are one and the same rule for a port. Longer runs would not help: worked out, they tell no more for each probe that is sent.
+copies that an outage does. `tests/lab/sim/test_same_packets.py` shows it: in the two runs hopsight receives the same bytes at the same times. Longer runs would not help: worked out, they tell no more for each probe that is sent.
 So no fix is possible for such a queue: not to page it is not to page outages, which are due. The page's `ruled_out` now says that it is not ruled out (`tests/localizer/test_ruled_out.py`).
 
 **Attempt that failed.** To rule out a queue that drops 98% before any outage is paged, however slowly runs are lost, and counting each run of an outage by itself. Such queues then paged in none of three runs, where one had before.

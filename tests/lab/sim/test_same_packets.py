@@ -29,7 +29,9 @@ def heard(duration: float, *events: dict, **fabric: object) -> tuple[str, str]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(ports, "_keep", note)
         simulation.run()
-    return digest.hexdigest(), "\n".join(simulation.ledger.alerts[0][1].ruled_out)
+    return digest.hexdigest(), "\n".join(
+        cause for _, alert in simulation.ledger.alerts[:1] for cause in alert.ruled_out
+    )
 
 
 def test_a_dead_tor_and_one_that_is_off_in_a_fabric_of_two_levels() -> None:
@@ -44,3 +46,29 @@ def test_a_dead_tor_without_ip_in_ip_and_one_whose_mirror_stops_as_its_hosts_fal
     dead = heard(13, refusal, dies)
     assert dead == heard(13, refusal, dark, {"at": 4, "kind": "host_stall", "rack": TOR, "drop": 1})
     assert "just as its mirror stopped" in dead[1]
+
+
+def test_either_of_the_only_two_spines_dead_and_the_other_off() -> None:
+    def stop(*kinds: str) -> str:
+        events = ({"at": 1, "kind": kind, "switch": f"spine-0-{number}"} for number, kind in enumerate(kinds))
+        return heard(4, *events, leaves_per_pod=1)[0]
+
+    assert stop("switch_down", "switch_off") == stop("switch_off", "switch_down") == stop("switch_down", "switch_down")
+
+
+@pytest.mark.parametrize(("leaves", "has_ip_in_ip"), [(2, True), (1, False)])
+def test_a_pods_tors_all_dead_and_its_leaves_dropping_all_that_goes_down(leaves: int, has_ip_in_ip: bool) -> None:
+    """Each must page, but no switch that is faulty in the one is so in the other."""
+    gear = [{"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}] * (not has_ip_in_ip)
+    deaths = [{"at": 2, "kind": "switch_down", "switch": f"tor-0-{number}"} for number in range(3)]
+    loss = {"at": 2, "kind": "loss", "rate": 1, "stage": "egress"}
+    drops = [loss | {"switch": f"leaf-0-{leaf}", "peer": death["switch"]} for leaf in range(leaves) for death in deaths]
+    assert heard(6, *gear, *deaths, leaves_per_pod=leaves) == heard(6, *gear, *drops, leaves_per_pod=leaves)
+
+
+def test_outages_and_a_queue_that_drops_everything_while_it_is_full() -> None:
+    starts = np.random.default_rng(1).uniform(1, 5.9, 200).tolist()
+    spells = [{"at": at, "for": 0.002, "switch": TOR, "direction": "down"} for at in starts]
+    outages = heard(6, *(spell | {"kind": "loss", "rate": 1, "stage": "egress"} for spell in spells))
+    assert outages == heard(6, *(spell | {"kind": "congestion", "rate": 1, "drop": 1} for spell in spells))
+    assert "drops everything while it is full" in outages[1]

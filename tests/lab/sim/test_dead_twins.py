@@ -1,0 +1,40 @@
+"""Two of a plane's three spines stop in the same moment."""
+
+import pytest
+
+from hopsight.lab.drill.record import Record
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.findings import findings_of
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 3, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
+WORK = {"at": 0.5, "kind": "maintenance", "switch": "spine-0-0"}
+
+
+def run(first: str, second: str, seed: int, *others: dict) -> Record:
+    stops = [{"at": 2.5, "kind": kind, "switch": f"spine-0-{number}"} for number, kind in enumerate((first, second))]
+    fields = {"duration": 6, "seed": seed, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    return Simulation(Scenario.model_validate(fields | {"events": [*stops, *others]})).run()
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_one_that_dies_as_the_other_goes_off_in_maintenance_is_paged(seed: int) -> None:
+    record = run("switch_off", "switch_down", seed, WORK)
+    assert [alert.switch for alert in record.firing] == ["spine-0-1"]
+    assert not findings_of(record).false_alerts
+
+
+def test_one_that_only_goes_off_with_it_is_not() -> None:
+    assert not run("switch_off", "switch_off", 1, WORK).alerts
+
+
+def test_nor_is_the_one_that_is_off_once_work_begins_on_the_dead_one() -> None:
+    assert not run("switch_down", "switch_off", 1, WORK | {"at": 3.5}).alerts
+
+
+@pytest.mark.parametrize("seed", [2, 8300001])
+def test_if_both_die_both_are_paged_within_three_seconds(seed: int) -> None:
+    record = run("switch_down", "switch_down", seed)
+    assert {alert.switch for alert in record.firing if alert.seen_at < 5.5} == {"spine-0-0", "spine-0-1"}
+    assert not findings_of(record).false_alerts
