@@ -19,4 +19,5 @@ and counted there (`evidence/gaps.py`). The check before an alert does the rest.
 
 **Cost.** There, a spine that is switched off within a second of its twin beginning to drop just that share, with its copies, is paged in the twin's place. Compare [L19](L19.md).
 
-**Left to try.** For a link, the first attempt again, with those probes counted at both ends, and by port.
+**A second attempt that failed.** For a link on the way up, the first again, with those probes counted at both ends, and by port. A leaf's dead link had no alert after 6 s in two runs of two; why was not traced.
+For a spine's dead link to a border, the spine was paged for a black hole, and the link was not named. It was not kept. Links on the way down were not tried again.

@@ -16,3 +16,6 @@ watched the sum of two counts for a change, and one rose as the other fell.
 fails without it; with the first alone `border-dies` still failed. Its limit, seed and workload are unchanged.
 
 **An attempt that failed.** Allowing for a dead switch as soon as it is proved, without waiting for its mirror's silence, changed nothing.
+
+**Another that was not kept.** To revise the bounds just before coverage is published. In one run the ToRs read `partial` for 1.5 s, where it had been 1 s: the draws changed, and the border was alerted after 2.1 s and not 0.9 s.
+With or without it they were healthy within half a second of that alert. So the time that the border takes to be proved sets the margin.

@@ -16,4 +16,7 @@ Only the notice changes, and no probe. In the simulator it came 4 s after the lo
 **Cost.** The notice outlasts its loss by up to 5 s.
 
 **What is left.** At 5% and 2% the worse leaf's margin was between -8 and 1, where it needs 8. One cause that is alike on all the ToRs costs less than two faults, and the 40 losses that a
-loud fault's weighing counts do not make that up. Counting more has not been tried: it would also magnify the errors in the links' counts, and could page a sound leaf above lossy ToRs.
+loud fault's weighing counts do not make that up. Counting more would also magnify the errors in the links' counts, and could page a sound leaf above lossy ToRs.
+
+**An attempt that failed.** To count up to 160 losses where the only other cause is one alike on the whole layer, and the leaves' mirrors are sound. On one seed both leaves were paged, after 7.6 and 8.1 s;
+on the other neither was, in 8 s. No leaf was paged in two runs with lossy ToRs. That was too little gain for the risk, and it was not kept.
