@@ -26,3 +26,6 @@ can test, as a loss on the way down. That is so without the second fix too, and 
 
 **Second reading.** The rule applies at any switch, and a link that was shut during the trial can count as crossed, so other faults that take whole
 runs may be later too.
+
+**The wrong link, traced.** The link to the leaf without IP-in-IP looks shut, so the other is proved as the only one in view (`weigh._link_in_view`). The ToR eats the loopbacks that turn
+at it, with their copies, so they seem lost on that link. Refusing the link would also silence a link that really is bad there, and was not tried.
