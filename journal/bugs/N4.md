@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** those of the bugs below; expected to fail: `tests/lab/sim/test_claims.py::test_no_detail_is_false_on_a_policed_working_day`. The false notices have none: no seed shows them on the present code
+- **Test:** those of the bugs below, and `tests/lab/sim/test_claims.py::test_no_detail_is_false_on_a_policed_working_day`. The false notices have none: no seed shows them on the present code
 - **Known issue:** On simulated working days with policed mirrors and many faults at once, an alert now and then leaves out its link, or a switch with rare outages reads healthy for a moment.
 
 **How it showed.** On ee956b2, in 56 new seeds from 3700000. It is now one bug for each cause:
@@ -40,3 +40,5 @@ A page at several times its fault's rate can come by chance: see [N260](N260.md)
 
 The link's spine is paged before its losses tell the link from its chip. It is then weighed only every 5 s, and by then the runs that the ToRs' policers cut, whose copies the policed mirrors miss, outweigh it. The border's unmarked probes
 happened to lose nothing for a while, and the search, short of probes, had not proved it ([L15](L15.md)). Neither showed with that fault alone, in five or six seeds each, and no fix has been tried.
+
+That day has had neither since [N770](N770.md) to [N777](N777.md). None of those was aimed at them, and any change alters a run, so they are not known to be mended.
