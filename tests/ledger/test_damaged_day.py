@@ -114,3 +114,20 @@ def test_a_damaged_folder_of_marks_names_the_command_that_cures_it(start_stores,
     later, _ = archive_at(stores, 0)
     Archiver(stores.config, stores.ledger).expire(time.time())
     assert ask(stores) == (first + later, [], [])
+
+
+def test_and_that_cures_it_though_the_damage_is_to_the_folder_of_all_marks(
+    start_stores, archive_at, spoil, monkeypatch
+):
+    stores = start_stores(how_many=1)
+    (first, _), index = archive_at(stores, 0), ArchiveIndex(stores.config, stores.ledger.etcd)
+    spoil(stores.config.archive.path / "identity")
+    monkeypatch.setattr(Archive, "_store", (Archive._store[0], str(stores.config.archive.path)))
+    with pytest.raises(BadInput, match="hopsight give-up-archive"):
+        ask(stores)
+    index.give_up()
+    assert any([index.found(api) for api in stores.config.apis])
+    later, _ = archive_at(stores, 0)
+    assert ask(stores) == (first + later, [], [])
+    Archiver(stores.config, stores.ledger).expire(time.time() + 9 * SECONDS_PER_DAY)
+    assert index.noted_clock() > 0

@@ -1,6 +1,7 @@
 """A restore looks in the archive for the last probe IDs. S3 may take the connection, and never answer."""
 
 import json
+import signal
 import socket
 import sys
 import time
@@ -10,6 +11,11 @@ import pytest
 from hopsight.supervisor import ProcessGroup
 
 PATIENCE_S = 30  # S3's client gives up after nearly two minutes
+AT_A_TERMINAL = """
+import runpy, signal
+signal.signal(signal.SIGINT, signal.default_int_handler)  # a job in the background would ignore it
+runpy.run_module("hopsight", run_name="__main__")
+"""
 
 
 @pytest.mark.parametrize("command", ["restore-ledger", "note-restore"])
@@ -31,13 +37,19 @@ def test_the_command_says_what_it_waits_for(tmp_path, monkeypatch, command):
         (config := tmp_path / "hopsight.json").write_text(json.dumps(settings))
         arguments = ["store-0", str(config)] * (command == "restore-ledger")  # it never gets as far as the backup
         said = tmp_path / "said"
-        process = ProcessGroup([sys.executable, "-m", "hopsight", command, *arguments, "--config", str(config)], said)
+        process = ProcessGroup(
+            [sys.executable, "-c", AT_A_TERMINAL, command, *arguments, "--config", str(config)], said
+        )
         try:
             silent.settimeout(2 * PATIENCE_S)
             with silent.accept()[0]:
                 give_up_at = time.monotonic() + PATIENCE_S
                 while "waiting for the archive" not in said.read_text():
                     assert time.monotonic() < give_up_at, said.read_text()
+                    time.sleep(0.1)
+                process.send(signal.SIGINT)
+                while not process.has_exited():
+                    assert time.monotonic() < give_up_at, "Ctrl-C is ignored"
                     time.sleep(0.1)
         finally:
             process.kill()

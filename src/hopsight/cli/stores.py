@@ -1,5 +1,6 @@
 """The operator's commands for the ledger's stores."""
 
+import signal
 import threading
 from pathlib import Path
 from typing import Annotated
@@ -56,8 +57,9 @@ def restore_ledger(
 
     What the stores' disks still hold is kept, in folders named `former-*`.
     """
-    from hopsight.ledger.store.backup import restore
+    from hopsight.ledger.store.backup import refuse_unless_probe_id, restore
 
+    refuse_unless_probe_id(after_probe)
     config = load_config(config_file)
     archived = _last_archived_probe(config)
     epoch = restore(config, name, file, max(after_probe, archived or 0))
@@ -133,7 +135,11 @@ def _last_archived_probe(config: Config) -> int | None:
     from hopsight.ledger.store.backup import last_archived_probe
 
     (notice := threading.Timer(SLOW_ARCHIVE_S, typer.echo, [WAITING], {"err": True})).start()
+    # Python would hear of Ctrl-C only once S3's client has given up. Nothing has been changed yet.
+    if (handler := signal.getsignal(signal.SIGINT)) is signal.default_int_handler:
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
     try:
         return last_archived_probe(config)
     finally:
+        signal.signal(signal.SIGINT, handler)
         notice.cancel()

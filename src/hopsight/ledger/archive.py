@@ -4,6 +4,7 @@
     identity/ID/POSITION                    empty: this is the archive with that ID, written up to that position
     identity/ID/clock.MILLISECONDS          empty: the archive's clock, when a file was last dropped for its age
     spare/outcomes/...                      as the first, where the file system has damaged the usual place
+    spare-identity-ID/...                   as the other two, where it has damaged the folder `identity`
 
 The second tells the archive from a bare mount point, from another machine's own folder and from an old copy.
 The third outlasts a restore, which brings back the ledger's entries for such files and sets that clock back.
@@ -35,7 +36,7 @@ from hopsight.records import Seal, epoch_of
 SECONDS_PER_DAY = 86_400
 DAMAGE = {errno.EIO, errno.EUCLEAN, errno.EBADMSG}  # of the disk, or of what the file system knows of one file
 _BAD_PLACE = {*DAMAGE, errno.ENOTDIR, errno.EEXIST}  # a damaged folder may read as a file
-_CLOCK, _SPARE = "clock.", "spare/"
+_CLOCK, _SPARE, _SPARE_IDENTITY = "clock.", "spare/", "spare-identity-"
 _FILE_TIME = "%Y-%m-%d/%H%M%S"
 _FILE_NAME = re.compile(r"outcomes/(\d{4}-\d\d-\d\d/\d{6})-(\d+)-(\d+)\.parquet$")
 
@@ -102,6 +103,10 @@ def _raise_unless_missing(error: OSError) -> None:
         raise error
 
 
+def _folder_of(identity: str) -> str:
+    return identity if identity.startswith(_SPARE_IDENTITY) else f"identity/{identity}"
+
+
 class Archive:
     """Thread-safe. Its methods raise ArchiveUnavailable."""
 
@@ -120,8 +125,13 @@ class Archive:
         """An ID that only this place has, so whoever else finds it shares the place."""
         (files, root), identity = self._store, uuid.uuid4().hex
         if isinstance(files, pyarrow.fs.LocalFileSystem):
-            Path(root, "identity", identity).mkdir(parents=True)
-        self._put(identity, f"identity/{identity}/{position}", b"")
+            try:
+                Path(root, _folder_of(identity)).mkdir(parents=True)
+            except OSError as error:
+                if error.errno not in _BAD_PLACE:
+                    raise
+                Path(root, identity := _SPARE_IDENTITY + identity).mkdir()
+        self._put(identity, f"{_folder_of(identity)}/{position}", b"")
         return identity
 
     @_as_archive_trouble
@@ -133,7 +143,7 @@ class Archive:
             if error.errno not in DAMAGE:
                 raise
             raise ArchiveUnavailable(
-                f"the disk has damaged the folder identity/{identity} of the archive at {self.location}: "
+                f"the disk has damaged the folder {_folder_of(identity)} of the archive at {self.location}: "
                 "repair the file system, or run `hopsight give-up-archive`, which keeps the files that are there"
             ) from error
 
@@ -152,10 +162,10 @@ class Archive:
             self.read(segment)
         except Hole as hole:
             raise OSError(f"{hole.cause}, although it was just written") from hole
-        self._put(identity, f"identity/{identity}/{segment.last}", b"")
+        self._put(identity, f"{_folder_of(identity)}/{segment.last}", b"")
         for mark in self._marks(identity):
             if mark < segment.first - 1:  # one who is listing them just now may see only the one before
-                self._delete(f"identity/{identity}/{mark}")
+                self._delete(f"{_folder_of(identity)}/{mark}")
 
     @_as_archive_trouble
     def read(self, segment: Segment) -> bytes:
@@ -196,16 +206,16 @@ class Archive:
         """A full archive may have no room even for this, and must still drop its files."""
         earlier, now_ms = self._clocks(identity), math.ceil(now * 1000)
         with contextlib.suppress(OSError):
-            self._put(identity, f"identity/{identity}/{_CLOCK}{now_ms}", b"")
+            self._put(identity, f"{_folder_of(identity)}/{_CLOCK}{now_ms}", b"")
             for mark in sorted({*earlier, now_ms})[:-2]:  # as in `write`, the one before stays
-                self._delete(f"identity/{identity}/{_CLOCK}{mark}")
+                self._delete(f"{_folder_of(identity)}/{_CLOCK}{mark}")
 
     @_as_archive_trouble
     def noted_clock(self, identity: str) -> float:
         return max(self._clocks(identity), default=0) / 1000
 
     def _clocks(self, identity: str) -> list[int]:
-        names = (path.name for path in self._list(f"identity/{identity}"))
+        names = (path.name for path in self._list(_folder_of(identity)))
         return [int(name.removeprefix(_CLOCK)) for name in names if name.startswith(_CLOCK)]
 
     @_as_archive_trouble
@@ -226,7 +236,7 @@ class Archive:
         ]
 
     def _marks(self, identity: str) -> list[int]:
-        return [int(path.name) for path in self._list(f"identity/{identity}") if path.name.isdigit()]
+        return [int(path.name) for path in self._list(_folder_of(identity)) if path.name.isdigit()]
 
     def _list(self, folder: str, on_error: Callable[[OSError], None] = _raise_unless_missing) -> list[Path]:
         files, root = self._store
@@ -249,7 +259,7 @@ class Archive:
             return
         # The draft's folder exists only in the true archive. So whenever that is unmounted, the write or the
         # rename fails, and the file cannot land under the mount point.
-        draft, path = Path(root, "identity", identity, f".{uuid.uuid4().hex}.draft"), Path(root, name)
+        draft, path = Path(root, _folder_of(identity), f".{uuid.uuid4().hex}.draft"), Path(root, name)
         try:
             draft.write_bytes(data)
             sync(draft)

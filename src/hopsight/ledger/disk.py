@@ -23,6 +23,23 @@ def sync(path: Path) -> None:
         os.close(descriptor)
 
 
+def hand_over(path: Path) -> None:
+    """Gives what root has made to the owner of the folder that it is in: an operator may be root, and no node is."""
+    if os.geteuid() == 0 and path.lstat().st_uid == 0 and (owner := path.parent.stat()).st_uid != 0:
+        for _, folders, files, descriptor in os.fwalk(path, topdown=False) if path.is_dir() else ():
+            for name in (*folders, *files):
+                os.chown(name, owner.st_uid, owner.st_gid, dir_fd=descriptor, follow_symlinks=False)
+        os.chown(path, owner.st_uid, owner.st_gid, follow_symlinks=False)
+
+
+def make_folder(path: Path) -> None:
+    """And those that lead to it, each handed over."""
+    for folder in (*reversed(path.parents), path):
+        if not folder.exists():
+            folder.mkdir(0o700 if folder == path else 0o777, exist_ok=True)
+            hand_over(folder)
+
+
 @contextmanager
 def unless_unreadable() -> Iterator[None]:
     try:

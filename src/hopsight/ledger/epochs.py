@@ -15,6 +15,8 @@ from hopsight.records import EPOCHS, INDEX_BITS, LONG_EPOCHS, LONG_NUMBER_BITS, 
 
 FIRST_SECOND = 1_767_225_600  # 1 January 2026
 LAST_BY_CALENDAR = EPOCHS * 9 // 10  # in 2079. A later clock is wrong, and must not use up what is left
+# The last that an operator may name, and that a restore may have gone on from. Years of epochs are left after each.
+LAST_NAMED, LAST_NOTED = EPOCHS * 93 // 100, EPOCHS * 96 // 100
 CLOCKS_DIFFER_S = 64  # chosen
 SKIPPED, SKIPPED_AT_MOST = 1024, 4096  # chosen: far more than all probers take at a start
 

@@ -13,13 +13,20 @@ from hopsight.config import Config, Service
 from hopsight.inputs import BadInput
 from hopsight.ledger import archive_format, epochs, keys
 from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole
-from hopsight.ledger.disk import sync
+from hopsight.ledger.disk import hand_over, make_folder, sync
 from hopsight.ledger.etcd import LedgerUnavailable, Member, rpc
 from hopsight.ledger.rollback import note_loss
 from hopsight.ledger.store import comparison, contents, database
 from hopsight.ledger.store.disks import Copy, Disks, new_generation
 from hopsight.ledger.store.founding import disks_of
-from hopsight.ledger.store.node import Node, find_program, initial_cluster, peer_url, unused_port_beside
+from hopsight.ledger.store.node import (
+    Node,
+    etcd_environment,
+    find_program,
+    initial_cluster,
+    peer_url,
+    unused_port_beside,
+)
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Report, heard
 from hopsight.ledger.store.wal import LOG_BYTES
@@ -37,6 +44,8 @@ RESTORES_FILE = "hopsight-restores"  # beside the backups: the last epoch that e
 
 def back_up(config: Config, file: Path) -> None:
     """It holds every write that was confirmed before the call. An older file of that name is replaced whole."""
+    if file.is_dir():
+        raise BadInput(f"{file}: is a folder; name the backup's file")
     problems, unfinished = list[str](), file.with_name(f"{file.name}.{secrets.token_hex(4)}.part")
     with contextlib.ExitStack() as stack:
         stack.callback(unfinished.unlink, missing_ok=True)
@@ -86,13 +95,20 @@ def last_archived_probe(config: Config) -> int | None:
     return max(batches, default=None)
 
 
+def refuse_unless_probe_id(after_probe: int) -> None:
+    if epoch_of(after_probe) > epochs.LAST_NAMED:
+        raise BadInput(f"--after-probe: no probe has had the ID {after_probe}, and too few would be left after it")
+
+
 def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
     """Gives this machine's store a copy, from which its guard starts a ledger. Returns that ledger's first epoch."""
     disks = disks_of(config, name)
     reports = _refuse_if_running(config)
     work = disks.folder / "restoring"
     shutil.rmtree(work, ignore_errors=True)
-    work.mkdir(parents=True)
+    make_folder(disks.folder)
+    work.mkdir()
+    hand_over(work)
     try:
         generation = _next_generation(reports, disks, file)
         last = _make_copy(config, name, file, work, generation, after_probe)
@@ -100,6 +116,7 @@ def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
         served_at = [each.served_at for each in reports] + [Copy(at).served_at for at in (disks.in_use, disks.aside)]
         if (now := new_generation()) >= max(generation, *served_at):  # or this machine's clock is behind
             Copy(work / name).mark_restored(now)
+        hand_over(work / name)
         disks.delete_restored()
         (work / name).rename(disks.restored)
         sync(disks.folder)
@@ -121,6 +138,7 @@ def _make_copy(config: Config, name: str, file: Path, work: Path, generation: in
         _unpack(local, member, file, node.data_dir, generation)
     try:
         with restores.open("a+", errors="replace") as earlier:
+            hand_over(restores)
             earlier.seek(0)
             known = max([epoch_of(after_probe), *_epochs_in(notes := earlier.read(), restores)])
             known += epochs.SKIPPED * (known > epochs.by_calendar())  # which then does not cover those taken since
@@ -138,7 +156,7 @@ def _epochs_in(notes: str, restores: Path) -> list[int]:
     """A line that cannot be read may have held the highest, so it is not passed over."""
     lines = [line.strip() for line in notes.splitlines()]
     for number, line in enumerate(lines, 1):
-        if line and not (line.isdecimal() and len(line) <= len(str(EPOCHS)) and int(line) < EPOCHS):
+        if line and not (line.isdecimal() and len(line) <= len(str(EPOCHS)) and int(line) <= epochs.LAST_NOTED):
             raise BadInput(f"{restores}: line {number} is not an epoch: mend it, or delete it and give --after-probe")
     return [int(line) for line in lines if line]
 
@@ -184,8 +202,9 @@ def _with_all_here(config: Config, name: str) -> Config:
 def _unpack(config: Config, name: str, file: Path, data_dir: Path, generation: int) -> None:
     flags = {"data-dir": data_dir, "name": name, "initial-cluster": initial_cluster(config)}
     flags |= {"initial-advertise-peer-urls": peer_url(config, name), "initial-cluster-token": generation}
-    command = [find_program("etcdctl"), "snapshot", "restore", str(file), *(f"--{k}={v}" for k, v in flags.items())]
-    result = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"ETCDCTL_API": "3"})
+    command = [find_program("etcdctl"), "snapshot", "restore", *(f"--{k}={v}" for k, v in flags.items())]
+    command += ["--", str(file)]
+    result = subprocess.run(command, capture_output=True, text=True, env=etcd_environment() | {"ETCDCTL_API": "3"})
     if result.returncode:
         raise BadInput(f"{file}: is not a sound backup: {result.stderr.strip().splitlines()[-1]}")
 

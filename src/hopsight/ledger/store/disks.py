@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from hopsight.ledger.disk import UNREADABLE, names_in, sync, unless_unreadable
+from hopsight.ledger.disk import UNREADABLE, make_folder, names_in, sync, unless_unreadable
 from hopsight.ledger.store.wal import FOUNDING_TERM, NO_LOG, Log, LogEnd, read_log
 
 _NEW, _UNSERVED, _GENERATION, _FIRST_START = "new", "unserved", "generation.", "first-start."
@@ -200,6 +200,7 @@ class Disks:
         return _marked(self.folder, _FIRST_START)
 
     def allow_first_start(self) -> None:
+        make_folder(self.folder)
         _mark(self.folder, f"{_FIRST_START}{new_generation()}")
 
     def forbid_first_start(self) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from hopsight.config import Config
 from hopsight.inputs import BadInput
-from hopsight.ledger.disk import names_in, sync, unless_unreadable
+from hopsight.ledger.disk import hand_over, names_in, sync, unless_unreadable
 
 _PREFIX = "gone."
 
@@ -19,7 +19,8 @@ def give_up(config: Config, lost: str) -> list[str]:
     if not told:
         raise BadInput(f"{config.state_dir}: state_dir: no other store keeps its disk on this machine")
     for name in told:
-        (config.state_dir / name / f"{_PREFIX}{lost}").touch()
+        (mark := config.state_dir / name / f"{_PREFIX}{lost}").touch()
+        hand_over(mark)
         sync(config.state_dir / name)
     return told
 

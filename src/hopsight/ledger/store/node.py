@@ -54,6 +54,17 @@ def find_program(name: str) -> str:
     return program
 
 
+def etcd_environment() -> dict[str, str]:
+    """Ours, without the proxy of whoever started us, through which Go would send the stores' traffic, and without their
+    settings for another etcd. Ours would obey those, or refuse to start. One is no setting: ARM machines need it."""
+    return {
+        name: value
+        for name, value in os.environ.items()
+        if name == "ETCD_UNSUPPORTED_ARCH"
+        or not (name.lower().endswith("_proxy") or name.startswith(("ETCD_", "ETCDCTL_")))
+    }
+
+
 def peer_url(config: Config, name: str) -> str:
     return _url(config.stores[name].peer.reach, config.security.tls)
 
@@ -142,9 +153,7 @@ class Node:
         # Go's monitor thread naps for 20 us at a time whenever there is work. The child inherits this slack.
         ctypes.CDLL(None).prctl(PR_SET_TIMERSLACK, ctypes.c_ulong(TIMER_SLACK_NS))
         # Go would otherwise wake a spinning thread on an idle core for every message.
-        environment = {"GOMAXPROCS": "1"}
-        # Go would send the stores' traffic through the proxy of whoever started us.
-        environment |= {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
+        environment = {"GOMAXPROCS": "1"} | etcd_environment()
         self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, env=environment)
         # An empty etcd waits for ever for a peer that is paused, or that is empty too and waits for it.
         give_up_at = time.monotonic() + START_S * random.uniform(1, 2)
