@@ -2,9 +2,9 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_sound_switches.py::test_a_switch_that_is_off_is_not_named_for_what_its_twin_loses`, `tests/localizer/test_loud_neighbours.py::test_a_spine_whose_links_from_above_are_shut_is_off_though_those_from_below_seem_dead`, `tests/lab/sim/test_sound_switches.py::test_egress_copies_tell_which_of_the_two_it_was`, `tests/lab/sim/test_sound_switches.py::test_where_nothing_shows_which_is_off_both_get_a_notice_and_neither_a_page`; expected to fail: `tests/lab/sim/test_sound_switches.py::test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named`
+- **Test:** `tests/lab/sim/test_sound_switches.py::test_a_switch_that_is_off_is_not_named_for_what_its_twin_loses`, `tests/localizer/test_loud_neighbours.py::test_a_spine_whose_links_from_above_are_shut_is_off_though_those_from_below_seem_dead`, `tests/lab/sim/test_sound_switches.py::test_egress_copies_tell_which_of_the_two_it_was`, `tests/lab/sim/test_sound_switches.py::test_where_nothing_shows_which_is_off_both_get_a_notice_and_neither_a_page`, `tests/lab/sim/test_dead_twins.py::test_a_top_switch_that_goes_off_as_another_dies_gets_a_notice_with_it_and_no_page`, `tests/lab/sim/test_dead_twins.py::test_one_that_goes_off_just_after_the_other_died_is_not_paged_and_the_other_is`; expected to fail: `tests/lab/sim/test_sound_switches.py::test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named`
 - **Found by:** an audit
-- **Known issue:** Where their neighbours make no egress copies, if one switch dies in the moment that another which shares its traffic is switched off without maintenance, both get an `ambiguous_loss` notice and neither is paged. If they are top switches, or the only two that share it, or stop a quarter to half a second apart, the one that is off may be paged.
+- **Known issue:** Where their neighbours make no egress copies, if one switch dies in the moment that another which shares its traffic is switched off without maintenance, both get an `ambiguous_loss` notice and neither is paged. If they are the only two that share it, the one that is off may be paged.
 
 **How it showed.** Once in an audit, and in `beside-loud:0` and `:910031`. Then in four of the first five settings that were made for it: a spine or
 leaf was off while its twin was dead, or dropped 60% with its copies. The audit's own case was not replayed.
@@ -39,6 +39,12 @@ is no longer any other switch's own (`proof._may_be_twins`). The test's second c
 
 **Cost.** A neighbour's own loss towards them is not alerted meanwhile. The dead one has a notice and no page. Where both are dead, the first page came at most 0.4 s later in six runs of seven, and 5 s later in one ([N624](N624.md)).
 The simulator's `notices_true` counts the notice at the one that is off as having no cause.
+
+**Fifth fix.** Of three top switches, the one that was off was paged in four runs of four: at the same moment as the death, or 0.35 s before or after it. Top switches are now counted like any others, by what arrives from
+the probers. And two that stop up to 1.2 s apart are a pair too. If a link to the first read dead before the second stopped, the first is paged as ever, and the second waits for the count, for at most 3 s.
+If routing was seen to go round the first, nothing waits. If neither, and they are within 0.6 s, both get the notice. In four such runs the one that was off was not paged, nor in four with spines. Both new tests failed without it.
+
+**Cost.** A top switch that dies just as another goes off has a notice and no page. Where both were dead, both were paged as soon as before.
 
 **What is left.** To name the dead one. Hopsight does not know the switches' hash, so swapping the two turns the one case into the other, probe for probe. Only the path that a flow took before they stopped could tell,
 and only on gear that keeps flows in place when a link goes. On gear that hashes them all anew no fix is possible. For the other, the analyzers would have to keep the paths of answered flows and the localizer have them sent again; that has not been tried.

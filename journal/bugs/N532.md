@@ -2,9 +2,9 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_a_tor_is_not_named_for_a_black_hole_of_a_leaf_without_ip_in_ip`, `tests/lab/sim/test_unplaced_loss.py::test_but_that_leaf_is`; expected to fail: `tests/lab/sim/test_unplaced_loss.py::test_a_tors_own_black_hole_is_not_put_on_its_link_to_the_other_leaf`
+- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_a_tor_is_not_named_for_a_black_hole_of_a_leaf_without_ip_in_ip`, `tests/lab/sim/test_unplaced_loss.py::test_but_that_leaf_is`, `tests/lab/sim/test_unplaced_loss.py::test_a_tors_own_black_hole_is_not_put_on_its_link_to_the_other_leaf`, `tests/lab/sim/test_unplaced_loss.py::test_nor_is_the_other_leaf_paged_for_the_replies_that_it_eats_at_random`; expected to fail: `tests/lab/sim/test_unplaced_loss.py::test_nor_is_one_that_leaves_its_copies_missed`
 - **Found by:** a tester of the localizer's fixes
-- **Known issue:** Where a leaf ends no IP-in-IP, a black hole for replies in a ToR below it is not alerted, or now and then is put on the ToR's other link. One on the link to that leaf is named only if it takes about a fifth of the flows or more, and probes are not capped.
+- **Known issue:** Where a leaf ends no IP-in-IP, a black hole for replies in a ToR below it is not alerted unless it takes their copies too. One on the link to that leaf is named only if it takes about a fifth of the flows or more, and probes are not capped.
 
 **How it showed.** The leaf ate 20% of the flows from one ToR, under a probe budget. That ToR was paged in 3 of 4 runs on real processes, and in 4 of
 9 seeds in the simulator.
@@ -21,11 +21,19 @@ fix. It was not rerun on real processes, and nobody has tried to break it.
 as are being lost, those were sent its way (`evidence/uplinks.py`). The link is paged as a black hole after 3 to 4 s in four seeds of four, and resolves once mended. It was never named so in nine runs in which the ToR itself
 had the hole. The second test failed without it. Gear that shares flows unevenly, by just as much as its ToR loses, would mislead it.
 
-**What is left.** A smaller hole, or a probe budget, leaves too few replies for that. And a ToR's own black hole is not alerted; in one run of seven, where it ate its copies too, it was put on the only link that loopbacks
-can test, as a loss on the way down. That is so without the second fix too, and no fix has been tried.
+**What is left.** A smaller hole, or a probe budget, leaves too few replies for that. And a ToR's own black hole is not alerted if it drops replies after their ingress copy:
+no copy shows which uplink they were to take.
 
 **Second reading.** The rule applies at any switch, and a link that was shut during the trial can count as crossed, so other faults that take whole
 runs may be later too.
 
-**The wrong link, traced.** The link to the leaf without IP-in-IP looks shut, so the other is proved as the only one in view (`weigh._link_in_view`). The ToR eats the loopbacks that turn
-at it, with their copies, so they seem lost on that link. Refusing the link would also silence a link that really is bad there, and was not tried.
+**The wrong link.** A ToR that ate replies with their copies was put on the only link that loopbacks can test, as a loss on the way down, in three runs of four. Once the leaf at that link's far end was paged instead.
+The ToR eats the loopbacks that turn at it, so they seem lost on the link that they came by.
+
+**Third fix.** A link would take the routed probes that come down it too. The trial now sends some, and such a link is not named until it has taken two. If they are spared, and the leaf's other links are clean,
+the link is no rival and the ToR is named (`last_uplink.spares_routed_probes`, `weigh._on_way_back_up`). It was paged after 0.6 to 3.5 s in four runs of four. A link that loses on its way down was paged as fast as before.
+Both new tests failed without it.
+
+**An attempt that failed.** To send routed probes and leave the rest to the weighing. The cap on each NIC keeps them to a quarter of the loopbacks, and two runs of four had no alert.
+
+**Cost.** There, a link that eats replies on its way up, with their copies, is alerted as its whole ToR. It had the wrong direction, or no alert.

@@ -1,4 +1,4 @@
-"""Two of a plane's three spines stop in the same moment."""
+"""Two of a plane's three spines, or of three top switches, stop in the same moment or nearly so."""
 
 import pytest
 
@@ -38,3 +38,30 @@ def test_if_both_die_both_are_paged_within_three_seconds(seed: int) -> None:
     record = run("switch_down", "switch_down", seed)
     assert {alert.switch for alert in record.firing if alert.seen_at < 5.5} == {"spine-0-0", "spine-0-1"}
     assert not findings_of(record).false_alerts
+
+
+def at_the_top(kind: str, later_s: float) -> tuple[set[str], set[str]]:
+    """As border-1 dies, or that much later, border-0 does that. Gives those that are paged, and those in doubt."""
+    stops = [
+        {"at": 2.5, "kind": "switch_down", "switch": "border-1"},
+        {"at": 2.5 + later_s, "kind": kind, "switch": "border-0"},
+    ]
+    fields = {"duration": 6.5, "seed": 9220001, "fabric": FABRIC | {"borders": 3, "spines_per_plane": 2}}
+    simulation = Simulation(
+        Scenario.model_validate(fields | {"cluster": {"analyzers": 1}, "noise": NOISE, "events": stops})
+    )
+    alerted = {alert.switch for alert in simulation.run().alerts}
+    return alerted, {switch for notice, switch in simulation.noticed if notice == "ambiguous_loss"}
+
+
+def test_a_top_switch_that_goes_off_as_another_dies_gets_a_notice_with_it_and_no_page() -> None:
+    assert at_the_top("switch_off", 0) == (set(), {"border-0", "border-1"})
+
+
+def test_one_that_goes_off_just_after_the_other_died_is_not_paged_and_the_other_is() -> None:
+    assert at_the_top("switch_off", 0.35) == ({"border-1"}, set())
+
+
+@pytest.mark.parametrize("later_s", [0, 0.35])
+def test_two_top_switches_that_die_are_both_paged(later_s: float) -> None:
+    assert at_the_top("switch_down", later_s) == ({"border-0", "border-1"}, set())

@@ -68,6 +68,33 @@ def test_a_tors_own_black_hole_is_not_put_on_its_link_to_the_other_leaf() -> Non
     assert [(alert.switch, alert.peer) for alert in firing] == [("tor-0-1", None)]
 
 
+def named_beside_a_leaf_without_ip_in_ip(fault: dict, seed: int, duration: float) -> list[tuple]:
+    no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "leaf-0-0", "per_second": 0}
+    fields = {"seed": seed, "duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    fields |= {"events": [no_ip_in_ip, {"at": 2, "kind": "loss", "rate": 0.01, "stage": "egress"} | fault]}
+    return [(alert.switch, alert.peer) for alert in Simulation(Scenario.model_validate(fields)).run().firing]
+
+
+def test_nor_is_the_other_leaf_paged_for_the_replies_that_it_eats_at_random() -> None:
+    loss = {"switch": "tor-0-1", "direction": "up", "eats_mirror": True}
+    assert named_beside_a_leaf_without_ip_in_ip(loss, 9220002, 10) == [("tor-0-1", None)]
+
+
+def test_but_that_link_is_named_for_its_own_loss() -> None:
+    loss = {"switch": "leaf-0-1", "peer": "tor-0-1", "direction": "down"}
+    assert [{*ends} for ends in named_beside_a_leaf_without_ip_in_ip(loss, 9220002, 5)] == [{"leaf-0-1", "tor-0-1"}]
+
+
+def test_and_that_leaf_for_what_it_loses_on_all_of_its_links_down() -> None:
+    loss = {"switch": "leaf-0-1", "direction": "down"}
+    assert named_beside_a_leaf_without_ip_in_ip(loss, 9220004, 12) == [("leaf-0-1", None)]
+
+
+def test_nor_is_one_that_leaves_its_copies_missed() -> None:
+    hole = {"kind": "blackhole", "switch": "tor-0-1", "rate": 0.1, "direction": "up"}
+    assert named_beside_a_leaf_without_ip_in_ip(hole, 9220001, 12) == [("tor-0-1", None)]
+
+
 @pytest.mark.parametrize("direction", ["down", "any"])
 def test_a_mended_leaf_is_cleared_though_its_twin_eats_replies_above_tors_without_ip_in_ip(direction: str) -> None:
     no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "tor-*", "per_second": 0}

@@ -2,17 +2,18 @@
 
 Without egress copies from above, nothing shows which one a lost routed probe was sent to. If one is off, as many die
 as pass each of the switches that still work; if both are dead, twice as many. Until that shows, neither can be named.
-But if one was in maintenance as they stopped, that is the one that is off.
+But if one was in maintenance as they stopped, that is the one that is off. If they stopped a little apart, and routed
+probes were dying before the second did, then the first is dead and only the second waits for the count.
 """
 
 import math
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 
 import numpy as np
 
-from hopsight.localizer.evidence.links import Links
-from hopsight.localizer.evidence.places import LEAVING, RUNS, Places
-from hopsight.localizer.tuning import ACTIVE_S, FEW, RECENT_S, SHUT_S, SILENT_S
+from hopsight.localizer.evidence.links import Links, State
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
+from hopsight.localizer.tuning import ACTIVE_S, DEAD_ODDS, FEW, RECENT_S, SHUT_S, SILENT_S
 from hopsight.messages import PINNED
 from hopsight.site import Site
 from hopsight.topology.fabric import EGRESS_ALL
@@ -33,10 +34,13 @@ class Twins:
         self.in_maintenance: Container[str] = ()
         self._worked_on: dict[Pair, list[int]] = {}  # those of each that were in maintenance as they stopped
         self.off: dict[int, int] = {}  # by the switch that is taken for dead: its twin
+        self._dead_since: dict[int, float] = {}  # the review in which a link to each that has stopped first read dead
+        self._may_be_off: dict[Pair, list[int]] = {}  # of each, by the order in which they stopped
+        self._waiting: list[int] = []  # those that stopped just after their twin died
         self.losing_at = np.full(site.nodes, -np.inf)  # when each was last of a pair that may not both have been off
 
     def nodes(self) -> list[int]:
-        return [node for pair in self.in_doubt for node in pair]
+        return [node for pair in self.in_doubt for node in pair] + self._waiting
 
     def losing(self) -> list[Pair]:
         """Of those in doubt, the ones that are not both merely off."""
@@ -56,12 +60,14 @@ class Twins:
 
     def review(self, now: float) -> None:
         """Before that of the links, which clears their counts."""
+        self._note_dead(stopped_at := self._stopped())
         seconds, self._reviewed_at, table, runs = now - self._reviewed_at, now, self._links.table, {}
-        for pair, working in self._pairs():
+        for pair, working in self._pairs(stopped_at):
             down, lately = self._links_down_to([*pair]), self._passed_lately(pair[0], working, now)
             runs[pair] = np.array([0, 0, lately])
             if (before := self._runs.get(pair)) is None:
                 self._worked_on[pair] = self._stopped_in_maintenance(pair)
+                self._may_be_off[pair] = self._by_order(pair, stopped_at)
                 continue
             news = table["dying"][down].sum(), max(lately - before[2] * math.exp(-seconds / RECENT_S), 0)
             runs[pair][:2] = dying, passed = before[:2] * math.exp(-seconds / SILENT_S) + news
@@ -69,11 +75,29 @@ class Twins:
                 self.both_dead.add(pair)
         self._runs, self.both_dead = runs, self.both_dead & runs.keys()
         self._worked_on = {pair: self._worked_on[pair] for pair in runs}
-        self.in_doubt = [pair for pair in runs if pair not in self.both_dead]
+        self._may_be_off = {pair: self._may_be_off[pair] for pair in runs}
+        together = [pair for pair in runs if len(self._may_be_off[pair]) == 2]
+        self.in_doubt = [pair for pair in together if pair not in self.both_dead]
+        # Once the first is proved, the second's links are judged beside its fault, and soon read as what they are.
+        later = [node for pair in runs.keys() - {*together} - self.both_dead for node in self._may_be_off[pair]]
+        self._waiting = [node for node in later if now - stopped_at[node] < SILENT_S]
         self._settle(now)
-        self.losing_at[[node for pair, (dying, passed, _) in runs.items() if dying >= passed / 2 for node in pair]] = (
-            now
-        )
+        self.losing_at[[node for pair in together if runs[pair][0] >= runs[pair][1] / 2 for node in pair]] = now
+
+    def _note_dead(self, stopped: Iterable[int]) -> None:
+        states, before = self._links.table["state"], self._dead_since
+        dead = [node for node in stopped if node in before or (states[self._links_down_to([node])] == State.dead).any()]
+        self._dead_since = {node: before.get(node, self._reviewed_at) for node in dead}
+
+    def _by_order(self, pair: Pair, stopped_at: dict[int, float]) -> list[int]:
+        """Those that must wait for the count. None, if routing was seen to go round the first."""
+        first, second = sorted(pair, key=stopped_at.__getitem__)
+        if (apart_s := stopped_at[second] - stopped_at[first]) < RECENT_S / 2:
+            return [*pair]
+        if self._dead_since.get(first, math.inf) < stopped_at[second] + RECENT_S / 2:  # no death is told of sooner
+            return [second]
+        was_avoided = (self._links.table["odds"][self._links_down_to([first])] < -DEAD_ODDS / 2).any()
+        return [] if was_avoided or apart_s > SHUT_S else [*pair]
 
     def _stopped_in_maintenance(self, pair: Pair) -> list[int]:
         """If they were never seen to work, the work may be on one that died long ago."""
@@ -91,12 +115,13 @@ class Twins:
                 self.in_doubt.remove(pair)
                 self._links.note_off(off)
 
-    def _pairs(self) -> Iterator[tuple[Pair, list[int]]]:
+    def _pairs(self, stopped_at: dict[int, float]) -> Iterator[tuple[Pair, list[int]]]:
         """Each with the switches that share its traffic and still work, if any do."""
-        stopped_at = self._stopped()
         for node, at in stopped_at.items() if len(stopped_at) > 1 else ():
             alike = self._alike(node)
-            twins = [each for each in alike if abs(stopped_at.get(each, math.inf) - at) < RECENT_S / 2]
+            apart_s = {each: abs(stopped_at[each] - at) for each in alike if each in stopped_at}
+            within_s = 2 * SHUT_S if len(apart_s) == 2 else RECENT_S / 2
+            twins = [each for each in apart_s if apart_s[each] < within_s]
             working = [each for each in alike if each not in stopped_at]
             if len(twins) == 2 and node == twins[0] and working:
                 yield (node, twins[1]), working
@@ -106,9 +131,10 @@ class Twins:
         graph, fabric, table, found = self._site.graph, self._site.fabric, self._links.table, {}
         ports = self._links.troubled
         nodes = np.unique(graph.peer[ports[graph.level[graph.peer[ports]] > graph.level[graph.owner[ports]]]])
-        for node in nodes[(nodes < fabric.first_tor) & (graph.level[nodes] > 0)].tolist():
+        for node in nodes[nodes < fabric.first_tor].tolist():
             down = self._links_down_to([node])
-            if (table["deaths"][down] > 0).all() and (fabric.egress[graph.owner[down]] != EGRESS_ALL).all():
+            has_copies = graph.level[node] > 0 and (fabric.egress[graph.owner[down]] == EGRESS_ALL).any()
+            if (table["deaths"][down] > 0).all() and not has_copies:
                 found[node] = float(table["died_at"][down].min())
         return found
 
@@ -126,5 +152,7 @@ class Twins:
         """The routed runs that the switches above that one have sent to one of those, fading over RECENT_S."""
         graph, places, ports = self._site.graph, self._places, self._links_down_to(working)
         ports = ports[np.isin(graph.owner[ports], graph.owner[self._links_down_to([node])])]
-        rates = places.rates(places.of_port[ports, 0] + LEAVING, now)
+        is_top = graph.level[node] == 0  # a prober's probes are counted only at the far end of its links
+        counted = places.of_port[graph.far_port[ports], 0] + ENTERING if is_top else places.of_port[ports, 0] + LEAVING
+        rates = places.rates(counted, now)
         return RECENT_S * float(rates[:, np.arange(rates.shape[1]) & PINNED == 0, RUNS].sum()) / len(working)

@@ -1,15 +1,18 @@
 """A ToR with one working uplink. That link could have lost all that the ToR loses on its way up, and without egress
 copies its hosts could have lost the rest. But two causes would hardly lose just the same share.
+
+Or with one uplink that loopbacks can take, since its other leaves end no IP-in-IP. They then come and go by that link,
+and only the routed probes that come down it tell the link's loss from what the ToR eats on its way up.
 """
 
 import numpy as np
 
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.losses import HOST, SHOWN
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WAY, LEAVING, WAY
+from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WAY, ENTERING, LEAVING, RUNS, WAY
 from hopsight.localizer.inference.fit import probed_by
-from hopsight.localizer.inference.patterns import RANDOM
+from hopsight.localizer.inference.patterns import FLOWS, RANDOM
 from hopsight.localizer.tuning import ENOUGH, FEW, KNOWN_MARGIN, RIVAL_ODDS
 from hopsight.messages import PINNED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UPPER, ports_of
@@ -23,6 +26,37 @@ def last_uplink(known: Known, fault: np.void) -> int:
     ports = [port for port in ports_of(graph, node, UPPER) if known.links["state"][port] < State.shut]
     ports = [port for port in ports if not known.is_bypassed[graph.peer[port]]]
     return ports[0] if len(ports) == 1 else NONE
+
+
+def only_looped_uplink(known: Known, node: int) -> int:
+    """Its port, for a ToR whose other uplinks look shut though routed probes come down them; or NONE."""
+    places, graph = known.places, known.places.graph
+    if graph.level[node] < graph.level.max():
+        return NONE
+    ports = np.array(ports_of(graph, node, UPPER))
+    is_open = np.maximum(known.links["state"][ports], known.links["state"][graph.far_port[ports]]) < State.blocked
+    if np.count_nonzero(is_open) != 1 or len(ports) == 1:
+        return NONE
+    is_routed = np.arange(places.recent.shape[1]) & PINNED == 0
+    entering = places.of_port[ports, 0] + ENTERING
+    routed = places.rates(entering, float(places.updated_at[entering].max()))[:, is_routed, RUNS].sum(axis=1)
+    return int(ports[is_open][0]) if routed[~is_open].sum() > routed[is_open].sum() / FEW else NONE
+
+
+def spares_routed_probes(known: Known, fault: np.void, rows: np.ndarray) -> bool:
+    """For a ToR's fault that eats copies: whether those that come down its only looped uplink are lost far less."""
+    if fault["mode"] != EATEN or (port := only_looped_uplink(known, int(fault["node"]))) == NONE:
+        return False
+    every, looped = np.array([fault, fault])
+    every["place"] = looped["place"] = known.places.of_port[port, 0] + ENTERING
+    every["pattern"] = looped["pattern"] = FLOWS  # a black hole has one chance at each run
+    every["sort"], looped["sort"] = fault["sort"] & ~PINNED, fault["sort"] | PINNED
+    last = rows["path"][np.arange(len(rows)), rows["seen_at"]]
+    is_there = last["ports"][:, LEAVING] == known.places.graph.far_port[port]
+    is_routed, loopbacks = rows["loss"]["nic"] >= 0, probed_by(known.places, looped)
+    lost = rows["loss"]["events"] @ (is_there & ~is_routed)
+    expected = lost * (probed_by(known.places, every) - loopbacks) / max(loopbacks, 1)
+    return bool(expected > RIVAL_ODDS + FEW * (rows["loss"]["runs"] @ (is_there & is_routed)))
 
 
 def are_out_of_use(known: Known, ports: np.ndarray) -> np.ndarray:

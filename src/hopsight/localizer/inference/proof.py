@@ -31,7 +31,13 @@ from hopsight.localizer.inference.controls import (
 )
 from hopsight.localizer.inference.elsewhere import rows_elsewhere
 from hopsight.localizer.inference.extent import Extent, extent_of
-from hopsight.localizer.inference.last_uplink import last_uplink, loses_alike_at_hosts, on_uplink
+from hopsight.localizer.inference.last_uplink import (
+    last_uplink,
+    loses_alike_at_hosts,
+    on_uplink,
+    only_looped_uplink,
+    spares_routed_probes,
+)
 from hopsight.localizer.inference.neighbours import (
     do_top_switches_lose_alike,
     has_twins,
@@ -275,6 +281,7 @@ def _is_located(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarra
         ~on_one
         | _are_replies_alone(evidence, weighing, own, events * on_one)
         | _is_on_both_sides(evidence, weighing, events * on_one)
+        | _were_eaten_as_they_turned(evidence, weighing, events * on_one)
     )
     # Some of a prober's own losses lack their last copy by chance, and then seem to be the top switch's alone.
     by_chance = beside["weights"][:, :HOST].max(axis=1)
@@ -388,6 +395,26 @@ def _is_on_both_sides(evidence: Evidence, weighing: Weighing, events: np.ndarray
     return bool(
         is_far_end_clear(known, on_uplink(known, fault, port), rows, hops, events, evidence.log.since(0), False)
     )
+
+
+def _were_eaten_as_they_turned(evidence: Evidence, weighing: Weighing, events: np.ndarray) -> bool:
+    """Whether those loopbacks are all that a ToR's only looped uplink loses, and its leaf loses no others."""
+    known, fault, rows, logged = evidence.known, weighing.fault, weighing.rows, evidence.log.since(0)
+    lately = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
+    if not events.any() or not spares_routed_probes(known, fault, lately):
+        return False
+    link = np.array([fault])[0]
+    link["port"], link["sort"] = only_looped_uplink(known, int(fault["node"])), fault["sort"] | PINNED
+    return bool(is_far_end_clear(known, link, rows, weighing.hops, events, logged, False))
+
+
+def _may_be_eaten_as_they_turn(evidence: Evidence, weighing: Weighing) -> bool:
+    """For a fault on the way down a ToR's only looped uplink, until it has taken routed probes too."""
+    graph, fault, losses = evidence.site.graph, weighing.fault, weighing.rows["loss"]
+    port = int(fault["port"] if fault["mode"] == EATEN else graph.far_port[fault["port"]])
+    if only_looped_uplink(evidence.known, int(graph.owner[port])) != port:
+        return False
+    return bool(losses["events"] @ (weighing.shares * (losses["nic"] >= 0)) < FEW / 2)
 
 
 def _are_far_ends_probed(evidence: Evidence, weighing: Weighing, events: np.ndarray, step: int) -> bool:
@@ -675,6 +702,8 @@ def _doubt_about_link(evidence: Evidence, weighing: Weighing, now: float) -> Wai
         return Wait.link
     if not is_on_link.py_func(graph, fault) or (weighing.rows["loss"]["flags"] & CORRUPTED).all():
         return None
+    if not _is_on_dead_links(evidence, weighing) and _may_be_eaten_as_they_turn(evidence, weighing):
+        return Wait.link
     far_port = graph.far_port[fault["port"]]
     peer = int(graph.peer[fault["port"]])
     if far_port in (dead := _dead_ports(evidence, peer)) and len(dead) > 1:

@@ -30,6 +30,8 @@ from hopsight.localizer.inference.last_uplink import (
     loses_alike_at_hosts,
     on_uplink,
     on_way,
+    only_looped_uplink,
+    spares_routed_probes,
     spares_way_down,
 )
 from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
@@ -101,6 +103,8 @@ def best_weighing(
         if found.fault["events"] > 0.75 * supposed["events"] or work[0] <= 0:
             break
         others[found.numbers] = np.maximum(others[found.numbers], found.others)
+    if not is_congestion and (found := _on_way_back_up(known, node, rows, work)) and found.margin > 0:
+        return found
     if weighing and weighing.margin < RIVAL_ODDS and not is_congestion and work[0] > 0:
         weighing = _if_copies_were_missed(known, weighing, rows, work) or weighing
     if weighing and not is_congestion and work[0] > 0 and (part := _place_of_own(known, weighing)):
@@ -135,6 +139,20 @@ def best_weighing(
 
 def _is_misread(weighing: Weighing) -> bool:
     return bool(weighing.fault["events"] > FEW and weighing.supposed_rate > FEW * weighing.fault["rate"])
+
+
+def _on_way_back_up(known: Known, node: int, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
+    """Of a ToR that eats the loopbacks which turn at it, all by one uplink. That link would have taken routed probes
+    too, so once those are shown to be spared it is no rival."""
+    if (port := only_looped_uplink(known, node)) == NONE or not (is_looped := rows["loss"]["nic"] < 0).any():
+        return None
+    looped = take(rows, np.flatnonzero(is_looped))
+    [fault] = best_fault(known.places, node, looped, _floors(known, node, looped), RANDOM)
+    if fault["odds"] <= 0 or not spares_routed_probes(known, fault, rows):
+        return None
+    turning = on_way(known, fault, BOUNCE)
+    turning["port"], turning["sort"], turning["precise"] = NONE, fault["sort"] & ~PINNED, RIVAL_ODDS
+    return weigh(known, turning, rows, work, known.places.of_port[known.places.graph.far_port[port], 0] + LEAVING)
 
 
 def _if_copies_were_missed(known: Known, weighing: Weighing, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
@@ -300,8 +318,10 @@ def _is_on_every_link(known: Known, fault: np.void, hops: np.ndarray) -> bool:
     return bool(np.isin(side, ports[counts > counts.max() / FEW]).all())
 
 
-def weigh(known: Known, supposed: np.void, rows: np.ndarray, work: np.ndarray | None = None) -> Weighing | None:
-    """None if it could have lost none of the rows."""
+def weigh(
+    known: Known, supposed: np.void, rows: np.ndarray, work: np.ndarray | None = None, cleared: int = NONE
+) -> Weighing | None:
+    """None if it could have lost none of the rows. `cleared` is a place that a control has ruled out."""
     fault, work = np.array([supposed])[0], allowance() if work is None else work
     work -= PER_WEIGHING + PER_ROW * len(rows)
     most_margin = np.inf if len(rows) < MOST_ROWS else 0.0
@@ -315,7 +335,9 @@ def weigh(known: Known, supposed: np.void, rows: np.ndarray, work: np.ndarray | 
         chances[few, ANYTHING] = chances[few, ANY_FAULT]
     if fault["pattern"] == RANDOM and fault["rate"] > 1 / FEW:  # then chance takes the ends of runs, and whole runs
         chances[own, ANYTHING] = chances[own, RANDOM]
-    mixture, causes = _mix(known, fault, rows, hops, chances, list_rivals(known.places, fault, rows, chances), work)
+    rivals = list_rivals(known.places, fault, rows, chances)
+    rivals = rivals if cleared == NONE else rivals[rivals["key"] // KINDS != cleared]
+    mixture, causes = _mix(known, fault, rows, hops, chances, rivals, work)
     work -= PER_ENTRY * len(mixture.rows)
     margin, with_it, without, rates = compare(mixture, len(known.faults) > LARGE_FLEET)
     own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]

@@ -13,6 +13,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_WAY
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.elsewhere import ports_of_part
+from hopsight.localizer.inference.last_uplink import only_looped_uplink
 from hopsight.localizer.inference.neighbours import hidden_links
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
 from hopsight.localizer.inference.proof import Wait
@@ -221,6 +222,11 @@ class Streams:
         if node >= switches:
             return []
         streams, rival = [], trial.rival
+        if rival == NONE and aim.way in (DOWN, ACROSS) and aim.port == NONE and self._is_only_looped_leaf(node):
+            # Only routed probes, by way of the other leaves, tell it from all of its ToRs alike.
+            below = graph.peer[ports_of(graph, node, LOWER)].tolist()
+            below = self._random.sample(below, min(len(below), FEW))
+            return [Stream(ROUTED, tor, FEW * rate / len(below), aim.cell & ~PINNED) for tor in below]
         if aim.port != NONE and aim.side != NONE and graph.far_port[aim.port] != NONE:
             far_port = graph.far_port[aim.port]
             peer, others = (
@@ -246,6 +252,12 @@ class Streams:
         is_at_hosts = self._is_tor(node) and rival == node and aim.way == DOWN and trial.wait is Wait.rival
         if is_at_hosts and self._is_policed(node) and self._can_loop(node):  # no host can have lost a loopback
             streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
+        if aim.way == BOUNCE and (port := only_looped_uplink(self._evidence.known, node)) != NONE:
+            # Only routed probes tell that link from the ToR. Its leaf's other links must be tried too.
+            leaf = int(graph.peer[port])
+            other = self._random.choice([at for at in ports_of(graph, leaf, LOWER) if graph.peer[at] != node] or [NONE])
+            streams.append(Stream(ROUTED, node, rate, aim.cell & ~PINNED, SHORT_RUN))
+            streams.append(self._aimed(leaf, Aim(ACROSS, aim.cell | PINNED, other), rate, run))
         if self._evidence.is_missed[node]:  # no loopback can show that its leaves still reach their other ToRs
             leaf = int(self._random.choice(graph.peer[ports_of(graph, node, UPPER)]))
             streams.append(Stream(ROUTED, self._tor_below(leaf), rate, aim.cell, run))
@@ -256,6 +268,13 @@ class Streams:
         elif run == SHORT_RUN and aim.way == BOUNCE:
             streams.append(Stream(ROUTED, node, rate, aim.cell, run))
         return streams
+
+    def _is_only_looped_leaf(self, node: int) -> bool:
+        graph = self._site.graph
+        if graph.level[node] != self._site.fabric.levels - 2:
+            return False
+        port = ports_of(graph, node, LOWER)[0]
+        return bool(only_looped_uplink(self._evidence.known, int(graph.peer[port])) == graph.far_port[port])
 
     def _round(self, node: int, lower: int, cell: int, rate: float, run: int) -> list[Stream]:
         """A zigzag passes the suspect too, and takes the few copies that it may make. These go to another switch below
