@@ -4,7 +4,7 @@
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_dark_pod.py::test_the_dead_tors_are_alerted`
 - **Found by:** a tester of the core, on real processes
-- **Known issue:** If all the ToRs of a pod die together, or all its leaves drop everything that goes down, there is no alert, since the two look the same. Each ToR gets an `ambiguous_loss` notice: treat it as a fault.
+- **Known issue:** If all the ToRs of a pod die together, or all its leaves drop everything that goes down, there is no alert, since the two look the same. So it is if only large packets or one class are dropped, or if it comes and goes. Each ToR gets an `ambiguous_loss` notice: treat it as a fault.
 
 **How it showed.** Four ToRs went down at once, and none was alerted. Their leaves were, which was [N700](N700.md).
 
@@ -14,6 +14,6 @@ and never again, no ToR sends a copy, and nothing comes up. To name either side 
 
 **What there is.** The notices came within 4 s in the simulator, and stayed for the 65 s of the fault.
 
-**Also seen.** If those ToRs end no IP-in-IP the notices take up to 9 s, and until then a ToR may read `out_of_service`.
+**Also seen.** If those ToRs end no IP-in-IP the notices took up to 9 s, and until then a ToR could read `out_of_service`. That was before [N830](N830.md), [N831](N831.md) and [N833](N833.md), which are the same doubt in other settings.
 
 **Left to do.** An alert that names a pod, and no switch. It would be a new kind of record for every receiver.

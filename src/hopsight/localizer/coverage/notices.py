@@ -9,11 +9,12 @@ import numpy as np
 from hopsight.jit import hot, signed
 from hopsight.localizer.evidence.baseline import MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import unnamed_rate
+from hopsight.localizer.evidence.known import ANY, unnamed_rate
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.places import PROBES, WAY
+from hopsight.localizer.evidence.pods import ANY_LARGE
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Wait
@@ -29,6 +30,7 @@ Found = Iterator[tuple[str, int, str]]  # the kind, node and text of each
 OFF, NOT_ANSWERING = "off, so those ports are not tested", "reached, and not answering"
 OFF_OR_SILENT = "off or not answering, which a ToR without egress copies cannot tell apart"
 AMBIGUOUS = "probes are lost on its links, and its neighbours could all be the cause"
+EITHER_SIDE = "all the ToRs may be at fault, or all the switches above them"
 
 
 class Notices:
@@ -49,6 +51,7 @@ class Notices:
         self._alone_at = self._lossy_at.copy()  # when it last lost probes with no sound prober beside it
         self._unseen: dict[int, tuple[float, float]] = {}  # since when one with no mirror has lost probes, and until
         self._ambiguous: dict[int, tuple[float, float]] = {}  # the same, for one whose neighbours may be the cause
+        self._worked_at = np.full(len(self._site.fabric), -np.inf)  # when it was last in maintenance
         self._off_at = np.full(len(self._site.graph.nic_port), -np.inf)  # when each NIC was last called off
         self.moved: dict[str, list[tuple[int, int]]] = {}  # as each analyzer last said
 
@@ -91,9 +94,7 @@ class Notices:
         yield from self._of_shut_links(now)
         yield from self._of_losses(reasons, now)
         yield from self._of_twins(now)
-        for node, upper in self.dark_pods(now).items():
-            text = f"all the switches below {self._site.name_of(upper)} are dead, or nothing is sent on to them"
-            yield from [("ambiguous_loss", node, text)] * bool(reasons[node] != Reason.maintenance)
+        yield from self._of_pods(reasons, now)
         yield from self._of_probers(now)
         yield from self._of_hosts()
         yield from self._of_silent_hosts(now)
@@ -216,6 +217,22 @@ class Notices:
             names = ", ".join(map(self._site.name_of, twins[:FEW]))
             text = f"one of {names} seems dead and another switched off, and no copy shows which"
             yield from (("ambiguous_loss", twin, text) for twin in twins)
+
+    def _of_pods(self, reasons: np.ndarray, now: float) -> Found:
+        """One text for each switch, the widest that is true. What happened during its maintenance is no news."""
+        self._worked_at[reasons == Reason.maintenance], texts = now, dict[int, str]()
+        for node, upper in self.dark_pods(now).items():
+            texts[node] = f"all the switches below {self._site.name_of(upper)} are dead, or nothing is sent on to them"
+        for kind, outages in sorted(self._evidence.pods.outages(), key=lambda each: each[0] != ANY):
+            last, what = outages[-1], {ANY: "anything", ANY_LARGE: "large packets"}.get(kind, "one class of traffic")
+            is_lasting = last.until - last.since > SILENT_S and now - last.until < SILENT_S
+            for node in last.tors:
+                worked_at = self._worked_at[node]
+                if is_lasting and last.until > worked_at + SILENT_S:
+                    texts.setdefault(node, f"no ToR of its pod gets {what}: {EITHER_SIDE}")
+                elif len(outages) > 1 and outages[-2].since > worked_at and now - last.until < 2 * ACTIVE_S:
+                    texts.setdefault(node, f"again and again, no ToR of its pod gets {what}: {EITHER_SIDE}")
+        yield from (("ambiguous_loss", node, text) for node, text in texts.items() if self._worked_at[node] < now)
 
     def dark_pods(self, now: float) -> dict[int, int]:
         """Switches that have stopped with all their fellows, while routed probes die on their way to them; and for each

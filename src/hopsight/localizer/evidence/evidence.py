@@ -13,6 +13,7 @@ from hopsight.localizer.evidence.links import Links, State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, observe, take, weight_of
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
 from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, SIDE, WAY, add_crossings, build_places
+from hopsight.localizer.evidence.pods import Pods
 from hopsight.localizer.evidence.policers import LOOPBACKS, Policers
 from hopsight.localizer.evidence.probing import note_probing
 from hopsight.localizer.evidence.starved import StarvedRacks
@@ -56,6 +57,7 @@ class Evidence:
         self._gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
         self.unplaced = Unplaced(self.places, now)
         self.twins = Twins(site, self.links, self.places, now)
+        self.pods = Pods(site, self.known, self.mirrors)
         self.avoided_at = np.full(site.nodes, -np.inf)  # when routing last went round each node, or may have
         self.lifeless: list[int] = []  # switches that have passed no probe since all their links from above stopped
         self.lifeless_at = np.full(site.nodes, -np.inf)  # when each was last so
@@ -63,6 +65,7 @@ class Evidence:
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
         """Returns its rows. Those that may be evidence against a switch are also logged."""
         site, sent_at = self.site, now - look.age_s
+        passed, midway = self.pods.count_passed(now), sent_at + look.seconds / 2
         self.mirrors.add(look.tallies, sent_at)
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         shares, sent_by = self.mirrors.shares, sent_at + look.seconds
@@ -75,6 +78,7 @@ class Evidence:
             rows = observe(site.graph, site.fabric.egress, since, then, losses, now, sent_by)
         self.links.note_racks(look.tallies, sent_at)
         self.links.add(look.looped, rows, sent_at, self._has_vanished)
+        self.pods.add(rows, passed, midway, now)
         if len(rows):
             self.policers.add(rows)
             self.unplaced.allow_for(rows, now)
@@ -233,6 +237,7 @@ class Evidence:
         eaten = faults["rate"] * ((faults["mode"] == EATEN) & (faults["port"] == NONE))
         eaten[self.lifeless] = eaten[self.lifeless] > LOUD  # a policed mirror makes a dead switch's rate read low
         self.twins.review(now)
+        self.pods.review(now)
         self.links.review(self.mirrors.tallies, self.baselines.has_late_replies(), eaten, now)
         self.avoided_at[[*self.links.avoided(), *self.twins.nodes()]] = now
         self.lifeless = self._find_lifeless()

@@ -19,7 +19,7 @@ from hopsight.localizer.evidence.known import ANY, FAULT, is_hit
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES, SIDE
+from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES, SIDE
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.controls import (
     is_far_end_clear,
@@ -151,6 +151,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure = (weighing.shares > SURE) & _is_located(evidence, weighing, now)  # the rest may be errors in others' rates
     is_sure &= ~_died_while_off(evidence, weighing) & ~_may_be_twins(evidence, weighing)
     is_sure &= ~_were_bound_for_the_dead(evidence, weighing) & ~lost_beside_known_way(evidence, weighing)
+    is_sure &= ~_were_lost_with_their_pod(evidence, weighing)
     is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
@@ -600,6 +601,15 @@ def _were_bound_for_the_dead(evidence: Evidence, weighing: Weighing) -> np.ndarr
     return np.asarray(was_dead & (peers != NONE) & (ahead["weights"][:, EATEN] > 0.5))
 
 
+def _were_lost_with_their_pod(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """The losses between a leaf and a ToR, from a time when no such probe got from any leaf of theirs to any ToR."""
+    rows, is_shown = weighing.rows, weighing.fault["mode"] == SHOWN
+    every, below = np.arange(len(rows)), np.minimum(weighing.hops + is_shown, rows["hops"] - 1)
+    weights = rows["path"]["weights"]
+    is_between = weights[every, below, EATEN] > weights[every, below - 1, SHOWN] / 2
+    return np.asarray(is_between & evidence.pods.were_cut_off(rows, below))
+
+
 def _is_shut_the_other_way(evidence: Evidence, fault: np.void) -> bool:
     """A link on which loopbacks die both ways is shut both ways, or dead both ways. If routing goes round it one way,
     then the routed probes that seem to die the other way are those of another troubled link beside it."""
@@ -671,7 +681,10 @@ def _widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
     ports, by_detour = _dead_ports(evidence, fault["node"]), evidence.links.out_of_reach()
     ports = [at for at in ports if len(_dead_ports(evidence, graph.peer[at])) == 1 or graph.far_port[at] in by_detour]
     ports = [at for at in ports if at == fault["port"] or graph.peer[at] not in evidence.lifeless]
-    if len(ports) > 1 and fault["port"] in ports:
+    if _is_still_dead(evidence, fault):
+        fault["place"] = places.first[fault["node"]]
+        fault["slot"], fault["port"], fault["precise"] = BY_ALL, NONE, np.inf
+    elif len(ports) > 1 and fault["port"] in ports:
         is_chip = graph.chip[ports_of(graph, fault["node"])].any() and len({*graph.chip[ports].tolist()}) == 1
         stage, port = fault["slot"] & 1, fault["port"]
         whole_side = places.first[fault["node"]] + SIDE + 2 * stage + side_of(graph, port)
@@ -686,6 +699,14 @@ def _widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
     elif ports == [fault["port"]] and _do_detours_pass(evidence, int(fault["port"]), now):
         fault["precise"] = np.inf
     return fault
+
+
+def _is_still_dead(evidence: Evidence, fault: np.void) -> bool:
+    """A switch that was proved dead, and has shown no sign of life. A neighbour's fault that begins now takes over the
+    losses on one of its links, and what is left fits the other. That does not show that the switch is back."""
+    before = evidence.known.faults[fault["node"]]
+    was_dead = (before["mode"], before["port"]) == (EATEN, NONE) and before["rate"] > 1 / 2
+    return bool(was_dead and fault["mode"] == EATEN and fault["port"] != NONE and fault["node"] in evidence.lifeless)
 
 
 def _do_detours_pass(evidence: Evidence, port: int, now: float) -> bool:

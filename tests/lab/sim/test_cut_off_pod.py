@@ -1,0 +1,85 @@
+"""Some traffic gets from no leaf of a pod to any of its ToRs. Either side may be dropping it, so neither is paged."""
+
+import pytest
+
+from hopsight.lab.drill.record import Record
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 2, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
+TORS, LEAVES = [f"tor-1-{number}" for number in range(4)], ["leaf-1-0", "leaf-1-1"]
+DEAD_TOR = {"at": 2, "kind": "switch_down", "switch": TORS[0]}
+ALL_GOING_DOWN = {"kind": "loss", "rate": 1, "direction": "down"}
+WITH_COPIES = {"at": 5, "kind": "loss", "rate": 1, "eats_mirror": True}
+MTU = {"min_bytes": 1000}
+
+
+def run(duration: float, *events: dict, seed: int = 9200000, **more: object) -> Record:
+    fields = {"seed": seed, "duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    return Simulation(Scenario.model_validate(fields | more | {"events": events})).run()
+
+
+def each(switches: list[str], event: dict) -> list[dict]:
+    return [event | {"switch": switch} for switch in switches]
+
+
+def assert_notices(record: Record, since: float, until: float, switches: list[str], words: str = "") -> None:
+    readings = [reading for reading in record.coverage if since <= reading.seen_at <= until]
+    assert readings
+    for reading in readings:
+        assert {switch for kind, switch in reading.notices if kind == "ambiguous_loss"} >= {*switches}
+        assert any(words in text for text in reading.caveats)
+
+
+def test_sound_tors_are_not_paged_beside_a_dead_one_when_both_leaves_drop_all_going_down() -> None:
+    record = run(16, DEAD_TOR, *each(LEAVES, ALL_GOING_DOWN | {"at": 10}))
+    assert [(alert.switch, alert.kind) for alert in record.claims] == [(TORS[0], "down")]
+    assert_notices(record, 15, 16, TORS[1:])
+
+
+def test_a_dead_tor_stays_down_when_one_of_its_leaves_drops_all_going_down() -> None:
+    record = run(14, DEAD_TOR, ALL_GOING_DOWN | {"at": 10, "switch": LEAVES[0], "stage": "egress"})
+    said = [(alert.switch, alert.kind, alert.peer) for alert in record.claims]
+    assert said == [(TORS[0], "down", None), (LEAVES[0], "blackhole", None)]
+
+
+def test_no_leaf_is_paged_for_the_mtu_of_all_its_tors() -> None:
+    record = run(18, *each(TORS, WITH_COPIES | MTU))
+    assert not record.claims
+    assert_notices(record, 12, 18, TORS, "no ToR of its pod gets large packets")
+
+
+def test_nor_for_a_class_that_they_all_drop() -> None:
+    record = run(18, *each(TORS, WITH_COPIES | {"queue": "storage"}), seed=9200001, classes=["default", "storage"])
+    assert not record.claims
+    assert_notices(record, 12, 18, TORS, "no ToR of its pod gets one class")
+
+
+def test_nobody_hears_of_it_if_they_are_in_maintenance() -> None:
+    record = run(
+        18, *each(TORS, {"at": 1, "for": 17, "kind": "maintenance"}), *each(TORS, WITH_COPIES | MTU | {"for": 13})
+    )
+    assert not record.claims
+    assert not any(kind == "ambiguous_loss" and at in TORS for it in record.coverage for kind, at in it.notices)
+
+
+@pytest.mark.parametrize(
+    "events",
+    [each(LEAVES, ALL_GOING_DOWN | {"stage": "egress"}), each(TORS, {"kind": "switch_down"})],
+    ids=["by its leaves", "by its ToRs"],
+)
+def test_a_pod_that_is_cut_off_for_one_second_in_four_has_a_notice_that_stays(events: list[dict]) -> None:
+    record = run(17, *(event | {"at": 3, "every": 4, "active": 1} for event in events), seed=9200001)
+    assert not record.claims
+    assert_notices(record, 11, 17, TORS, "again and again")
+
+
+def test_one_leaf_with_that_mtu_is_paged() -> None:
+    record = run(9, ALL_GOING_DOWN | MTU | {"at": 3, "switch": LEAVES[0], "stage": "egress"})
+    assert {alert.switch for alert in record.claims} == {LEAVES[0]}
+
+
+def test_and_so_is_the_one_tor_that_does_not_come_back_with_its_pod() -> None:
+    record = run(12, DEAD_TOR, *each(TORS[1:], {"at": 2, "for": 4, "kind": "switch_down"}))
+    assert [(alert.switch, alert.kind) for alert in record.claims if alert.seen_at < 11] == [(TORS[0], "down")]
