@@ -8,6 +8,7 @@ import pytest
 from hopsight import messages
 from hopsight.analyzer.analyzer import NO_COPIES, Analyzer
 from hopsight.analyzer.capture import Capture
+from hopsight.analyzer.captures import HANDOVER_S
 from hopsight.lab.network.model import Network
 from hopsight.plan import NICS, Plan, segment
 from hopsight.records import Outcome, batch_id
@@ -114,3 +115,14 @@ def test_no_mirror_is_sound_while_a_capture_overflows(site, records, mishap: str
     assert owner.victims_outcome() == Outcome.insufficient_evidence
     health = [message for _, message in owner.said if isinstance(message, messages.MirrorHealth)]
     assert health[-1].counters["copies_overflowed"] == 9 * (mishap == "owner")
+
+
+def test_it_says_that_it_is_joining_for_as_long_as_its_start_leaves_lost_probes_undecided(site, records):
+    """It starts at second 5. Another's going, later on, is no start of its own."""
+    owner = Owner(site, records)
+    owner.analyzers = ["owner"]
+    owner.run_until(12)
+    health = [(at, said.counters) for at, said in owner.said if isinstance(said, messages.MirrorHealth)]
+    assert health[0][0] < 5 + HANDOVER_S < 11 < health[-1][0]
+    for at, counters in health:
+        assert counters["joining_seconds"] == pytest.approx(max(0, health[0][0] + HANDOVER_S - at))

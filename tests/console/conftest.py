@@ -53,8 +53,10 @@ class Desk:
         self.fabric = load_fabric(config.topology)
         self.view: Coverage | None = self.healthy_view()  # what the stand-in localizer publishes
         stopped = threading.Event()
+        publisher = threading.Thread(target=self._publish, args=(stopped,), daemon=True)
+        publisher.start()
+        stack.callback(publisher.join)  # before its ledger is closed
         stack.callback(stopped.set)
-        threading.Thread(target=self._publish, args=(stopped,), daemon=True).start()
 
     def healthy_view(self) -> Coverage:
         nodes = {"prober-0": {"started_at": 1.0, "probes_sent": 1234.0}, "analyzer-0": {"started_at": 1.0}}

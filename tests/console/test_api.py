@@ -193,6 +193,14 @@ def test_ready_needs_every_node_and_every_switch_probed(desk, client):
     assert client.status().waiting_for == ["analyzer-0 is not reporting", "2 switches are not being probed"]
 
 
+def test_it_is_not_ready_while_an_analyzer_that_has_just_started_takes_over_its_share(desk, client):
+    view = desk.healthy_view()
+    view.nodes["analyzer-0"]["joining_seconds"] = 0.7
+    desk.view = view
+    desk.until(lambda: not client.status().ready)
+    assert client.status().waiting_for == ["analyzer-0 is taking over its share"]
+
+
 @pytest.mark.parametrize(("sample", "partitions"), [(1, 1), (1, 3), (7, 2)])
 def test_the_outcome_feed_has_each_sealed_probe_once(desk, client, sample, partitions):
     start = [*client.read_outcomes()][-1].cursor

@@ -27,6 +27,7 @@ class Captures:
         self._progress: dict[str, Progress] = {}
         self._live: list[str] = []
         self.lost_until = -math.inf  # copies that came before then may have been lost by the analyzers themselves
+        self._joined_at = math.inf  # when the handover that this analyzer's own start set off is over
 
     def hear(self, analyzer: str, copies: Copies, now: float) -> None:
         known = self._progress.get(analyzer)
@@ -41,4 +42,9 @@ class Captures:
         shuffles, since its connections close."""
         if live != self._live:  # switches and batches are changing hands
             self._live, self.lost_until = live, now + HANDOVER_S
+            self._joined_at = self.lost_until if now < self._joined_at else self._joined_at
         return min((self._progress[name].until if name in self._progress else -math.inf for name in live), default=now)
+
+    def joining_s(self, now: float) -> float:
+        """For how much longer this analyzer's start leaves the lost probes of every analyzer undecided."""
+        return round(min(max(self._joined_at - now, 0.0), HANDOVER_S), 3)

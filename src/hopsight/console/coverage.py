@@ -135,6 +135,8 @@ class Picture:
 
     def status(self, api: str, expected_nodes: Iterable[str], troubles: list[str]) -> Status:
         waiting_for = [f"{node} is not reporting" for node in expected_nodes if node not in self._view.nodes]
+        joining = [node for node, counters in self._view.nodes.items() if counters.get("joining_seconds")]
+        waiting_for += [f"{node} is taking over its share" for node in joining]
         waiting_for += [f"{notice.switch}: {CUT_OFF}" for notice in self.notices if notice.text == CUT_OFF]
         if unprobed := np.count_nonzero(self._view.reasons == Reason.not_probed):
             waiting_for.append(f"{unprobed} switches are not being probed")
