@@ -59,6 +59,7 @@ class Tracker:
         self._advice: str | None = None  # what a person should do about the stores
         self._reading = Reading()
         self._read_at = self._room_checked_at = self._sees_until = -math.inf
+        self._refused_at = -math.inf  # when a request began that found the ledger gone
         self._stopped = threading.Event()
 
     def start(self) -> None:
@@ -69,19 +70,20 @@ class Tracker:
         self._stopped.set()
 
     def picture(self) -> Picture:
-        return Picture(
-            self._fabric, self._reading, self.alerts.open, time.monotonic(), self._config.probers, self._advice
-        )
+        reading = replace(self._reading, coverage=None) if self._read_at < self._refused_at else self._reading
+        return Picture(self._fabric, reading, self.alerts.open, time.monotonic(), self._config.probers, self._advice)
 
     def confirmed_picture(self) -> tuple[Picture, AlertState]:
         """With every alert and maintenance that was confirmed before the call, or else stale."""
         if (picture := self.picture()).stale:
             return picture, self.alerts
+        asked_at = time.monotonic()
         try:
             works, alerts = self._ledger.maintenance(), self.confirmed_alerts()
             reading = self._reading
         except LedgerUnavailable:
             works, alerts, reading = [], self.alerts, Reading()
+            self._refused_at = max(self._refused_at, asked_at)
         worked_on, probers = [work.switch for work in works], self._config.probers
         return Picture(self._fabric, reading, alerts.open, time.monotonic(), probers, self._advice, worked_on), alerts
 
