@@ -20,4 +20,6 @@ each api node, and `HopsightWebhookRejecting` stays up until it answers 2xx or a
 event can be overtaken at all is [N810](N810.md).
 
 **Tests changed.** One required that a firing which always gets 500 be given up; it now requires that it be kept, as history. One that looks for an
-overtaken event now finds it in either form.
+overtaken event now finds it in either form. A second reader found that weaker than before, as it is in form: a receiver that ignores `history.*` does not read that event,
+where before it got it late as `alert.*`, which could reopen its alert. So all these tests now also require that an event comes as history only once, only if it has not come otherwise, and only after its alert's end was accepted.
+`test_a_firing_that_is_still_refused_after_its_resolution_was_taken_does_not_reopen_the_alert_later` relies on history being counted apart.

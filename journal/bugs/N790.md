@@ -1,16 +1,16 @@
-# N790: A spine that dies as its twin is switched off in maintenance is not paged
+# N790: A switch that dies as its twin is switched off in maintenance is not paged
 
-- **State:** fixed
+- **State:** open
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_dead_twins.py::test_one_that_dies_as_the_other_goes_off_in_maintenance_is_paged`, `::test_one_that_only_goes_off_with_it_is_not`, `::test_nor_is_the_one_that_is_off_once_work_begins_on_the_dead_one`
+- **Test:** `tests/lab/sim/test_dead_twins.py::test_one_that_dies_as_the_other_goes_off_in_maintenance_is_paged`
 - **Found by:** a tester of the core, in the simulator
+- **Known issue:** Where their neighbours make no egress copies, a switch that dies in the moment that another which shares its traffic is switched off in maintenance gets an `ambiguous_loss` notice, and no page.
 
 **How it showed.** In eight runs of eight, with two or three spines to a plane, both got only [L19](L19.md)'s notice.
 
-**Cause.** No probe shows which of the two is off, and the operator's word was not used.
+**Cause.** No probe shows which of the two is off.
 
-**Fix.** If just one of the two was in maintenance as they stopped, and the count of routed deaths says that one is dead, its links are taken for shut (`evidence/twins.py`).
-The other's links are then judged as any are, and it is weighed as in [N624](N624.md). It was paged after 1.4 to 1.9 s in six runs of six.
-Work that begins after they stopped counts for nothing, since it may be on the dead one. Nor does any for a localizer that never saw the two work: it gives the notice.
-
-**Cost.** If the one in maintenance dies, with its ports up, in the moment that the other is switched off without maintenance, the one that is off is paged. That page's `ruled_out` says so, and names both.
+**A fix that was undone.** The one in maintenance was taken for the one that is off, and the other was paged after 1.4 to 1.9 s. That paged a switch that was merely off in three settings:
+if the one in maintenance is the one that dies; and, as a tester of the fix found, if both are off and the one in maintenance comes back dead, or a third dies a second later.
+The first brings the same packets as this bug, so no fix can page here and not there. A false page is worse than a notice.
+`test_nor_is_the_one_that_is_off_if_the_one_in_maintenance_dies` holds that. Since the undoing the tester's two cases name no sound switch, in two seeds each; the third dead leaf is paged late, after 7 and 13 s.

@@ -1,4 +1,4 @@
-# N810: A webhook that comes back from 500s between two requests can get one event after its switch's next
+# N810: A webhook that comes back from 500s between two requests can get events after its switch's next
 
 - **State:** open
 - **Kind:** late or missed

@@ -287,9 +287,6 @@ class Events:
         is_below_top = fabric.levels == 2 and fabric.first_tor <= node < len(fabric)
         if is_cut_off and is_below_top and (fabric.egress[fabric.level == 0] != EGRESS_ALL).any():
             causes.append(f"Links that are shut: they fit {worse}, unless the whole ToR has been switched off")
-        if (twin := self._evidence.twins.off.get(node)) is not None:
-            name = f"{self._site.name_of(twin)}, which stopped with it and was in maintenance"
-            causes.append(f"Links that are shut: they fit {worse}, unless this switch is off and {name}, is dead")
         if (is_loopback & ~listed["is_on_dead_link"].astype(bool)).any():
             causes.append(f"Policers of IP-in-IP: they fit {worse}")
         return [*causes, "Background loss: this is far more than a sound switch loses"]

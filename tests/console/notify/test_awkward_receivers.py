@@ -19,6 +19,10 @@ ONE_ALERT = [(0, "a", "firing"), (5, "b", "firing"), (6, "b", "acknowledged"), (
 UPDATED = [*ONE_ALERT[:2], (6, "b", "updated"), (20, "b", "resolved")]
 
 
+def names_of(events: list[AlertEvent]) -> set[str]:
+    return {f"{event.switch} {event.state}" for event in events}
+
+
 class Run:
     """It is the courier's clock, ledger and receiver. `answer` gives the status for an event, and may `wait`."""
 
@@ -66,6 +70,9 @@ class Run:
             raise Undelivered(f"it answers {status}", status)
         if "event" in data:
             assert json.loads(body)["type"] == f"history.{data['event']['state']}" and "state" not in data
+            later = [each for each in self._events[data["event"]["seq"] :] if each.switch == data["event"]["switch"]]
+            ends = [each for each in later if each.state in ("resolved", "firing") or event.endswith("resolved")]
+            assert event not in (*self.accepted, *self.history) and names_of(ends) & self.accepted.keys()
             self.history.append(event)
         else:
             self.accepted.setdefault(event, self.now)
@@ -207,7 +214,7 @@ NEVER_SURE = pytest.mark.parametrize(
 def test_an_event_that_was_overtaken_as_the_receiver_came_back_is_not_lost(run, events, knows_repeats):
     for back_at in range(30, 200):
         world = run(events, down_until(back_at, knows_repeats), until=300)
-        assert ({*world.accepted, *world.history}, world.last_accepted) == (set(names(events)), "b resolved")
+        assert (sorted([*world.accepted, *world.history]), world.last_accepted) == (sorted(names(events)), "b resolved")
 
 
 @NEVER_SURE

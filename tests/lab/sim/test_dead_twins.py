@@ -33,6 +33,10 @@ def test_nor_is_the_one_that_is_off_once_work_begins_on_the_dead_one() -> None:
     assert not run("switch_down", "switch_off", 1, WORK | {"at": 3.5}).alerts
 
 
+def test_nor_is_the_one_that_is_off_if_the_one_in_maintenance_dies() -> None:
+    assert "spine-0-1" not in {alert.switch for alert in run("switch_down", "switch_off", 1, WORK).alerts}
+
+
 @pytest.mark.parametrize("seed", [2, 8300001])
 def test_if_both_die_both_are_paged_within_three_seconds(seed: int) -> None:
     record = run("switch_down", "switch_down", seed)

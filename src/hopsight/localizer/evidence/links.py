@@ -134,12 +134,6 @@ class Links:
         if not np.array_equal(shares, self._dead):
             self._dead, self._arriving = shares, self._multipath.arriving(shares)
 
-    def note_off(self, node: int) -> None:
-        """The routed probes that die beside its links are then put on the others."""
-        graph, ports = self._site.graph, self.troubled
-        ports = ports[(graph.owner[ports] == node) | (graph.peer[ports] == node)]
-        self.table["state"][ports], self.table["odds"][ports], self.table["dying"][ports] = State.shut, -DEAD_ODDS, 0
-
     def review(self, tallies: np.ndarray, has_late_replies: np.ndarray, faults: np.ndarray, now: float) -> None:
         """It clears the columns of `tallies` that it reads. `has_late_replies` is for each rack. `faults` is for each
         node: the share of probes that it is known to drop with their copies."""

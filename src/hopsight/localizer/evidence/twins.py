@@ -2,18 +2,18 @@
 
 Without egress copies from above, nothing shows which one a lost routed probe was sent to. If one is off, as many die
 as pass each of the switches that still work; if both are dead, twice as many. Until that shows, neither can be named.
-But if one was in maintenance as they stopped, that is the one that is off. If they stopped a little apart, and routed
-probes were dying before the second did, then the first is dead and only the second waits for the count.
+If they stopped a little apart, and routed probes were dying before the second did, then the first is dead and
+only the second waits for the count.
 """
 
 import math
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
 from hopsight.localizer.evidence.links import Links, State
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
-from hopsight.localizer.tuning import ACTIVE_S, DEAD_ODDS, FEW, RECENT_S, SHUT_S, SILENT_S
+from hopsight.localizer.tuning import DEAD_ODDS, FEW, RECENT_S, SHUT_S, SILENT_S
 from hopsight.messages import PINNED
 from hopsight.site import Site
 from hopsight.topology.fabric import EGRESS_ALL
@@ -31,9 +31,6 @@ class Twins:
         self._runs: dict[Pair, np.ndarray] = {}
         self.both_dead: set[Pair] = set()
         self.in_doubt: list[Pair] = []
-        self.in_maintenance: Container[str] = ()
-        self._worked_on: dict[Pair, list[int]] = {}  # those of each that were in maintenance as they stopped
-        self.off: dict[int, int] = {}  # by the switch that is taken for dead: its twin
         self._dead_since: dict[int, float] = {}  # the review in which a link to each that has stopped first read dead
         self._may_be_off: dict[Pair, list[int]] = {}  # of each, by the order in which they stopped
         self._waiting: list[int] = []  # those that stopped just after their twin died
@@ -48,7 +45,7 @@ class Twins:
 
     def twin_of(self, node: int) -> int:
         """Of one that is taken for dead; or else NONE."""
-        return next((sum(pair) - node for pair in self.both_dead if node in pair), self.off.get(node, NONE))
+        return next((sum(pair) - node for pair in self.both_dead if node in pair), NONE)
 
     def may_have_gone_to(self, twin: int, rows: np.ndarray) -> np.ndarray:
         """For each loss: whether that was its next hop, or could have been."""
@@ -66,7 +63,6 @@ class Twins:
             down, lately = self._links_down_to([*pair]), self._passed_lately(pair[0], working, now)
             runs[pair] = np.array([0, 0, lately])
             if (before := self._runs.get(pair)) is None:
-                self._worked_on[pair] = self._stopped_in_maintenance(pair)
                 self._may_be_off[pair] = self._by_order(pair, stopped_at)
                 continue
             news = table["dying"][down].sum(), max(lately - before[2] * math.exp(-seconds / RECENT_S), 0)
@@ -74,14 +70,12 @@ class Twins:
             if dying > max(BOTH_DEAD * passed, passed + FEW * math.sqrt(dying + passed)):
                 self.both_dead.add(pair)
         self._runs, self.both_dead = runs, self.both_dead & runs.keys()
-        self._worked_on = {pair: self._worked_on[pair] for pair in runs}
         self._may_be_off = {pair: self._may_be_off[pair] for pair in runs}
         together = [pair for pair in runs if len(self._may_be_off[pair]) == 2]
         self.in_doubt = [pair for pair in together if pair not in self.both_dead]
         # Once the first is proved, the second's links are judged beside its fault, and soon read as what they are.
         later = [node for pair in runs.keys() - {*together} - self.both_dead for node in self._may_be_off[pair]]
         self._waiting = [node for node in later if now - stopped_at[node] < SILENT_S]
-        self._settle(now)
         self.losing_at[[node for pair in together if runs[pair][0] >= runs[pair][1] / 2 for node in pair]] = now
 
     def _note_dead(self, stopped: Iterable[int]) -> None:
@@ -98,22 +92,6 @@ class Twins:
             return [second]
         was_avoided = (self._links.table["odds"][self._links_down_to([first])] < -DEAD_ODDS / 2).any()
         return [] if was_avoided or apart_s > SHUT_S else [*pair]
-
-    def _stopped_in_maintenance(self, pair: Pair) -> list[int]:
-        """If they were never seen to work, the work may be on one that died long ago."""
-        has_worked = all(self._links.table["passed_at"][self._links_down_to([node])].max() > 0 for node in pair)
-        return [node for node in pair if has_worked and self._site.name_of(node) in self.in_maintenance]
-
-    def _settle(self, now: float) -> None:
-        """Once there has been time to show that both are dead. The other's links are then judged as any are."""
-        before, self.off = self.off, {}
-        for pair in [pair for pair in self.in_doubt if len(self._worked_on[pair]) == 1]:
-            [off], stopped_at = self._worked_on[pair], self._links.table["died_at"][self._links_down_to([*pair])].min()
-            other = sum(pair) - off
-            if other in before or (pair in self.losing() and 2 * SHUT_S < now - stopped_at < ACTIVE_S):
-                self.off[other] = off
-                self.in_doubt.remove(pair)
-                self._links.note_off(off)
 
     def _pairs(self, stopped_at: dict[int, float]) -> Iterator[tuple[Pair, list[int]]]:
         """Each with the switches that share its traffic and still work, if any do."""
