@@ -363,3 +363,16 @@ def test_a_node_that_cannot_reach_the_receiver_leaves_the_next_events_to_one_tha
     monkeypatch.setattr(Run, "claim", lambda world, _, seen: seen if read(world) == seen else None)
     run(events, answer)
     assert len(asked_at) == 1
+
+
+@pytest.mark.parametrize("answer_s", [0, 3])
+def test_a_page_that_was_set_aside_has_its_turn_beside_another_switchs_hopeless_events_and_steady_news(run, answer_s):
+    events = [(0, "a", "firing"), (5, "b", "firing"), (6, "b", "acknowledged"), (7, "b", "updated")]
+    events += [(600, "c", "firing"), *((at, f"tor-{at}", "firing") for at in range(601, 1100, 7))]
+
+    def answer(world: Run, event: str) -> int:
+        is_refused = event.startswith("b ") or (event == "c firing" and world.now < 900)
+        world.wait(answer_s * is_refused)
+        return 500 if is_refused else 204
+
+    assert run(events, answer, until=1100).accepted.get("c firing", 1100) < 960

@@ -231,6 +231,7 @@ class WebhookCourier(Courier):
             return retry.position, self._event_at(retry.position)
         position, switch = (new[0], new[1].switch) if new else max(due)[:2]
         if self._leading_to != (progress.position, position):
+            self._end_turn_cut_short(progress)
             self._leading_to, self._led_by = (progress.position, position), set()
         earlier = {
             old.position
@@ -240,6 +241,12 @@ class WebhookCourier(Courier):
         }
         position = min(earlier - self._led_by, default=position)
         return new if new and new[0] == position else (position, self._event_at(position))
+
+    def _end_turn_cut_short(self, progress: Progress) -> None:
+        """Or an event with many before it would always be next, and never reached between two new ones."""
+        old = self._leading_to and self._led_by and set_aside.entry_at(progress, self._leading_to[1])
+        if old and old.tries_left == 0:
+            self._rejected_at[old.position] = time.monotonic()
 
     def _due_again(self, progress: Progress) -> list[Rejected]:
         """Those that have had their last tries take turns, since they may be many and stay for good."""
@@ -316,7 +323,8 @@ class WebhookCourier(Courier):
         after = set_aside.after_refusal(
             claim, position, event, crashed=crashed, is_in_doubt=is_in_doubt, now=time.time()
         )
-        if any(old.position == position and old.tries_left == 0 for old in claim.rejected):
+        has_own_turn = self._leading_to == (claim.position, position)  # those that lead are a part of another's
+        if has_own_turn and any(old.position == position and old.tries_left == 0 for old in claim.rejected):
             self._seldom_at = time.monotonic()
         in_doubt = {old.position for old in after.rejected if old.is_in_doubt}
         if position in in_doubt:  # it has taken nothing since, so it may take nothing
