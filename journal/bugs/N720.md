@@ -19,6 +19,8 @@ new critical page for each, 49 s after their faults had ended (P20).
 
 In the simulator a fault of 0.1% that goes on stood 0.4 to 4.5 s after the restore, in 18 runs. The api node looks once a second.
 
+That was too easy to meet: see [N850](N850.md).
+
 **Cost.** That wait, for a fault that came back after the backup or whose page Alertmanager has forgotten; while hopsight is blind, it lasts.
 If every localizer was restarted, a mended switch is still in `/alerts` for 30 s, and Alertmanager is not told of it. A switch that is off pages, mended or not.
 A view has one more field, which older api nodes cannot read.

@@ -51,6 +51,10 @@ class Lineage:
     def current(self) -> Generation:
         return self.generations[-1]
 
+    @property
+    def last_loss(self) -> Generation | None:
+        return next((own for own in reversed(self.generations) if own.lost), None)
+
     def after(self, generation: int) -> list[Generation]:
         return [later for later in self.generations if later.id > generation]
 

@@ -29,6 +29,8 @@ class AlertWriter:
         self.maintenance: set[str] = set()
         self._claims: dict[str, AlertEvent] = {}
         self._reopened: dict[str, AlertEvent] = {}  # the event that the ledger went back to, from a resolution
+        self._lost_open: dict[str, bool] = {}
+        self._resolutions: dict[str, AlertEvent] = {}  # each switch's last, though it may have fired again since
         self._writing: set[str] = set()
         self._in_doubt: set[str] = set()  # their last write failed, and the ledger has not been read since
         self._now = self._read_at = self._refresh_at = -math.inf
@@ -48,6 +50,10 @@ class AlertWriter:
     def reopened(self) -> list[str]:
         """The switches whose alert is open only because the ledger has lost its resolution."""
         return sorted(switch for switch, event in self._reopened.items() if self.latest.get(switch) == event)
+
+    def had_fired_again(self, switch: str) -> bool:
+        """Of one that is `reopened`: whether the ledger has lost a later alert too, which was open."""
+        return self._lost_open.get(switch, False)
 
     def keep_open(self, switch: str) -> None:
         self._reopened.pop(switch, None)
@@ -118,9 +124,9 @@ class AlertWriter:
         self._in_doubt.clear()
         for known in [known for known in self.latest.values() if not _leads_to(known, latest.get(known.switch))]:
             self._forget(known)
-            kept = latest.get(known.switch)
-            if kept and known.state == "resolved" != kept.state and kept.seq < known.seq and kept.at < known.at:
-                self._reopened[kept.switch] = kept
+            kept, end = latest.get(known.switch), self._resolutions.pop(known.switch, None)
+            if kept and end and kept.state != "resolved" and kept.seq < end.seq and kept.at < end.at:
+                self._reopened[kept.switch], self._lost_open[kept.switch] = kept, known.state != "resolved"
         for event in latest.values():
             self._learn(event)
 
@@ -138,6 +144,7 @@ class AlertWriter:
         self.latest[event.switch] = event
         if event.state == "resolved":
             self._claims.pop(event.switch, None)
+            self._resolutions[event.switch] = event
         elif not (event.state == "acknowledged" and last and last.seq == event.seq - 1 and self.open(event.switch)):
             self._claims[event.switch] = event
         self._changed(event)

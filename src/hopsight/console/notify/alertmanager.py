@@ -8,7 +8,8 @@ The peer believes whichever post reaches it last. So a fault that it already hol
 a slow path to it leaves changes of wording to the others, if they make them.
 
 After a restore the ledger holds alerts as open that may have ended long ago. One of those that the peer lacks is posted
-only once the localizer stands by it.
+only once the localizer stands by it. The ledger also lacks alerts whose faults may go on. The peer keeps each of those
+until it has fired again, or hopsight has watched for as long as an all-clear takes.
 """
 
 import json
@@ -29,6 +30,7 @@ from hopsight.ledger.alert_state import Alert, AlertState
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd import GIVE_UP_S
 from hopsight.ledger.history import History
+from hopsight.ledger.lineage import Generation
 
 REPEAT_S = 5.0  # so also how long a restarted Alertmanager may be without the open alerts
 FIRING_LIFE_S = 86_400.0  # long, or our being down would read as every switch being clean again
@@ -39,6 +41,7 @@ BLIND_FOR_S = 2 * REPEAT_S + 2  # two heartbeats missed; longer than a store's o
 BLIND_REPEAT_S = 1.0
 REQUESTS_FOR_A_BEAT = 4  # at a slow peer, from the reading that dates one heartbeat until the next has landed
 BEAT_OVERDUE_S = BLIND_FOR_S - REQUEST_S - 2 * FIRST_RETRY_S  # one that is sent then still lands in time
+KEPT_S = 30.0  # as long as an alert stays open without its loss
 SAME_MOMENT_S = 0.1
 PROBES_LISTED = 10
 FAULT, BLIND, HEARTBEAT, LOST = "SwitchFault", "HopsightBlind", "HopsightHeartbeat", "HopsightLostWrites"
@@ -64,6 +67,8 @@ class AlertmanagerCourier(Courier):
         self._beat_due_at, self._peer_ahead_s = math.inf, 0.0  # the next heartbeat at the latest; the peer's clock
         self._left: set[str] = set()  # the switches whose rewording it has just left to the other nodes
         self._borne_out: set[tuple[int, str]] = set()  # restored alerts, each with the ledger's generation
+        self._watched_s = 0.0  # for how long this node has not been blind, since the last loss
+        self._stepped = 0, 0.0  # that loss, and the time, at the last step
 
     def start(self) -> None:
         super().start()
@@ -89,7 +94,8 @@ class AlertmanagerCourier(Courier):
             self._send(self._own_health(*self._read_peer()))  # anew, since that took seconds
             self._page_on_time()
             raise
-        doubted = self._doubted(alerts, held)
+        kept = self._kept(alerts, held)
+        doubted = kept | self._doubted(alerts, held, kept)
         faults = self._faults(alerts, held, peer_now, self._request_s > SLOW_S)
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
         self._send([*faults, *self._own_health(held, peer_now), *self._loss(peer_now)])
@@ -126,14 +132,38 @@ class AlertmanagerCourier(Courier):
         own = {name: labels[name] for name in ("severity", "switch", "after_lost_writes") if name in labels}
         return labels == self._labels(labels.get("alertname", ""), **own)
 
-    def _doubted(self, alerts: AlertState, held: list[Posted]) -> set[str]:
+    def _kept(self, alerts: AlertState, held: list[Posted]) -> set[str]:
+        """The switches whose alert at the peer is newer than what the ledger has gone back to."""
+        if not self._tracker.loss or not (loss := alerts.lineage.last_loss):
+            return set()
+        now, (known, stepped_at) = time.monotonic(), self._stepped
+        if known != loss.id:
+            self._watched_s = 0.0
+        elif not self._tracker.picture().blind:
+            self._watched_s += min(now - stepped_at, REPEAT_S)
+        self._stepped = loss.id, now
+        if self._watched_s > KEPT_S:
+            return set()
+        return {alert["labels"].get("switch") for alert in _named(FAULT, held) if self._is_lost(alerts, alert, loss)}
+
+    def _is_lost(self, alerts: AlertState, held: Posted, loss: Generation) -> bool:
+        if (switch := held["labels"].get("switch")) not in alerts.last:
+            return True
+        if alerts.claimed.get(switch, 0) > loss.alerts:
+            return False
+        ahead = int(held["annotations"].get("seq", 0)) - alerts.last[switch].last.seq
+        if switch in alerts.open:
+            return ahead > 0 or held["labels"] != self._fault_labels(alerts, switch)
+        return ahead >= 0
+
+    def _doubted(self, alerts: AlertState, held: list[Posted], kept: set[str]) -> set[str]:
         """The switches of which the peer is told nothing yet. If it holds an alert, it never heard of its end."""
         generation, restored = alerts.lineage.current.id, alerts.restored()
         if not restored:
             return set()
         paged = [alert["labels"] for alert in held]
         known = {switch for switch in restored if self._fault_labels(alerts, switch) in paged}
-        known |= restored.intersection(self._tracker.picture().standing)
+        known |= restored.intersection(self._tracker.picture().standing) - kept  # that may be said of the lost alert
         self._borne_out |= {(generation, switch) for switch in known}
         return {switch for switch in restored if (generation, switch) not in self._borne_out}
 

@@ -90,6 +90,7 @@ class Trial:
     takes_small: bool = False  # it has been shown to lose small probes too
     needs_proof: bool = False  # anew, before it may explain others' losses again: it has been gone for long
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
+    was_proved: bool = False  # by this localizer, and as more than congestion
     probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew
     routed: tuple[float, float] = (0.0, 0.0)  # the routed probes there, and those whose loss would have been told
     clean: float = 0.0  # the odds that it has ended
@@ -165,12 +166,6 @@ class Trial:
     def may_have_two_faults(self, now: float) -> bool:
         """While the second is not yet proved."""
         return self.aside is None and now - self.second_at < ACTIVE_S / 2
-
-    def seems_clean(self, now: float) -> bool:
-        """Probes are crossing its fault's place, and have for a while shown no sign of it."""
-        return (
-            self.clean_s > 1 and now - self.probed[1] < SILENT_S and not (self.is_promising and not self.is_explained)
-        )
 
     def is_over(self, now: float) -> bool:
         """Behind a policer the usual odds can take minutes. A loud fault would show at once, so in the end it is

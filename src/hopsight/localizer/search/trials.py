@@ -392,6 +392,7 @@ class Trials(dict[int, Trial]):
         takes_small = proof.extent.lost[..., 0].sum() >= FEW / 2 and not fault["sort"] & LARGE
         trial.takes_small = bool(takes_small or (trial.takes_small and not is_news and not fault["sort"] & LARGE))
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
+        trial.was_proved |= bool(fault["pattern"] != QUEUE)
         trial.needs_proof, trial.broken_spell = False, (0.0, -math.inf)
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):

@@ -1,0 +1,58 @@
+"""The ledger loses an alert whose fault may go on. A real Alertmanager; the ledger and the clock are made by hand."""
+
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from hopsight.config import Alertmanager, Notify
+from hopsight.console.notify import alertmanager
+from hopsight.ledger.alert_state import AlertState
+from hopsight.ledger.lineage import Generation, Lineage
+from hopsight.records import AlertEvent, LostWrites
+
+pytestmark = pytest.mark.cluster
+
+
+def event(switch: str, seq: int = 1, state: str = "firing", severity: str = "critical") -> AlertEvent:
+    return AlertEvent(switch=switch, seq=seq, state=state, kind="loss", severity=severity, at=seq)
+
+
+def test_it_is_resolved_only_when_it_has_fired_again_or_has_been_watched_for_in_vain(tools, monkeypatch):
+    peer, now = tools.alertmanager(tools.receiver()), [0.0]
+    monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[])
+    tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
+    courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
+
+    def after(seconds: int, alerts: AlertState) -> dict[str | None, str]:
+        tracker.confirmed_alerts = lambda: alerts
+        for _ in range(seconds):
+            now[0] += 1
+            courier._step()
+        return {switch: alert["labels"]["severity"] for switch, alert in peer.alerts().items()}
+
+    saved = [event("again"), event("again", 2, "resolved"), event("ends"), event("congested"), event("back")]
+    since = [
+        event("new"),
+        event("again", 3),
+        event("congested", 2, "resolved"),
+        event("congested", 3, severity="warning"),
+    ]
+    since += [event("back", 2, "resolved"), event("back", 3)]
+    held = after(1, AlertState().followed_by(saved + since))
+    assert held == dict.fromkeys(["new", "again", "ends", "back"], "critical") | {"congested": "warning"}
+
+    lineage = Lineage((Generation(), Generation(id=7, alerts=len(saved), lost=True)))
+    restored, tracker.loss = AlertState(lineage=lineage).followed_by(saved), LostWrites(text="restored")
+    picture.standing = ["congested"]  # from a localizer that has yet to read the ledger
+    assert after(2, restored) == held
+    picture.standing, picture.blind = [], True
+    assert after(40, restored) == held
+    picture.blind = False
+
+    restored = restored.followed_by([event("new"), event("ends", 2, "resolved"), event("back", 2, "resolved")])
+    del held["ends"]
+    assert after(20, restored) == held
+    assert peer.alerts()["new"]["labels"]["after_lost_writes"] == "7"
+    assert after(12, restored) == {"new": "critical", "congested": "warning"}
