@@ -4,7 +4,7 @@
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_sound_switches.py::test_a_switch_that_is_off_is_not_named_for_what_its_twin_loses`, `tests/localizer/test_loud_neighbours.py::test_a_spine_whose_links_from_above_are_shut_is_off_though_those_from_below_seem_dead`, `tests/lab/sim/test_sound_switches.py::test_egress_copies_tell_which_of_the_two_it_was`, `tests/lab/sim/test_sound_switches.py::test_where_nothing_shows_which_is_off_both_get_a_notice_and_neither_a_page`, `tests/lab/sim/test_dead_twins.py::test_a_top_switch_that_goes_off_as_another_dies_gets_a_notice_with_it_and_no_page`, `tests/lab/sim/test_dead_twins.py::test_one_that_goes_off_just_after_the_other_died_is_not_paged_and_the_other_is`; expected to fail: `tests/lab/sim/test_sound_switches.py::test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named`
 - **Found by:** an audit
-- **Known issue:** Where their neighbours make no egress copies, if one switch dies in the moment that another which shares its traffic is switched off without maintenance, both get an `ambiguous_loss` notice and neither is paged. If they are the only two that share it, the one that is off may be paged.
+- **Known issue:** Where their neighbours make no egress copies, if one switch dies in the moment that another which shares its traffic is switched off without maintenance, both get an `ambiguous_loss` notice and neither is paged. If they are the only two that share it, the one that is off may be paged; and perhaps also if both are off, and one comes back dead within seconds.
 
 **How it showed.** Once in an audit, and in `beside-loud:0` and `:910031`. Then in four of the first five settings that were made for it: a spine or
 leaf was off while its twin was dead, or dropped 60% with its copies. The audit's own case was not replayed.

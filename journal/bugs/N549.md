@@ -13,3 +13,5 @@ after the receiver was mended, and only once the other events had stopped (P34).
 **Fix.** The earlier events are part of one turn, sent back to back. A turn that a new event cuts short is over.
 
 **Cost.** A receiver that crashes for good on *n* events of one switch gets up to *n* requests in 10 s from each api node, not one.
+
+With the fix, the tester's script had the page accepted after 13 s.

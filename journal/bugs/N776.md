@@ -12,4 +12,4 @@
 **Fix.** It is enough that flows die in most moments, and four times as often as its rate would have it. Outages that come so often and take under an eighth are over before a flow is
 sent again. The test's first case fails without the fix, and its second holds a flapping fault to `loss`.
 
-**Cost.** None known.
+**Cost.** [N550](N550.md).

@@ -14,3 +14,6 @@
 if the one in maintenance is the one that dies; and, as a tester of the fix found, if both are off and the one in maintenance comes back dead, or a third dies a second later.
 The first brings the same packets as this bug, so no fix can page here and not there. A false page is worse than a notice.
 `test_nor_is_the_one_that_is_off_if_the_one_in_maintenance_dies` holds that. Since the undoing the tester's two cases name no sound switch, in two seeds each; the third dead leaf is paged late, after 7 and 13 s.
+
+On real processes the case of the twin that comes back dead paged the other in 3 runs of 4 with the fix, in 2 of 4 before it, and in 0 of 3 since the undoing. That is too few to call it cured: see [L19](L19.md).
+The late third leaf is [N551](N551.md).

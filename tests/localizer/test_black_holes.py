@@ -225,3 +225,14 @@ def test_flows_that_all_die_on_the_way_to_a_black_hole_show_no_other_wherever_th
     assert bench.evidence.flows.is_black_hole(theirs, True, bench.now)
     bench.evidence.known.faults["traffic"][bench.number["tor-1-0"]] = 1  # its latest fit is too narrow
     assert not is_leaf_a_black_hole(bench, routes)
+
+
+def test_outages_in_step_with_the_repeats_are_no_black_hole_though_the_latest_losses_hold_no_loopback(repeats, bench):
+    fault = known_fault(bench, LEAF, 0.026, SHOWN)
+    for _ in range(6):
+        for _ in bench.rounds(0.25):
+            repeats.die(4)
+            repeats.survive(8)
+            bench.send(bench.loopbacks(LEAF), 50, 2)
+        bench.evidence.flows.is_black_hole(fault, True, bench.now, is_unlike=True)
+    assert not bench.evidence.flows.is_black_hole(fault, True, bench.now)

@@ -69,3 +69,13 @@ def test_one_that_goes_off_just_after_the_other_died_is_not_paged_and_the_other_
 @pytest.mark.parametrize("later_s", [0, 0.35])
 def test_two_top_switches_that_die_are_both_paged(later_s: float) -> None:
     assert at_the_top("switch_down", later_s) == ({"border-0", "border-1"}, set())
+
+
+def test_a_leaf_that_dies_just_after_two_others_go_off_is_paged_in_time() -> None:
+    events = [{"at": 3, "kind": "maintenance", "switch": "leaf-0-0"}]
+    events += [{"at": 6, "kind": "switch_off", "switch": f"leaf-0-{number}"} for number in range(2)]
+    events += [{"at": 7, "kind": "switch_down", "switch": "leaf-0-2"}]
+    fabric = FABRIC | {"tors_per_pod": 2, "leaves_per_pod": 4, "spines_per_plane": 2, "mirror_egress": False}
+    fields = {"duration": 20, "seed": 1, "fabric": fabric, "noise": NOISE, "events": events}
+    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1, "stores": 1, "apis": 1}})).run()
+    assert [alert.switch for alert in record.firing if alert.seen_at < 17] == ["leaf-0-2"]

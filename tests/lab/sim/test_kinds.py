@@ -2,6 +2,8 @@
 
 from itertools import groupby
 
+import pytest
+
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim.simulation import Simulation
 
@@ -32,3 +34,12 @@ def test_a_black_hole_is_called_one_at_a_tor_without_egress_copies() -> None:
     louder = fault | {"switch": "tor-0-1", "rate": 0.07}
     above = fault | {"switch": "leaf-0-0", "direction": "up", "rate": 0.01}
     assert kinds_told("tor-1-1", louder, fault, above, mirror_egress=False)[-1] == "blackhole"
+
+
+@pytest.mark.parametrize(("switch", "seed"), [("leaf-0-1", 9130165), ("tor-0-1", 9130148)], ids=["leaf", "ToR"])
+def test_short_outages_in_step_with_the_repeats_are_never_called_a_black_hole(switch: str, seed: int) -> None:
+    fault = {"at": 1, "kind": "loss", "switch": switch, "rate": 1, "every": 0.0625, "active": 0.005}
+    fields = {"seed": seed, "duration": 10, "fabric": FABRIC | {"tors_per_pod": 2}, "cluster": {"analyzers": 1}}
+    noise = {name: value for name, value in NOISE.items() if name != "busy_hosts"}
+    record = Simulation(Scenario.model_validate(fields | {"noise": noise, "events": [fault]})).run()
+    assert {alert.kind for alert in record.alerts} == {"loss"}

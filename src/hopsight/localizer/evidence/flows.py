@@ -30,6 +30,7 @@ class _Tally:
     halved: float = 0.0  # of whose repeat it lost one probe and not the other, which no black hole does
     links: set[int] = field(default_factory=set)  # that they died on
     moments: set[int] = field(default_factory=set)  # and when
+    unlike: int = 0  # the looks at which its latest losses were unlike a black hole's, less the others
     is_black_hole: bool = False
 
 
@@ -54,7 +55,9 @@ class Flows:
     def loudest(self, node: int) -> float:
         return self._tallies[node].loudest
 
-    def is_black_hole(self, fault: np.void, by_runs: bool, now: float, by_flows: bool = False) -> bool:
+    def is_black_hole(
+        self, fault: np.void, by_runs: bool, now: float, by_flows: bool = False, is_unlike: bool = False
+    ) -> bool:
         """Unless the fault takes whole runs, flows that all die on one link may be dying at its far end; and so may
         those runs, if that is a black hole. It goes `by_flows` if it takes routed runs whole and loopbacks one by one,
         as no outage does."""
@@ -71,6 +74,7 @@ class Flows:
             tally.halved + halved,
             max(tally.loudest, rate),
         )
+        tally.unlike += 1 if is_unlike else -1
         tally.links.update(links.tolist())
         tally.moments.update((times // MOMENT_S).astype(int).tolist())
         if len(links) and not tally.halved and not tally.is_black_hole:  # it may be one, so more repeats are sought
@@ -98,8 +102,9 @@ def _kills_flows(tally: _Tally, rate: float, by_runs: bool, by_flows: bool) -> b
     is_often = len(tally.moments) >= 2 * FEW and tally.died > FEW * by_chance
     if rate >= LOUD and not by_runs and tally.loudest < 1 / 2 and is_often:
         return True
-    # Outages that come in most moments, and yet take so little, are over before a lost flow is sent again.
-    if rate >= LOUD and tally.loudest < 1 / (2 * FEW) and len(tally.moments) >= 2 * FEW:
+    # Outages that come in most moments, and yet take so little, are over before a lost flow is sent again. But the
+    # next may be in step with the repeat; then runs of loopbacks, each a flow of its own, are lost whole too.
+    if rate >= LOUD and tally.loudest < 1 / (2 * FEW) and len(tally.moments) >= 2 * FEW and tally.unlike <= 0:
         is_steady = 2 * len(tally.moments) > max(tally.moments) - min(tally.moments)
         if is_steady and died > FEW * tally.loudest * (died + tally.survived) / (1 + tally.is_black_hole):
             return True
