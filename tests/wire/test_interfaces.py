@@ -9,7 +9,7 @@ from scapy.layers.inet import IP, TCP
 
 from hopsight.lab.linux import namespaces
 from hopsight.wire.tap import BLOCK_BYTES, ONLY_GRE, Tap, only_tcp_port
-from hopsight.wire.trains import pack, unpack
+from hopsight.wire.trains import Refused, pack, unpack
 from hopsight.wire.uplinks import LINK_CHECK_S, Uplink, UplinkSender
 
 OBSTACLE = namespaces.missing([])
@@ -102,3 +102,12 @@ def test_a_route_leaves_towards_its_first_waypoint_and_a_flow_keeps_to_a_link_th
     time.sleep(LINK_CHECK_S)
     assert sender.send(pack(flows))
     assert heard(west) == flows
+
+
+@isolated
+def test_a_sender_says_which_packets_the_kernel_refused() -> None:
+    namespaces.shell(None, ["ip link set to-west mtu 1000"])
+    tap, packets = Tap("west", ONLY_GRE, ring_bytes=SMALL_RING), [gre(1), gre(2, 1400), gre(3, 1400), gre(4)]
+    sent = pack(packets)
+    assert UplinkSender([WEST]).send(sent) == Refused(sent.trains["offset"][1:3].tolist())
+    assert heard(tap) == packets[::3]

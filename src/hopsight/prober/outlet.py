@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.prober.rows import Round
 from hopsight.prober.writer import Writer
-from hopsight.wire.trains import Packets
+from hopsight.wire.trains import Packets, Refused
 
 
 class Slice(NamedTuple):
@@ -23,10 +23,11 @@ class Sent(NamedTuple):
     failures: int
     is_whole: bool
     ended_at: float
+    blind_failures: int  # of the failures, those of which it is not known which probes they took
 
 
 class Socket(NamedTuple):
-    send: Callable[[Packets], bool]
+    send: Callable[[Packets], bool | Refused]
     lent_lots: int = 0  # see blanks.py
 
 
@@ -34,18 +35,21 @@ class Outlet:
     """Writes its share of each slice, and sends it."""
 
     def __init__(
-        self, writer: Writer, rows: np.ndarray, send: Callable[[Packets], bool], now: Callable[[], float]
+        self, writer: Writer, rows: np.ndarray, send: Callable[[Packets], bool | Refused], now: Callable[[], float]
     ) -> None:
         self.writer, self._rows, self._send, self._now = writer, rows, send, now
         self._thread: ThreadPoolExecutor | None = None
 
     def send(self, work: Slice) -> Sent:
-        deadline, sent, failures = min(each.deadline for each in work.rounds), 0, 0
+        deadline, sent, failures, blind = min(each.deadline for each in work.rounds), 0, 0, 0
         for packets, probes in self.writer.slice(work.rounds, work.number, self._rows, work.due_at, work.answered):
             if self._now() > deadline:  # it was paused
-                return Sent(sent, failures, False, self._now())
-            sent, failures = sent + probes, failures + (not self._send(packets))
-        return Sent(sent, failures, True, self._now())
+                return Sent(sent, failures, False, self._now(), blind)
+            taken = self._send(packets)
+            sent, failures, blind = sent + probes, failures + (not taken), blind + (taken is False)
+            if isinstance(taken, Refused):
+                self.writer.take_back(work.rounds, taken.offsets, self._rows)
+        return Sent(sent, failures, True, self._now(), blind)
 
     def send_in_background(self, work: Slice) -> Future[Sent]:
         self._thread = self._thread or ThreadPoolExecutor(1, "sender")

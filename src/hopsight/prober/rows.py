@@ -1,14 +1,14 @@
 """What a prober keeps of each probe in flight: one row of twelve bytes."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
 
 from hopsight.jit import hot
-from hopsight.messages import LATE, PROMPT
-from hopsight.plan import STEP_S, Plan
+from hopsight.messages import LATE, OVERDUE, PROMPT, UNSENT
+from hopsight.plan import REPEAT, STEP_S, Plan
 from hopsight.prober.tuning import SLICE_STEPS
 
 SLICE_S = SLICE_STEPS * STEP_S
@@ -30,6 +30,9 @@ class Round:
     deadline: float = math.inf  # nothing is sent after this, since others may soon seal its batch
     owner: str = ""
     own_drops: int = 0  # the prober's count when it began
+    blind_failures: int = 0  # the same, of `Sender.blind_failures`
+    has_overflowed: bool = False  # the prober's socket, since it began
+    void: set[int] = field(default_factory=set)  # those of its slices whose replies were then due
     is_baseline: bool = False
     started_at: float = math.inf
     ended_at: float = math.inf
@@ -42,6 +45,24 @@ class Round:
     @property
     def slices(self) -> int:
         return self.plan.steps // SLICE_STEPS
+
+    def states(self, count: int) -> np.ndarray:
+        """Of its first probes, as evidence. Any that an overflow may have left without a reply counts as UNSENT; and so
+        do all that were sent with it, or only the losses would be left out."""
+        rows = self.rows[:count]
+        states = rows["state"].copy()
+        if self.has_overflowed:
+            is_repeat = np.repeat(self.plan.segments["purpose"] == REPEAT, self.plan.counts)[:count]
+            states[(states == OVERDUE) & (rows["nic"] >= 0) & ~is_repeat] = UNSENT  # a slow host may have replied
+            states[np.isin((rows["step"] // SLICE_STEPS - self.first_slice) % SLICES_KEPT, [*self.void])] = UNSENT
+        return states
+
+    def as_sent(self) -> np.ndarray:
+        """Its segments, less the runs that count as UNSENT."""
+        segments, counts = self.plan.segments.copy(), self.plan.counts
+        unsent = np.searchsorted(np.cumsum(counts), np.flatnonzero(self.states(len(self.rows)) == UNSENT), side="right")
+        segments["runs"] = (counts - np.bincount(unsent, minlength=len(counts))) // segments["run"]
+        return segments
 
     @cached_property
     def most_in_slice(self) -> int:

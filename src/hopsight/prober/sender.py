@@ -9,7 +9,7 @@ from hopsight.prober.flight import Flights
 from hopsight.prober.outlet import Outlet, Sent, Slice
 from hopsight.prober.rows import SLICE_S, SLICES_KEPT, Round
 from hopsight.prober.tuning import DEAF_S, LONGEST_DEBT_S, SLICE_STEPS, WINDOW_S
-from hopsight.wire.trains import Packets
+from hopsight.wire.trains import Packets, Refused
 
 EARLY_S, HOLD_S = 0.001, 0.002  # a slice is written this long before it is due; one that is held is tried again
 WINDOW_SLICES = round(WINDOW_S / SLICE_S)
@@ -18,7 +18,7 @@ NEVER_SOUND = -1  # as a round's `own_drops`, it matches no count
 
 class Wire(Protocol):
     def now(self) -> float: ...
-    def send(self, packets: Packets) -> bool: ...
+    def send(self, packets: Packets) -> bool | Refused: ...
     def receive(self) -> Packets | None: ...
     def overflows(self) -> int: ...
 
@@ -40,6 +40,7 @@ class Sender:
         self.next_slice, self.due_at = 0, -math.inf
         self._moved_at = self._deaf_at = self._held_at = -math.inf
         self._unanswered: list[int] = []  # the slices with any probe, beyond the newest that has had an answer
+        self.blind_failures = 0  # sends of which it is not known which probes they lost
 
     def hear(self) -> float:
         """Reads every reply that is waiting. Returns the time after that."""
@@ -126,6 +127,7 @@ class Sender:
         probes = sum(part.probes for part in parts)
         self._counters["probes_sent"] += probes
         self._counters["sends_failed"] += sum(part.failures for part in parts)
+        self.blind_failures += sum(part.blind_failures for part in parts)
         # Read after sending, so that a pause in the middle cannot make a prompt reply look late.
         ended_at = max(work.due_at + SLICE_S, *(part.ended_at for part in parts))
         self._flights.sent_at[work.number % SLICES_KEPT] = ended_at
@@ -154,6 +156,12 @@ class Sender:
     def was_sound(self, sent: Round) -> bool:
         """Whether every reply that reached this machine was heard."""
         return self.own_drops() == sent.own_drops and self._deaf_at <= sent.started_at
+
+    def is_evidence(self, sent: Round) -> bool:
+        """Whether the localizers are to hear of it. Probes that are known to have been refused, or whose replies
+        may have overflowed, spoil nothing: they are left out."""
+        is_whole = sent.own_drops != NEVER_SOUND and self._deaf_at <= sent.started_at
+        return is_whole and self.blind_failures == sent.blind_failures
 
     def was_smooth(self, sent: Round) -> bool:
         """Whether there has been no sign, since just before it, of probes held up short of the first switch."""

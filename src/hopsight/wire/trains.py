@@ -11,6 +11,7 @@ import math
 import select
 import socket
 import time
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -34,6 +35,16 @@ libc.recvmmsg.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, ctypes.c
 class Packets(NamedTuple):
     data: np.ndarray  # uint8
     trains: np.ndarray  # TRAIN; `arrived_at` is the kernel's stamp on the monotonic clock, or when to send it
+
+
+@dataclass
+class Refused:
+    """In place of False, from a sender that knows which packets the kernel refused. It took all the others."""
+
+    offsets: list[int]  # in `Packets.data`
+
+    def __bool__(self) -> bool:
+        return False
 
 
 def pack(packets: list[bytes], arrived_at: float = 0.0) -> Packets:
@@ -108,9 +119,9 @@ class TrainSender:
         self._messages_at = self._table[0].ctypes.data
         self._max_segments, self._train_bytes = 128, train_bytes
 
-    def send(self, packets: Packets) -> bool:
+    def send(self, packets: Packets) -> bool | Refused:
         """Whether the kernel took them all."""
-        train, done, base, whole = 0, 0, packets.data.ctypes.data, True
+        train, done, base, whole, refused = 0, 0, packets.data.ctypes.data, True, list[int]()
         while train < len(packets.trains):
             filled, *following = _describe(
                 packets.trains, train, done, base, self._max_segments, self._train_bytes, *self._table, self._times
@@ -128,11 +139,15 @@ class TrainSender:
                     self._max_segments = 64  # the limit before Linux 6.9
                     whole, following = (whole, [train, done]) if sent == 0 else (False, following)
                     break
-                whole &= taken > 0
-                # A refusal is news of an earlier train, and the receiver may be back by now: this one is tried again.
-                sent += taken if taken > 0 else ctypes.get_errno() != errno.ECONNREFUSED
+                if taken <= 0 and ctypes.get_errno() == errno.ECONNREFUSED:
+                    whole = False  # news of an earlier train. The receiver may be back by now: this one is tried again
+                    continue
+                if taken <= 0:
+                    (start, length), size = self._table[1][sent].tolist(), self._table[2].item(sent, 2)
+                    refused += range(start - base, start - base + length, size or 1)
+                sent += max(taken, 1)
             train, done = following
-        return whole
+        return Refused(refused) if whole and refused else whole
 
     def _send_on_time(self, packets: Packets, start: int, stop: int) -> int:
         return send_on_time(self.socket.fileno(), self._table[0], self._times, start, stop, self._timespec)

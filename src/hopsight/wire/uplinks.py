@@ -18,7 +18,7 @@ from hopsight.wire.erspan import IPV4
 from hopsight.wire.octets import get8, get32, mix
 from hopsight.wire.pacing import send_on_time
 from hopsight.wire.probe import IP_IN_IP
-from hopsight.wire.trains import SEND_BATCH, TRAIN, Packets, message_table
+from hopsight.wire.trains import SEND_BATCH, TRAIN, Packets, Refused, message_table
 
 SIOCGIFFLAGS, IFF_RUNNING = 0x8913, 0x40
 LINK_CHECK_S, BUCKETS = 0.25, 4096
@@ -66,11 +66,11 @@ class UplinkSender:
         self._times, self._timespec = np.zeros(SEND_BATCH), np.zeros(2, np.int64)
         self._messages[:, 1], self._messages[:, 4] = SOCKADDR_LL.size, 0
 
-    def send(self, packets: Packets) -> bool:
+    def send(self, packets: Packets) -> bool | Refused:
         """Whether the kernel took them all. It blocks until each train's time."""
         if time.monotonic() - self._checked_at > LINK_CHECK_S:
             self._check_links()
-        train, done, whole = 0, 0, True
+        train, done, refused = 0, 0, list[int]()
         while train < len(packets.trains):
             filled, train, done = _address(
                 *packets, train, done, packets.data.ctypes.data, self._neighbours, self._by_bucket,
@@ -79,8 +79,10 @@ class UplinkSender:
             sent = 0
             while sent < filled:
                 sent = send_on_time(self.socket.fileno(), self._messages, self._times, sent, filled, self._timespec)
-                whole, sent = whole and sent == filled, sent + 1
-        return whole
+                if sent < filled:
+                    refused.append(self._vectors.item(sent, 0) - packets.data.ctypes.data)
+                sent += 1
+        return Refused(refused) if refused else True
 
     def _check_links(self) -> None:
         """Only the flows of a link that went down move."""

@@ -272,6 +272,8 @@ class Notices:
             own = baselines.get(self._site.name_of(node))
             if own and own.deaf and not len(own.racks):
                 yield "prober_loss", node, CUT_OFF
+            elif text := self._evidence.baselines.own_drops(self._site.name_of(node), now):
+                yield "prober_loss", node, text
             elif trial and trial.fault is not None and trial.is_active(now):
                 yield "prober_loss", node, f"its own NIC or machine loses about {trial.fault['rate']:.2%} of probes"
             elif has_peers and excess.sum() > 2 * FEW and excess[:-1].sum() > FEW / 2:

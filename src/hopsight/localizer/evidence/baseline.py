@@ -1,6 +1,7 @@
 """What the probers say of their unmarked probes: how many cross each switch, and which hosts answer."""
 
 import math
+from collections import defaultdict, deque
 
 import numpy as np
 
@@ -19,6 +20,11 @@ SLOW_SHARE = 0.02  # measured: and with more slow ones than this, they are overl
 LONGEST_STALL_S = 5.0  # derived: the 6 s after which a prober calls a NIC silent, less the 1 s before it lists it
 # Derived: the promise's 10 s, less that 1 s, a report and a published view of half a second each, and a handover's 1 s.
 BROKEN_SILENCE_S = 7.0
+LASTING_DROPS = 3, 5.0  # chosen: a prober's own drops last if so many of its reports in so many seconds have new ones
+OWN_DROPS = {  # a prober's counters, and the notice while one keeps rising
+    "sends_failed": "its kernel refuses some probes, so coverage is thinner; check its links' MTU and transmit queues",
+    "replies_overflowed": "its reply socket keeps overflowing; give it more CPU, or a larger `net.core.rmem_max`",
+}
 
 
 def _are_listed(nics: slice, listed: np.ndarray) -> np.ndarray:
@@ -40,6 +46,7 @@ class Baselines:
     def __init__(self, site: Site, now: float) -> None:
         self._site, self.multipath, self._reviewed_at = site, Multipath(site.fabric), now
         self._latest: dict[str, tuple[float, Baseline]] = {}
+        self._rose_at = defaultdict[tuple[str, str], deque[float]](lambda: deque(maxlen=LASTING_DROPS[0]))
         self.sent_at = now  # when a prober last told of having sent any probe
         self.resumed_at = self._probed_at = -math.inf  # when the baseline last began after a gap; its last report
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
@@ -68,6 +75,9 @@ class Baselines:
             before = self._latest.get(prober, (now, None))[1]
             if not before or before.counters.get("probes_sent") != baseline.counters.get("probes_sent"):
                 self.sent_at = now
+            for counter in () if baseline.deaf else OWN_DROPS:
+                if before and baseline.counters.get(counter, 0) > before.counters.get(counter, 0):
+                    self._rose_at[prober, counter].append(now)
             self._latest[prober] = now, baseline
             if baseline.hosts[:, SENT].any():
                 if now - self._probed_at > SILENT_S / 2:
@@ -121,6 +131,14 @@ class Baselines:
 
     def fresh(self, now: float) -> dict[str, Baseline]:
         return {name: baseline for name, (at, baseline) in self._latest.items() if now - at < SILENT_S / 2}
+
+    def own_drops(self, prober: str, now: float) -> str | None:
+        """What to say of a prober whose own kernel keeps dropping probes or replies."""
+        for counter, text in OWN_DROPS.items():
+            rose_at = self._rose_at[prober, counter]
+            if len(rose_at) == rose_at.maxlen and now - rose_at[0] < LASTING_DROPS[1]:
+                return text
+        return None
 
     def review(self, now: float) -> None:
         site, fabric, rates = self._site, self._site.fabric, self.rates
