@@ -64,7 +64,7 @@ def mirror_a_census(probes: int) -> tuple[Site, Plan, list[Packets]]:
     return site, plan, lots
 
 
-def _send_all(send: Callable[[Packets], bool], lots: list[Packets], read, cpu_s) -> None:
+def _send_all(send: Callable[[Packets], object], lots: list[Packets], read, cpu_s) -> None:
     sent, began_s = 0, time.process_time()
     for lot in lots:
         while sent - read.value > MOST_IN_FLIGHT:
@@ -75,7 +75,7 @@ def _send_all(send: Callable[[Packets], bool], lots: list[Packets], read, cpu_s)
 
 
 def measure(
-    site: Site, plan: Plan, lots: list[Packets], send: Callable[[Packets], bool], receiver: Tap | TrainReceiver
+    site: Site, plan: Plan, lots: list[Packets], send: Callable[[Packets], object], receiver: Tap | TrainReceiver
 ) -> str:
     """Reads as an analyzer does: all that is waiting, and then a sleep."""
     counters: Counter[str] = Counter()
@@ -118,7 +118,7 @@ def main() -> None:
     namespaces.shell(None, ["ip link add switch up type veth peer name analyzer", "ip link set analyzer up"])
     compile_kernels()
     site, plan, lots = mirror_a_census(options.probes)
-    wires: dict[str, tuple[Callable[[Packets], bool], Tap | TrainReceiver]] = {
+    wires: dict[str, tuple[Callable[[Packets], object], Tap | TrainReceiver]] = {
         "UDP trains": (TrainSender(UDP_PORT).send, TrainReceiver(UDP_PORT, BUFFER_BYTES, TRAINS_AT_ONCE)),
         "GRE, veth": (UplinkSender([Uplink("switch", 0, 2 << 40)]).send, Tap("analyzer", ONLY_GRE, 1, BUFFER_BYTES)),
     }
