@@ -1,5 +1,6 @@
 """What the on-call commands print, and where they send the token."""
 
+import getpass
 import os
 import socket
 import subprocess
@@ -10,8 +11,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopsight.cli import display, sandbox
+from hopsight.cli import display, maintenance, queries, sandbox
 from hopsight.console.client import ApiUnavailable, Client
+from hopsight.console.schema import ProbeReport
 from hopsight.records import Notice, Reason
 
 pytestmark = pytest.mark.cluster
@@ -133,3 +135,18 @@ def test_a_follower_is_told_of_each_shut_link_of_a_switch_and_each_server_that_i
     printed(Notice(kind="hosts_off", switch="tor", text="h-1: off"))
     (line,) = printed(Notice(kind="hosts_off", switch="tor", text="h-1, h-2: off"))
     assert "h-2" in line and "over" not in line
+
+
+def test_a_user_without_a_name_can_acknowledge_and_begin_work(desk, client, monkeypatch):
+    monkeypatch.setattr(getpass, "getuser", lambda: {}["getpwuid(): uid not found"])
+    desk.append("tor-0-6")
+    queries.ack("tor-0-6", config_file=desk.config_file)
+    maintenance.start("tor-0-6", config_file=desk.config_file)
+    [work] = client.maintenance()
+    client.end_maintenance("tor-0-6")
+    assert desk.ledger.latest_alerts()["tor-0-6"].by == work.by == f"uid {os.getuid()}"
+
+
+def test_a_probe_that_its_prober_did_not_report_is_not_said_to_be_unsent(capsys):
+    display.show_probe(ProbeReport(probe_id="1", outcome="insufficient_evidence", marked=None, hops=[]))
+    assert "its prober did not report it" in capsys.readouterr().out

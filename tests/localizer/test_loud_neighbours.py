@@ -274,3 +274,15 @@ def test_a_loss_on_the_way_to_a_sound_border_does_not_stand_for_what_a_loud_one_
         bench.send(loopbacks, 20, run=1)
     rows = bench.rows_near(SPINE)
     assert rows["loss"]["events"][rows["loss"]["nic"] < 0].tolist() == [1] * 4
+
+
+@pytest.mark.parametrize("is_dead", [True, False])
+def test_a_spines_port_is_not_named_for_probes_bound_for_a_dead_leaf_whose_copies_it_lacks(bench, is_dead):
+    """A probe that the port ate would look the same. It would have died one hop on, so it shows nothing."""
+    bench.drop(SPINE, 0.012, ahead=LEAF, eats_copy=True)
+    bench.probe(bench.loopbacks(), 3, run=2)
+    if is_dead:
+        bench.evidence.lifeless_at[bench.number[LEAF]] = bench.now
+    port = port_of(bench, SPINE, LEAF)
+    place = bench.evidence.places.of_port[port, 0] + LEAVING
+    assert is_proved(bench, SPINE, place, slot=BY_PORT + LEAVING, port=port, mode=EATEN) != is_dead

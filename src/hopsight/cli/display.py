@@ -166,7 +166,8 @@ def show_switch(report: SwitchReport) -> None:
 
 
 def show_probe(report: ProbeReport) -> None:
-    kind = {True: "marked", False: "unmarked", None: "never sent, or planned under another topology"}[report.marked]
+    unknown = "its prober did not report it, or it was planned under another topology"
+    kind = {True: "marked", False: "unmarked", None: unknown}[report.marked]
     say(f"probe {report.probe_id} ({kind}): {report.outcome or 'no outcome yet, or past its retention'}")
     if report.prober:
         target = f"{report.target} ({report.target_address})" if report.target else "itself"

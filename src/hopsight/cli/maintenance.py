@@ -1,11 +1,10 @@
 """`hopsight maintenance`: switches that are being worked on, and so raise no alert."""
 
-import getpass
 from typing import Annotated
 
 import typer
 
-from hopsight.cli.queries import LOCAL_CONFIG, Apis, AsJson, ConfigFile, SwitchName, connect
+from hopsight.cli.queries import LOCAL_CONFIG, Apis, AsJson, ConfigFile, SwitchName, connect, login_name
 from hopsight.inputs import validate
 
 app = typer.Typer(help="Keep a switch from raising alerts while it is worked on.", no_args_is_help=True)
@@ -24,7 +23,7 @@ def start(
     from hopsight.cli import display
     from hopsight.console.schema import MaintenanceRequest
 
-    fields = {"by": by or getpass.getuser(), "note": note, "for_s": hours * 3600}
+    fields = {"by": by or login_name(), "note": note, "for_s": hours * 3600}
     asked = validate(fields, MaintenanceRequest, "maintenance")
     with connect(apis, config_file) as client:
         work = client.start_maintenance(name, asked.by, asked.note, asked.for_s)

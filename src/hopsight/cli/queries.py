@@ -43,6 +43,13 @@ AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, one object a l
 SwitchName = Annotated[str, typer.Argument(metavar="SWITCH")]
 
 
+def login_name() -> str:
+    try:
+        return getpass.getuser()
+    except (KeyError, OSError):  # as in many containers
+        return f"uid {os.getuid()}"
+
+
 @contextmanager
 def connect(apis: list[str] | None, config_file: Path) -> Iterator["Client"]:
     """Exits 1 if no API node answers, and 2 if the question is refused."""
@@ -145,7 +152,7 @@ def ack(
     from hopsight.cli import display
     from hopsight.console.schema import Signature
 
-    asked = validate({"by": by or getpass.getuser(), "note": note}, Signature, "ack")
+    asked = validate({"by": by or login_name(), "note": note}, Signature, "ack")
     with connect(apis, config_file) as client:
         event = client.ack(name, asked.by, asked.note)
     (display.show_json if as_json else display.show_event)(event)

@@ -376,3 +376,29 @@ def test_a_page_that_was_set_aside_has_its_turn_beside_another_switchs_hopeless_
         return 500 if is_refused else 204
 
     assert run(events, answer, until=1100).accepted.get("c firing", 1100) < 960
+
+
+def test_so_it_has_behind_its_own_switchs_hopeless_events_though_they_are_slow_to_fail(run):
+    events = [(0, "a", "firing"), (5, "b", "acknowledged"), (6, "b", "updated"), (7, "b", "resolved")]
+    events += [(600, "b", "firing"), *((at, f"tor-{at}", "firing") for at in range(601, 1100, 7))]
+
+    def answer(world: Run, event: str) -> int:
+        is_refused = event.startswith("b ") and (event != "b firing" or world.now < 900)
+        world.wait(3.5 * is_refused)
+        return 500 if is_refused else 204
+
+    assert run(events, answer, until=1100).accepted.get("b firing", 1100) < 1000
+
+
+def test_a_node_that_cannot_reach_the_receiver_seldom_takes_the_claim_for_a_rejected_event(run):
+    asked_at = []
+
+    def answer(world: Run, event: str) -> int | None:
+        if world.now < 30:
+            return 422 if event == "b acknowledged" else 204
+        asked_at.append(world.now)
+        world.wait(5)
+        return None
+
+    run(ONE_ALERT[:3], answer, until=330)
+    assert 3 <= len(asked_at) <= 6

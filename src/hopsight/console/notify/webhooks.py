@@ -49,7 +49,7 @@ DOWN_FOR_S = 600.0  # and so much, if the repeat gets it too: some receivers cra
 TOO_MANY, BUSY, LIMITED_S = 429, 503, 1.1  # either may be a limit on its rate, commonly of one a second
 # A receiver that knows only alerts may answer so to news of the ledger. After a mere outage, no page waits long.
 UNKNOWN_TYPE, RECOVERED_TRIED_S = {404, 405, CRASH, 501}, 1.5
-RETRY_REJECTED_S = 10.0
+RETRY_REJECTED_S, RETRY_UNANSWERED_S = 10.0, 60.0  # the latter may hold every other event for REQUEST_S
 LOSS_TOLD_S = 86_400.0
 
 log = structlog.get_logger()
@@ -76,7 +76,7 @@ class WebhookCourier(Courier):
         self._crashed_at, self._crashing_s = math.inf, 0.0  # its last answer there if CRASH, and how long those stood
         self._wants_repeat = self._took_repeat = False  # there, to learn whether the receiver is up
         self._was_down = self._was_busy = False  # by its answers there: to a repeat, and to the last new event
-        self._was_unanswered = False  # this node's last request
+        self._unanswered_at = -math.inf  # if this node's last request was
         self._crashes_since_repeat, self._tries_left = 0, math.inf  # the latter for news of the ledger
         self._repeats_until = math.inf
         self._put_off_until: float | None = None  # news of the ledger that keeps failing lets events pass
@@ -86,6 +86,7 @@ class WebhookCourier(Courier):
         self._seldom_at = -math.inf  # when it last failed with one that has had its last tries
         self._leading_to: tuple[int, int] | None = None  # the position reached, and that of the event to be sent
         self._led_by: set[int] = set()  # the rejected events that have just had their try before it
+        self._cut_short: set[int] = set()  # those whose last turn ended before it reached them
 
     def _step(self) -> None:
         """A claim is refused once the generation is over, so all that is read before one is of the same."""
@@ -126,7 +127,7 @@ class WebhookCourier(Courier):
 
     def _claim_in_turn(self, progress: Progress) -> Progress | None:
         """A node that had no answer goes last. If only its own path is broken, it would hold each event for seconds."""
-        if self._was_unanswered:
+        if self._unanswered_at > -math.inf:
             self._stopped.wait(YIELD_S)
         return self._deliveries.claim(self.name, progress)
 
@@ -237,21 +238,26 @@ class WebhookCourier(Courier):
             old.position
             for old in progress.rejected
             if old.switch == switch and old.position < position and (old.crashed or old.is_in_doubt or not new)
-            if not old.is_history
+            if not old.is_history and not (old.tries_left == 0 and position in self._cut_short)
         }
         position = min(earlier - self._led_by, default=position)
         return new if new and new[0] == position else (position, self._event_at(position))
 
     def _end_turn_cut_short(self, progress: Progress) -> None:
-        """Or an event with many before it would always be next, and never reached between two new ones."""
-        old = self._leading_to and self._led_by and set_aside.entry_at(progress, self._leading_to[1])
-        if old and old.tries_left == 0:
-            self._rejected_at[old.position] = time.monotonic()
+        """Or an event with many before it would always be next, and never reached between two new ones. At its
+        next turn, those that have had their last tries do not lead it."""
+        self._cut_short &= self._rejected_at.keys()
+        if self._leading_to and self._led_by and (old := set_aside.entry_at(progress, self._leading_to[1])):
+            self._cut_short.add(old.position)
+            if old.tries_left == 0:
+                self._rejected_at[old.position] = self._seldom_at = time.monotonic()
 
     def _due_again(self, progress: Progress) -> list[Rejected]:
         """Those that have had their last tries take turns, since they may be many and stay for good."""
         since = time.monotonic() - RETRY_REJECTED_S
         due = [old for old in progress.rejected if self._rejected_at[old.position] < since]
+        if time.monotonic() < self._unanswered_at + RETRY_UNANSWERED_S:
+            due = [old for old in due if old.is_in_doubt or (old.crashed and old.tries_left != 0)]
         seldom = sorted((old for old in due if old.tries_left == 0), key=lambda old: self._rejected_at[old.position])
         return [old for old in due if old.tries_left != 0] + seldom[: self._seldom_at < since]
 
@@ -324,6 +330,7 @@ class WebhookCourier(Courier):
             claim, position, event, crashed=crashed, is_in_doubt=is_in_doubt, now=time.time()
         )
         has_own_turn = self._leading_to == (claim.position, position)  # those that lead are a part of another's
+        self._cut_short.discard(position * has_own_turn)
         if has_own_turn and any(old.position == position and old.tries_left == 0 for old in claim.rejected):
             self._seldom_at = time.monotonic()
         in_doubt = {old.position for old in after.rejected if old.is_in_doubt}
@@ -339,11 +346,11 @@ class WebhookCourier(Courier):
     def _send(self, message: Message) -> None:
         timestamp = datetime.fromtimestamp(message.at, UTC).isoformat()
         body = json.dumps({"type": message.type, "timestamp": timestamp, "data": message.data}).encode()
-        self._was_unanswered = False
+        self._unanswered_at = -math.inf
         try:
             self._post(self._url, _signed_headers(self._key, body, int(time.time())), body)
         except Undelivered as error:
-            self._was_unanswered = error.status is None
+            self._unanswered_at = time.monotonic() if error.status is None else -math.inf
             raise
 
     def _keeps_crashing(self, error: Undelivered) -> bool:
