@@ -11,7 +11,7 @@
 
 **Fix.** `evidence/pods.py` notes a pod's outages: for over half a second, whole runs die between every leaf in use and most of the ToRs (or four), and no probe is known to have got into any ToR.
 What is lost between the two levels then proves nothing against either (`_were_lost_with_their_pod`). A ToR that had stopped earlier is no part of the outage, and keeps its alert.
-If only one ToR was left, it is still named: that is one cause, and its leaves would be several.
+Where loopbacks go, some must die too: mirrors that stop above silent hosts are no outage. If only one ToR was left, it is still named: that is one cause, and its leaves would be several.
 
 **Cost.** For 30 s after an outage, a loss between that pod's leaves and ToRs counts only once other probes have passed for a second. So a ToR that does not come back with the others is paged that much later.
 ToRs that die within a second of each other, and leave none alive, get the notice of [N701](N701.md) and no page.

@@ -47,13 +47,38 @@ def test_a_dead_tor_stays_down_when_one_of_its_leaves_drops_all_going_down() -> 
 def test_no_leaf_is_paged_for_the_mtu_of_all_its_tors() -> None:
     record = run(18, *each(TORS, WITH_COPIES | MTU))
     assert not record.claims
-    assert_notices(record, 12, 18, TORS, "no ToR of its pod gets large packets")
+    assert_notices(record, 12, 18, TORS, "no ToR of its pod gets any large packets")
 
 
 def test_nor_for_a_class_that_they_all_drop() -> None:
     record = run(18, *each(TORS, WITH_COPIES | {"queue": "storage"}), seed=9200001, classes=["default", "storage"])
     assert not record.claims
-    assert_notices(record, 12, 18, TORS, "no ToR of its pod gets one class")
+    assert_notices(record, 12, 18, TORS, "no ToR of its pod gets any packets of one class")
+
+
+def test_nor_for_the_mtu_of_one_class() -> None:
+    record = run(
+        19, *each(TORS, WITH_COPIES | MTU | {"queue": "storage"}), seed=9200005, classes=["default", "storage"]
+    )
+    assert not record.claims
+    assert_notices(record, 12, 19, TORS, "no ToR of its pod gets any large packets of one class")
+
+
+@pytest.mark.parametrize(("rate", "seed"), [(0.5, 9200007), (0.9, 9200007), (0.99, 9200005)])
+def test_no_tor_is_paged_when_both_leaves_drop_much_of_what_goes_down(rate: float, seed: int) -> None:
+    record = run(11, *each(LEAVES, ALL_GOING_DOWN | {"at": 3, "rate": rate, "stage": "egress"}), seed=seed)
+    assert not record.claims
+    assert_notices(record, 9, 11, TORS, "all the ToRs of its pod lose many packets")
+
+
+def test_tors_that_drop_much_are_paged_if_one_of_their_pod_does_not() -> None:
+    record = run(9, *each(TORS[:3], WITH_COPIES | {"rate": 0.5}))
+    assert {alert.switch for alert in record.claims} == {*TORS[:3]}
+
+
+def test_leaves_that_drop_all_going_down_with_its_copies_are_paged() -> None:
+    record = run(14, *each(LEAVES, ALL_GOING_DOWN | {"at": 4, "stage": "egress", "eats_mirror": True}), seed=9200003)
+    assert {alert.switch for alert in record.claims if alert.seen_at < 14} == {*LEAVES}
 
 
 def test_nobody_hears_of_it_if_they_are_in_maintenance() -> None:

@@ -14,7 +14,7 @@ from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.places import PROBES, WAY
-from hopsight.localizer.evidence.pods import ANY_LARGE
+from hopsight.localizer.evidence.pods import Kind, Outage
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.proof import Wait
@@ -223,16 +223,23 @@ class Notices:
         self._worked_at[reasons == Reason.maintenance], texts = now, dict[int, str]()
         for node, upper in self.dark_pods(now).items():
             texts[node] = f"all the switches below {self._site.name_of(upper)} are dead, or nothing is sent on to them"
-        for kind, outages in sorted(self._evidence.pods.outages(), key=lambda each: each[0] != ANY):
-            last, what = outages[-1], {ANY: "anything", ANY_LARGE: "large packets"}.get(kind, "one class of traffic")
-            is_lasting = last.until - last.since > SILENT_S and now - last.until < SILENT_S
-            for node in last.tors:
-                worked_at = self._worked_at[node]
-                if is_lasting and last.until > worked_at + SILENT_S:
-                    texts.setdefault(node, f"no ToR of its pod gets {what}: {EITHER_SIDE}")
-                elif len(outages) > 1 and outages[-2].since > worked_at and now - last.until < 2 * ACTIVE_S:
-                    texts.setdefault(node, f"again and again, no ToR of its pod gets {what}: {EITHER_SIDE}")
+        troubled = self._evidence.pods.troubled()
+        for kind, traffic in troubled:
+            words = f"no ToR of its pod gets any {_name_of(kind)}: {EITHER_SIDE}"
+            for last in traffic.outages[-1:]:
+                texts = dict.fromkeys(self._lasting_at(last, now), words) | texts
+                if len(traffic.outages) > 1 and now - last.until < 2 * ACTIVE_S:
+                    tors = [tor for tor in last.tors if traffic.outages[-2].since > self._worked_at[tor]]
+                    texts = dict.fromkeys(tors, f"again and again, {words}") | texts
+        for kind, traffic in troubled:
+            if traffic.heavy:
+                words = f"all the ToRs of its pod lose many {_name_of(kind)} on their way in: {EITHER_SIDE}"
+                texts = dict.fromkeys(self._lasting_at(traffic.heavy, now), words) | texts
         yield from (("ambiguous_loss", node, text) for node, text in texts.items() if self._worked_at[node] < now)
+
+    def _lasting_at(self, outage: Outage, now: float) -> list[int]:
+        is_lasting = outage.until - outage.since > SILENT_S and now - outage.until < SILENT_S
+        return [tor for tor in outage.tors if is_lasting and outage.until > self._worked_at[tor] + SILENT_S]
 
     def dark_pods(self, now: float) -> dict[int, int]:
         """Switches that have stopped with all their fellows, while routed probes die on their way to them; and for each
@@ -358,6 +365,10 @@ class Notices:
     def _hosts_of(self, nics: np.ndarray) -> str:
         hosts = list(dict.fromkeys(self._site.fabric.nic_host[nic] for nic in nics.tolist()))
         return ", ".join(hosts[:FEW]) + " and more" * (len(hosts) > FEW)
+
+
+def _name_of(kind: Kind) -> str:
+    return "large " * kind.is_large + "packets" + " of one class" * (kind.traffic != ANY)
 
 
 @hot

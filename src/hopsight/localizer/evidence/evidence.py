@@ -237,7 +237,7 @@ class Evidence:
         eaten = faults["rate"] * ((faults["mode"] == EATEN) & (faults["port"] == NONE))
         eaten[self.lifeless] = eaten[self.lifeless] > LOUD  # a policed mirror makes a dead switch's rate read low
         self.twins.review(now)
-        self.pods.review(now)
+        self.pods.review(self.can_loop, now)
         self.links.review(self.mirrors.tallies, self.baselines.has_late_replies(), eaten, now)
         self.avoided_at[[*self.links.avoided(), *self.twins.nodes()]] = now
         self.lifeless = self._find_lifeless()

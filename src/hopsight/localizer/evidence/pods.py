@@ -1,8 +1,8 @@
-"""Outages of a whole pod: times in which none of its ToRs got some kind of traffic, from any leaf.
+"""Outages of a whole pod: times in which its ToRs got none of some kind of traffic from any leaf, or all lost much.
 
-Each probe is then copied as it enters a leaf, and never again. The leaves may drop it, or the ToRs may, with its copy.
-Switches that share their power or their configuration fail together, so it counts for nothing that one side has fewer.
-Such losses prove nothing against either side.
+Each lost probe is then copied as it enters a leaf, and never again. The leaves may drop it, or the ToRs may, with its
+copy. Switches that share their power or their configuration fail together, so it counts for nothing that one side has
+fewer. Such losses prove nothing against either side.
 """
 
 import math
@@ -18,24 +18,37 @@ from hopsight.localizer.evidence.known import ANY, Known
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, is_placed
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import ENTERING, PROBES, WAY
-from hopsight.localizer.tuning import ACTIVE_S, FEW, QUIET_S, RECENT_S
-from hopsight.messages import CORRUPTED, DUE, FOR_LARGE, LARGE, PINNED, SORTS
+from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, QUIET_S, RECENT_S, SILENT_S
+from hopsight.messages import CORRUPTED, DUE, FOR_LARGE, HELD, LARGE, PINNED, SILENT_HOST, SORTS, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.graph import DOWN, UPPER, ports_of
 
-# The kinds of traffic are each class, by its number; ANY; and this. A list by kind has those two at its end.
-ANY_LARGE = -2
 TOLD_S = 2 * RECENT_S  # derived: the census is told of once a round, up to a round after it was sent
 SAME_ROUND_S = RECENT_S / 16  # chosen: two looks at one round date it alike, but for their time in transit
+FADE_S = SILENT_S / 2  # chosen: a share of loss is measured over so long
+HEAVY = 1 / FEW**2  # chosen: from this share up, the census and a few runs measure each ToR's loss
+
+
+class Kind(NamedTuple):
+    """Of traffic."""
+
+    traffic: int  # a class, or ANY
+    is_large: bool  # or of any size
+
+    def has(self, cells: np.ndarray) -> np.ndarray:
+        return np.asarray(((cells // SORTS == self.traffic) | (self.traffic == ANY)) & (cells & LARGE >= self.is_large))
 
 
 class Stop(NamedTuple):
-    """A whole run that was lost between two switches."""
+    """Probes that were lost between two switches."""
 
     at: float
     leaf: int
     tor: int
     is_routed: bool
+    is_whole: bool  # their run
+    probes: float  # that count towards a share of loss
+    uncounted: float  # of those, the ones that are not among the crossings
 
 
 @dataclass
@@ -50,62 +63,90 @@ class Traffic:
     """One kind, in one pod. Each time is the middle of a round, so it does not matter in which order they are told."""
 
     passes: list[float] = field(default_factory=list)
-    stops: set[Stop] = field(default_factory=set)
+    stops: list[Stop] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
+    heavy: Outage | None = None  # the last time that all its ToRs lost much of it
+    crossed: np.ndarray | float = 0.0  # fading: the routed probes that came down to each ToR, and then to each leaf
 
 
 class Pods:
     def __init__(self, site: Site, known: Known, mirrors: Mirrors) -> None:
         self._site, self._known, self._places, self._mirrors = site, known, known.places, mirrors
         self._pod_of = self._places.of_layer[:, UPPER, 1] + ENTERING  # the place at which probes come up from its ToRs
-        tors = np.arange(site.fabric.first_tor, len(site.fabric))
+        graph, tors = site.graph, np.arange(site.fabric.first_tor, len(site.fabric))
         self._tors = {pod: tors[self._pod_of[tors] == pod] for pod in np.unique(self._pod_of[tors]).tolist()}
-        self._traffic: dict[tuple[int, int], Traffic] = {}  # by pod and kind, where runs have lately been lost
+        self._leaves = {
+            pod: np.unique([peer for tor in own.tolist() for peer in graph.peer[ports_of(graph, tor, UPPER)]])
+            for pod, own in self._tors.items()
+        }
+        classes = [ANY, *range(site.classes if site.classes > 1 else 0)]
+        self._kinds = [Kind(traffic, is_large) for traffic in classes for is_large in (False, True)]
+        self._cells, self._reviewed_at = np.arange(SORTS * site.classes), -math.inf
+        self._traffic: dict[tuple[int, Kind], Traffic] = {}  # where probes have lately been lost
         self._watched: list[int] = []  # the pods in which they were lost on their way to several ToRs
 
     def add(self, rows: np.ndarray, before: dict[int, list[float]], at: float, now: float) -> None:
         """Of one look. `before` is from `count_passed`, before its counts were added."""
-        losses, fabric = rows["loss"], self._site.fabric
-        for row in _find_stops(rows, fabric.first_tor, len(fabric)).tolist():
-            leaf, tor = rows["path"]["node"][row, rows["seen_at"][row] :][:2].tolist()
-            kinds = [ANY] + [ANY_LARGE] * bool(losses["large"][row])
-            for kind in kinds + [int(losses["traffic"][row])] * (self._site.classes > 1):
-                traffic = self._traffic.setdefault((int(self._pod_of[tor]), kind), Traffic())
-                traffic.stops.add(Stop(at, leaf, tor, bool(losses["nic"][row] >= 0)))
+        for number in _find_stops(rows, self._site.fabric.first_tor, len(self._site.fabric)).tolist():
+            loss, (leaf, tor) = rows["loss"][number], rows["path"]["node"][number, rows["seen_at"][number] :][:2]
+            is_routed, is_whole = bool(loss["nic"] >= 0), bool(loss["together"] == loss["arrived"])
+            probes = float(loss["probes"]) * (is_routed and not loss["flags"] & (UNMARKED | HELD))
+            stop = Stop(
+                at, int(leaf), int(tor), is_routed, is_whole, probes, probes * bool(loss["flags"] & SILENT_HOST)
+            )
+            for kind in self._kinds:
+                if kind.traffic in (ANY, loss["traffic"]) and kind.is_large <= loss["large"]:
+                    self._traffic.setdefault((int(self._pod_of[tor]), kind), Traffic()).stops.append(stop)
         for pod, counts in self.count_passed(now).items():
-            for kind in range(ANY_LARGE, self._site.classes):
-                if counts[kind] > before[pod][kind] + 0.5:
+            for kind, count, earlier in zip(self._kinds, counts, before[pod], strict=True):
+                if count > earlier + 0.5:
                     insort(self._traffic.setdefault((pod, kind), Traffic()).passes, at)
 
     def count_passed(self, now: float) -> dict[int, list[float]]:
-        """By pod and kind, a count that rises with each probe that is known to have got into a ToR. A reply is always
-        small, so the size is taken from the copies that were due."""
+        """By pod and kind, a count that rises with each probe that is known to have got into a ToR: it came back up,
+        or its copy was due. Copies are counted only by size, and a reply is always small."""
         counts = {}
         for pod in self._watched:
-            came_up = RECENT_S * self._places.rates(np.array(pod), now)[:, PROBES].reshape(-1, SORTS).sum(axis=1)
+            came_up = RECENT_S * self._places.rates(np.array(pod), now)[:, PROBES]
             small, large = self._mirrors.tallies[self._tors[pod]].sum(axis=0)[[DUE, FOR_LARGE + DUE]].tolist()
-            counts[pod] = [*came_up.tolist(), large, small + large + float(came_up.sum())]
+            counts[pod] = [
+                float(came_up @ kind.has(self._cells)) + (kind.traffic == ANY) * (large + small * (not kind.is_large))
+                for kind in self._kinds
+            ]
         return counts
 
-    def review(self, now: float) -> None:
+    def review(self, can_loop: np.ndarray, now: float) -> None:
+        seconds, self._reviewed_at = min(now - self._reviewed_at, RECENT_S), now
         for (pod, kind), traffic in [*self._traffic.items()]:
             if pod not in self._watched:  # then nothing says what passed beside them
                 traffic.passes = sorted({stop.at for stop in traffic.stops})
-            traffic.stops = {stop for stop in traffic.stops if stop.at > now - ACTIVE_S}
+            traffic.stops = [stop for stop in traffic.stops if stop.at > now - ACTIVE_S]
             del traffic.passes[: bisect_left(traffic.passes, now - ACTIVE_S - TOLD_S)]
             traffic.outages = [outage for outage in traffic.outages if outage.until > now - QUIET_S]
+            traffic.heavy = traffic.heavy if traffic.heavy and traffic.heavy.until > now - QUIET_S else None
             if len({stop.tor for stop in traffic.stops if stop.is_routed}) > 1:  # loopbacks die on shut links too
-                self._find_outages(pod, traffic, now)
-            if not (traffic.stops or traffic.outages or pod in self._watched):
+                self._find_heavy_loss(pod, kind, traffic, seconds, now)
+                if self._can_tell(kind, traffic, bool(can_loop[self._leaves[pod]].all())):
+                    self._find_outages(pod, traffic, now)
+            else:
+                traffic.crossed = 0.0
+            if not (traffic.stops or traffic.outages or traffic.heavy or pod in self._watched):
                 del self._traffic[pod, kind]
         self._watched = sorted(
             {pod for (pod, _), it in self._traffic.items() if it.outages or len({stop.tor for stop in it.stops}) > 1}
         )
 
+    def _can_tell(self, kind: Kind, traffic: Traffic, can_loop: bool) -> bool:
+        """Where loopbacks go they must die too, or the mirrors may have stopped above silent hosts. And only they can
+        show that large probes of one class pass."""
+        if can_loop:
+            return not all(stop.is_routed for stop in traffic.stops)
+        return kind.traffic == ANY or not kind.is_large
+
     def _find_outages(self, pod: int, traffic: Traffic, now: float) -> None:
         """Each lies between two rounds in which probes passed, or after the last."""
         passes, tors, between = traffic.passes, self._tors[pod], defaultdict[int, list[Stop]](list)
-        for stop in sorted(traffic.stops):
+        for stop in sorted(stop for stop in traffic.stops if stop.is_whole):
             number = bisect_left(passes, stop.at - SAME_ROUND_S)
             if number == len(passes) or passes[number] > stop.at + SAME_ROUND_S:
                 between[number].append(stop)
@@ -113,7 +154,7 @@ class Pods:
             since, until = passes[number - 1] if number else stops[0].at, stops[-1].at
             is_long = (passes[number] if number < len(passes) else until) - since > RECENT_S
             is_wide = len({stop.tor for stop in stops}) >= min(FEW, len(tors) // 2 + 1)
-            if not (is_long and is_wide and self._leaves_in_use(tors, now) <= {stop.leaf for stop in stops}):
+            if not (is_long and is_wide and {*self._leaves_in_use(pod, now).tolist()} <= {it.leaf for it in stops}):
                 continue
             if traffic.outages and since < traffic.outages[-1].until + RECENT_S:  # one round may straddle its start
                 traffic.outages[-1].until = max(traffic.outages[-1].until, until)
@@ -122,37 +163,63 @@ class Pods:
             if np.count_nonzero(were_sound) > 1:  # the last ToR to stop is one cause, and its leaves would be several
                 traffic.outages.append(Outage(since, until, tors[were_sound].tolist()))
 
-    def _leaves_in_use(self, tors: np.ndarray, now: float) -> set[int]:
-        graph, places = self._site.graph, self._places
-        leaves = np.unique(np.concatenate([graph.peer[ports_of(graph, tor, UPPER)] for tor in tors.tolist()]))
-        is_routed = np.arange(SORTS * self._site.classes) & PINNED == 0
-        return {*leaves[places.rates(places.first[leaves] + WAY + DOWN, now)[:, is_routed, PROBES].sum(1) > 1].tolist()}
+    def _find_heavy_loss(self, pod: int, kind: Kind, traffic: Traffic, seconds: float, now: float) -> None:
+        """Nearly all its ToRs lose much, and no leaf is spared. Only routed probes count: policers take loopbacks."""
+        tors, nodes = self._tors[pod], np.append(self._tors[pod], self._leaves[pod])
+        rates = self._routed_down(nodes, kind, now)
+        traffic.crossed = traffic.crossed * math.exp(-seconds / FADE_S) + seconds * rates
+        is_sound = (self._known.faults["rate"][tors] < LOUD) & (self._mirrors.passed_at[tors] > now - ACTIVE_S)
+        sound, lost = {*tors[is_sound].tolist()}, np.zeros((2, self._site.nodes))
+        stops = [stop for stop in traffic.stops if stop.probes and stop.tor in sound]
+        if len({stop.tor for stop in stops}) <= max((1 - 1 / FEW) * len(sound), 1):
+            return
+        at, leaf, tor, _, _, *counts = np.array(stops).T
+        for end in (leaf, tor):
+            lost += [np.bincount(end.astype(int), it * np.exp((at - now) / FADE_S), len(lost[0])) for it in counts]
+        shares = lost[0, nodes] / (traffic.crossed + RECENT_S * rates + lost[1, nodes] + 1)
+        in_use = self._leaves_in_use(pod, now)
+        of_leaves = shares[len(tors) :][np.isin(self._leaves[pod], in_use)]
+        if (self._known.faults["rate"][in_use] > of_leaves / FEW).all():
+            return  # their other losses have proved them
+        is_alike = of_leaves.min(initial=1) > of_leaves.max(initial=0) / FEW
+        if is_alike and np.sort(shares[: len(tors)][is_sound])[(len(sound) - 1) // 2] > HEAVY:
+            since = traffic.heavy.since if traffic.heavy and at.max() < traffic.heavy.until + ACTIVE_S else at.max()
+            traffic.heavy = Outage(float(since), float(at.max()), sorted(sound))
+
+    def _routed_down(self, nodes: np.ndarray, kind: Kind, now: float) -> np.ndarray:
+        """A second, through each."""
+        rates = self._places.rates(self._places.first[nodes] + WAY + DOWN, now)[..., PROBES]
+        return np.asarray(rates @ (kind.has(self._cells) & (self._cells & PINNED == 0)))
+
+    def _leaves_in_use(self, pod: int, now: float) -> np.ndarray:
+        return np.asarray(self._leaves[pod][self._routed_down(self._leaves[pod], Kind(ANY, False), now) > 1])
 
     def were_cut_off(self, rows: np.ndarray, hops: np.ndarray) -> np.ndarray:
-        """For each row and its hop: whether that is into a ToR whose whole pod was cut off from such probes. A pod
-        that has lately been so may be so again, until probes have passed for long enough to show that it was not."""
+        """For each row and its hop: whether that is into a ToR whose whole pod was cut off from such probes, or lost
+        much of them. One that has lately been so may be so again, until it has had the time to show that it was not."""
         is_so, hop = np.zeros(len(rows), bool), rows["path"][np.arange(len(rows)), hops]
         for (_, kind), traffic in self._traffic.items():
-            is_like = hop["cell"] & LARGE > 0 if kind == ANY_LARGE else (hop["cell"] // SORTS == kind) | (kind == ANY)
-            for outage in traffic.outages:
-                is_unsure = rows["sent_by"] > max(traffic.passes[-1:], default=-math.inf) - TOLD_S
-                is_then = is_unsure | (rows["sent_by"] < outage.until + TOLD_S)
-                is_so |= is_like & is_then & np.isin(hop["node"], outage.tors)
-        return np.asarray(is_so & (hop["way"] >> 1 == UPPER) & (rows["loss"]["last"] != 2 * hops - 3))
+            for outage in [*traffic.outages, traffic.heavy] if traffic.heavy else traffic.outages:
+                shown_at = self._reviewed_at if outage is traffic.heavy else max(traffic.passes, default=-math.inf)
+                is_then = (rows["sent_by"] > shown_at - TOLD_S) | (rows["sent_by"] < outage.until + TOLD_S)
+                is_so |= kind.has(hop["cell"]) & is_then & np.isin(hop["node"], outage.tors)
+        has_left = rows["loss"]["last"] == 2 * hops - 3  # its last copy is from leaving the leaf
+        return np.asarray(is_so & (hop["way"] >> 1 == UPPER) & ~has_left)
 
-    def outages(self) -> list[tuple[int, list[Outage]]]:
-        """Each kind of traffic that a pod has lately been cut off from, and when."""
-        return [(kind, traffic.outages) for (_, kind), traffic in self._traffic.items() if traffic.outages]
+    def troubled(self) -> list[tuple[Kind, Traffic]]:
+        """The kinds that have had most losses come first, and of two that have had about the same ones the narrower:
+        the rest of the wider kind may not have been probed."""
+        found = [(kind, traffic) for (_, kind), traffic in self._traffic.items() if traffic.outages or traffic.heavy]
+        return sorted(found, key=lambda it: -len(it[1].stops) - FEW * (it[0].is_large + (it[0].traffic != ANY)))
 
 
 @kernel
 def _find_stops(rows, first_tor, switches):
-    """The whole runs whose last copy is from entering a leaf, on their way to a ToR whose mirror had been working."""
+    """The losses whose last copy is from entering a leaf, on their way to a ToR whose mirror had been working."""
     is_stop = np.zeros(len(rows), np.bool_)
     for number, row in enumerate(rows):
         loss, ahead = row["loss"], row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]
-        is_whole = is_placed(row) and loss["together"] == loss["arrived"] and not loss["flags"] & CORRUPTED
         is_short = 0 <= row["path"][row["seen_at"]]["node"] < first_tor <= ahead["node"] < switches
         is_between = not loss["last"] & 1 and ahead["weights"][EATEN] > 0.5 > ahead["weights"][SHOWN]
-        is_stop[number] = is_whole and is_short and is_between
+        is_stop[number] = is_placed(row) and not loss["flags"] & CORRUPTED and is_short and is_between
     return np.flatnonzero(is_stop)

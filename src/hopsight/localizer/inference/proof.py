@@ -606,12 +606,13 @@ def _were_bound_for_the_dead(evidence: Evidence, weighing: Weighing) -> np.ndarr
 
 
 def _were_lost_with_their_pod(evidence: Evidence, weighing: Weighing) -> np.ndarray:
-    """The losses between a leaf and a ToR, from a time when no such probe got from any leaf of theirs to any ToR."""
+    """The losses between a leaf and a ToR, from a time when all of that pod lost such probes. A warning of
+    congestion pages nobody, and a full queue is known by other signs."""
     rows, is_shown = weighing.rows, weighing.fault["mode"] == SHOWN
     every, below = np.arange(len(rows)), np.minimum(weighing.hops + is_shown, rows["hops"] - 1)
     weights = rows["path"]["weights"]
     is_between = weights[every, below, EATEN] > weights[every, below - 1, SHOWN] / 2
-    return np.asarray(is_between & evidence.pods.were_cut_off(rows, below))
+    return np.asarray(is_between & evidence.pods.were_cut_off(rows, below) & (weighing.fault["pattern"] != QUEUE))
 
 
 def _is_shut_the_other_way(evidence: Evidence, fault: np.void) -> bool:
