@@ -19,5 +19,5 @@ took over the clean spell without its gap. It now keeps the gap too, and so does
 
 **Cost.** An all-clear after such a gap can be up to 20 s later.
 
-**Limit.** A fault that is not seen for 50 s is still cleared. It cannot then be told from one that has ended, which is due its all-clear. A localizer
-whose process is new does not know how long the gap was, and adds the spells up as before.
+**Limit.** A fault that is not seen for 50 s is still cleared. It cannot then be told from one that has ended, which is due its all-clear. For a localizer
+whose process is new, see [N891](N891.md).

@@ -263,6 +263,7 @@ class Coverage:
     # Those of them that one with another topology may need, by name and address: the silent, or all if a change is due.
     mirrored_names: list[str] = field(default_factory=list)
     standing: list[str] = field(default_factory=list)  # the open alerts that are not in doubt: see `Alerting.standing`
+    gaps: dict[str, tuple[float, float]] = field(default_factory=dict)  # in those of `clean_s`: see `Trial.gaps`
 
 
 class Publication(NamedTuple):

@@ -82,6 +82,34 @@ def test_nor_by_a_standby_that_takes_over_after_that():
     assert all(alert.seen_at > 50 for alert in record.alerts if alert.state == "resolved")
 
 
+def test_nor_for_a_spell_that_fell_in_a_restart_of_the_only_localizer():
+    loss = LOSS | {"at": 2, "rate": 0.02, "every": 22, "active": 3}
+    record = run(50, loss, fail("kill", "analyzer-0", 23, 4))
+    assert all(alert.seen_at > 50 for alert in record.alerts if alert.state == "resolved")
+
+
+def test_nor_by_one_that_comes_back_later_and_takes_the_lead():
+    loss = LOSS | {"at": 2, "rate": 0.02, "every": 22, "active": 3}
+    record = run(50, loss, fail("kill", "analyzer-0", 23, 11), fail("kill", "analyzer-1", 23, 4), analyzers=2)
+    assert all(alert.seen_at > 50 for alert in record.alerts if alert.state == "resolved")
+
+
+def test_a_black_hole_is_still_called_one_after_a_restart():
+    hole = {"at": 1, "kind": "blackhole", "switch": "leaf-1-0", "rate": 0.003, "direction": "up"}
+    alerts = [alert for alert in run(24, hole, fail("kill", "analyzer-0", 12, 2)).alerts if alert.seen_at < 24]
+    assert [alert.kind for alert in alerts if alert.seen_at < 12][-1] == "blackhole"
+    assert {alert.kind for alert in alerts if alert.seen_at > 12} <= {"blackhole"}
+
+
+def test_but_not_if_it_has_turned_into_other_loss_meanwhile():
+    fault = {"switch": "leaf-1-0", "rate": 0.003, "direction": "up"}
+    hole, loss = fault | {"at": 1, "for": 12, "kind": "blackhole"}, fault | {"at": 13, "kind": "loss"}
+    fields = {"duration": 30, "fabric": FABRIC, "cluster": {"analyzers": 1}}
+    events = [hole, loss, fail("kill", "analyzer-0", 12, 2)]
+    alerts = Simulation(Scenario.model_validate(fields | {"events": events})).run().alerts
+    assert [[alert.kind for alert in alerts if alert.seen_at < at][-1] for at in (12, 30)] == ["blackhole", "loss"]
+
+
 def test_an_alert_resolves_in_time_though_no_localizer_lives_for_all_of_its_clean_spell():
     record = run(64, LOSS | {"at": 1, "for": 3}, *(fail("kill", "analyzer-0", at, 1) for at in (20, 40)))
     assert states(record) == ["firing", "acknowledged", "resolved"] and record.alerts[-1].seen_at <= 4 + RESOLVE_S

@@ -42,6 +42,7 @@ class Surveyor:
         self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
         self.unseen_s: dict[int, float] = {}  # for each trial before this began: the gaps in its clean spell
+        self.restart_s = 0.0  # taken for such a gap, if this process is new and no other has been in charge meanwhile
         self.far_ends: list[int] = []  # of lossy links that no alert names
         self.notices, self.lossy_links = Notices(evidence, trials), LossyLinks(evidence, now)
         self.is_leaving = False  # for another topology
@@ -70,8 +71,12 @@ class Surveyor:
             if (trial := self._trials.get(number.get(name, -1))) and not trial.is_promising:
                 # A standby knows only of the time since it began, and in that it must not have seen the fault.
                 own_s, trial.clean_s = trial.clean_s, max(trial.clean_s, seconds * (is_new or not trial.was_seen))
-                if trial.clean_s > own_s and (unseen_s := self.unseen_s.pop(trial.node, 0)):
-                    trial.gaps = trial.clean_s - own_s * (not is_new), unseen_s
+                if trial.clean_s > own_s:
+                    gaps = view.gaps.get(name, (0.0, 0.0))
+                    if unseen_s := self.unseen_s.pop(trial.node, self.restart_s and self.restart_s + gaps[1]):
+                        gaps = trial.clean_s - own_s * (not is_new), unseen_s
+                    trial.gaps = gaps if gaps[1] else trial.gaps
+        self.restart_s = 0.0
         if view.topology != self._site.fabric.fingerprint:
             names, ours = set(view.mirrored_names), self._names(range(len(self._site.fabric)))
             self._evidence.mirrors.take_over(np.array([name in names for name in ours]), self._started_at)
@@ -118,6 +123,7 @@ class Surveyor:
             [Notice(kind=kind, switch=site.name_of(n) * (n >= 0), text=text) for kind, n, text in found][:MOST_NOTICES],
             rechecks={site.name_of(n): Tally(*trials.tally_of(trials[n]).tolist()) for n in alerted if n in trials},
             clean_s={site.name_of(node): trials[node].clean_s for node in alerted if node in trials},
+            gaps={site.name_of(n): trials[n].gaps for n in alerted if n in trials and trials[n].has_gaps},
             peers=Tally(*self._evidence.take_background(RECENT_S)),
             topology=site.fabric.fingerprint,
             suspects=[

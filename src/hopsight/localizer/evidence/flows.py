@@ -52,6 +52,11 @@ class Flows:
             return False
         return len(tally.moments) < (2 * FEW if tally.is_black_hole or tally.halved else FEW**2)
 
+    def rules_out_black_hole(self, node: int) -> bool:
+        """Too few repeats show nothing either way."""
+        tally = self._tallies.get(node)
+        return bool(tally and (tally.survived > FEW * (tally.died + 1) or tally.halved > 1 + tally.died / FEW))
+
     def loudest(self, node: int) -> float:
         return self._tallies[node].loudest
 

@@ -149,6 +149,11 @@ class Trial:
         if self.rival == culprit and now - broken_at < 2 * ACTIVE_S:
             self.clean_s = max(self.clean_s, min(seconds, QUIET_S - 2 * ACTIVE_S))
 
+    @property
+    def has_gaps(self) -> bool:
+        """In its present clean spell."""
+        return self.gaps[1] > 0 and self.clean_s >= self.gaps[0]
+
     def unseen_s(self, now: float) -> float:
         """All the gaps in its clean spell, if there is one just now; or else 0."""
         if not (self.clean_s and self.probed[1] and now - self.probed[1] > SILENT_S):
