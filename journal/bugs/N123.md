@@ -31,6 +31,9 @@ the promises allow. The new test failed without it. No alert was widened in the 
 **Another attempt that failed.** To give that comparison four times the probes, and the trial's other needs a quarter. Of the three seeds that had been widened after 5.4 to 6.4 s, one was after 1.7 s, and was then given a fifth of its rate; two were not
 within 8 s. It was undone.
 
+**A third attempt that failed.** To hold the link's page for up to 7.5 s while that comparison is undecided. Of three runs that had begun on the link, two were then first paged as the whole ToR, but after 5.3 and 6.3 s and not 1.0 to 1.4 s.
+The third still named the link first, after 8.9 s. And where the link alone was bad, its true page came 2.3 and 4.4 s later. It was undone.
+
 **What is left.** The old test wants the whole ToR named after 3.5 s. Until then its case differs from N248's only in that one link loses 0.2% and not 0.1%. Each loss there is worth odds of about 0.05, so it takes some 170, and a small fabric's
 allowance of marked probes yields about 70 a second. The four seeds that pass do so since the ToR is proved before its leaf has lost much.
 Nor can the first page say less: the link is true in both cases, and the whole ToR in only one.

@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Kind:** wrong answer
 - **Test:** those of the bugs below, and `tests/lab/sim/test_claims.py::test_no_detail_is_false_on_a_policed_working_day`. The false notices have none: no seed shows them on the present code
-- **Known issue:** On simulated working days with policed mirrors and many faults at once, an alert now and then leaves out its link, or a switch with rare outages reads healthy for a moment.
+- **Known issue:** On simulated working days with policed mirrors and many faults at once, the alert for a quiet bad link once named only its spine. That has not recurred, and is not known to be mended.
 
 **How it showed.** On ee956b2, in 56 new seeds from 3700000. It is now one bug for each cause:
 
@@ -36,9 +36,12 @@ A page at several times its fault's rate can come by chance: see [N260](N260.md)
 | `production:4300005` | `down` for a leaf that still forwarded | [N622](N622.md) |
 | `production:3700016` | `corruption` turned into `loss` | [N623](N623.md) |
 | `production:3700021` | a link was not named | open; cutting it down gave [N625](N625.md) |
-| `production:3700021` | a border with outages read healthy once | open |
+| `production:3700021` | a border with outages read healthy once | [N875](N875.md) |
 
 The link's spine is paged before its losses tell the link from its chip. It is then weighed only every 5 s, and by then the runs that the ToRs' policers cut, whose copies the policed mirrors miss, outweigh it. The border's unmarked probes
 happened to lose nothing for a while, and the search, short of probes, had not proved it ([L15](L15.md)). Neither showed with that fault alone, in five or six seeds each, and no fix has been tried.
 
 That day has had neither since [N770](N770.md) to [N777](N777.md). None of those was aimed at them, and any change alters a run, so they are not known to be mended.
+
+**Since then.** The border's case has been cut down and mended: [N875](N875.md). The link's has not. With that day's policers, its ToR without IP-in-IP and that one fault, the first alert named the link in six runs of six.
+So no test shows it, and there is no case to try a fix on.

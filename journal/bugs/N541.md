@@ -15,3 +15,6 @@ after its fault had ended.
 
 **What is left.** No copy shows which leaf a reply was sent to. To put all such losses on the twin that is alerted would give a false all-clear
 whenever both are bad, which is worse.
+
+**Why counting replies cannot help.** The replies that come home by each leaf show which of them eats a tenth ([N532](N532.md)). But an all-clear must rule out 0.05% at the mended leaf, and to see that in the
+difference of two counts takes tens of millions of runs to that pod.

@@ -15,3 +15,5 @@ The claim was then taken back only if more small probes were lost than large one
 
 **An attempt that was dropped.** To give a rare size or class rows of its own, which would keep the first page true too. It changes what every loud fault is weighed on,
 and two simulator tests failed on the code that had it.
+
+**Not cut down.** A ToR that lost 89% by itself, in each direction and stage, was paged in eleven of twelve runs of under 1.5 s. No first page said `large_packets`, so there is no failing case to try a further fix on.

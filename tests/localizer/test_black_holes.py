@@ -236,3 +236,28 @@ def test_outages_in_step_with_the_repeats_are_no_black_hole_though_the_latest_lo
             bench.send(bench.loopbacks(LEAF), 50, 2)
         bench.evidence.flows.is_black_hole(fault, True, bench.now, is_unlike=True)
     assert not bench.evidence.flows.is_black_hole(fault, True, bench.now)
+
+
+@pytest.mark.parametrize(("halved", "kind"), [(0, "blackhole"), (10, "loss")])
+def test_heavy_loss_is_none_though_far_more_routed_flows_die_whose_halving_no_copy_would_show(
+    repeats, bench, halved: int, kind: str
+) -> None:
+    repeats.proof.fault["rate"] = 0.25
+    repeats.die(60)
+    for _ in range(halved):
+        repeats.are_halved(LEAF, "spine-*")
+    bench.drop(LEAF, 1, behind="spine-*")
+    bench.lose_unmarked(bench.to_hosts(LEAF), 600)
+    bench.drops.clear()
+    assert repeats.kind() == kind
+
+
+def test_a_few_strays_show_none_while_the_faults_own_lost_flows_go_on_surviving(repeats, bench) -> None:
+    repeats.survive(100)
+    bench.evidence.flows.count_afresh(bench.number[LEAF], bench.now)
+    for _ in range(4):
+        for _ in bench.rounds(0.5):
+            bench.send(bench.loopbacks(LEAF), 50, 2)
+        repeats.die(1)
+        repeats.survive(1)
+    assert repeats.kind() == "loss"

@@ -197,6 +197,19 @@ def test_marked_probes_that_lose_several_do_not_just_overrule_unmarked_ones(benc
     assert (reason == Reason.watched) == is_healthy
 
 
+@pytest.mark.parametrize(("outages", "is_healthy"), [(range(20), False), ([12] * 20, True)], ids=["many", "one burst"])
+def test_nor_do_unmarked_probes_that_meet_no_outage_overrule_marked_ones_at_a_top_switch(bench, outages, is_healthy):
+    """The marked ones lose 0.2% as they come from the prober, and no trial has yet weighed that."""
+    timeline, routes = Timeline(bench, 2), bench.loopbacks("border-0")
+    for turn in range(20):
+        bench.send(routes, 500, 2, large=True)
+        bench.drop("border-0", 1, behind="prober-*", eats_copy=True, shape="whole")
+        bench.send(routes, outages.count(turn), 2, large=True) if turn in outages else None
+        bench.drops.clear()
+        [reason] = timeline.run(RECENT_S, "border-0")
+    assert (reason == Reason.watched) == is_healthy
+
+
 @pytest.mark.parametrize(("shape", "is_healthy"), [("random", True), ("whole", False)])
 def test_marked_probes_do_not_bound_loss_that_comes_as_outages_as_if_it_were_random(bench, shape, is_healthy):
     """Each loses 0.035%. One outage takes many runs, so 0.1% in outages may well lose as few."""

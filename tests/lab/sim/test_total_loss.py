@@ -90,3 +90,14 @@ def test_so_it_is_where_the_leaf_has_several_uplinks_left() -> None:
 def test_a_pods_only_leaf_that_drops_all_going_down_is_named_without_ip_in_ip() -> None:
     no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
     assert_is_alerted(run(no_ip_in_ip, OUT | {"switch": "leaf-0-0", "direction": "down"}, pods=2, leaves_per_pod=1))
+
+
+@pytest.mark.parametrize(("pods", "seed"), [(2, 9220001), (4, 9220002)])
+def test_an_uplink_that_drops_all_is_named_though_no_copy_shows_the_replies_bound_for_it(pods: int, seed: int) -> None:
+    fabric = {"pods": pods, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 4, "borders": 3}
+    fabric |= {"hosts_per_tor": 12, "spine_chips": 2, "erspan": 3}
+    policed = {"at": 0, "kind": "mirror_limit", "switch": "*", "per_second": 50000, "burst": 1250}
+    loss = {"at": 2, "kind": "loss", "switch": "spine-0-3", "peer": "border-0", "rate": 1, "stage": "egress"}
+    fields = {"seed": seed, "duration": 6, "fabric": fabric, "cluster": {"analyzers": 1}, "events": [policed, loss]}
+    record = Simulation(Scenario.model_validate(fields | {"noise": {"loss": 2e-6, "mirror_delay_ms": [5, 800]}})).run()
+    assert {(alert.switch, alert.peer) for alert in record.alerts} == {("spine-0-3", "border-0")}

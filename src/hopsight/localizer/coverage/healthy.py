@@ -173,6 +173,14 @@ class LossBounds:
             odds[0] = np.minimum(odds[0], self._by_test(by_way[0]) + math.log(2))
         return odds, clean
 
+    def losing_tops(self, odds: np.ndarray) -> np.ndarray:
+        """The top switches whose marked probes keep speaking for the promised loss. Unmarked ones can miss outages,
+        and `lossy_links` does not watch the links to the probers."""
+        is_top = self._evidence.site.fabric.level == 0
+        tops = np.flatnonzero(is_top & (odds[1] > 2 * HEALTHY_ODDS).any(axis=(1, 2)))
+        periods = (self._gains[:, 1, tops].max(axis=(2, 3)) > HEALTHY_ODDS / 2).sum(axis=0)
+        return tops[periods > FEW]
+
     def outlook(self) -> np.ndarray:
         """By switch, class and test: the odds from unmarked probes, if a whole window were like its last part."""
         periods = (self._period - 1 - np.arange(FEW)) % PERIODS

@@ -174,6 +174,7 @@ class Surveyor:
         unreachable = {*evidence.unreachable} - self.notices.dark_pods(now).keys()  # their links seem shut at times
         for reason, which in (  # the last that applies stands
             (Reason.loss_not_located, np.flatnonzero(unbounded | is_disputed(odds, clean))),
+            (Reason.loss_not_located, self._bounds.losing_tops(odds)),
             (Reason.too_few_probes, np.flatnonzero(~is_bounded(clean) | (now - self._probed_since() < SILENT_S))),
             (Reason.loss_not_located, now - trials.doubted_at < ACTIVE_S),
             (Reason.loss_not_located, [*proved, *graph.owner[troubled], *graph.peer[troubled]]),

@@ -1,5 +1,6 @@
 """Tells a black hole from other loss: a lost flow that is sent again dies again, in the same place."""
 
+import math
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -26,12 +27,16 @@ class _Tally:
     loudest: float = 0.0  # of the fault's estimates. One that takes in the pauses of a flapping fault is far too low
     passed: float = 0.0  # repeats that got through it
     survived: float = 0.0  # the same, each by the chance that it was this fault that had lost its flow
+    known_at: float = math.inf  # its fault
+    survived_since: float = 0.0
     died: float = 0.0
     halved: float = 0.0  # of whose repeat it lost one probe and not the other, which no black hole does
+    died_in_view: float = 0.0  # where it would also have shown had they been halved
     links: set[int] = field(default_factory=set)  # that they died on
     moments: set[int] = field(default_factory=set)  # and when
     unlike: int = 0  # the looks at which its latest losses were unlike a black hole's, less the others
     is_black_hole: bool = False
+    is_so_lately: bool = False  # by the repeats since `known_at` alone. More are sought until all of them show it
 
 
 class Flows:
@@ -44,7 +49,8 @@ class Flows:
     def count_afresh(self, node: int, now: float) -> None:
         """For a fault that has just become known."""
         since, last = now - 2 * SILENT_S, self._tallies.get(node)
-        self._tallies[node] = _Tally(since, now + ACTIVE_S, last.loudest if last and last.until > since else 0.0)
+        loudest = last.loudest if last and last.until > since else 0.0
+        self._tallies[node] = _Tally(since, now + ACTIVE_S, loudest, known_at=now)
 
     def needs_repeats(self, node: int, now: float) -> bool:
         tally = self._tallies.get(node)
@@ -72,7 +78,12 @@ class Flows:
         fault["sort"] &= ~PINNED  # the trial may have sent only loopbacks
         until = max(tally.until, now - HINDSIGHT_S * (rate < LOUD))
         holes = np.array([node for node, theirs in self._tallies.items() if theirs.is_black_hole], np.int64)
-        passed, survived, halved, links, times = _count(self._known, fault, rows, holes, tally.until, until)
+        passed, survived, halved, in_view, links, times = _count(self._known, fault, rows, holes, tally.until, until)
+        tally.died_in_view += in_view
+        if tally.until < tally.known_at < until:
+            tally.survived_since += _count(self._known, fault, rows, holes, tally.known_at, until)[1]
+        elif tally.known_at <= tally.until:
+            tally.survived_since += survived
         tally.until, tally.passed, tally.survived = until, tally.passed + passed, tally.survived + survived
         tally.died, tally.halved, tally.loudest = (
             tally.died + len(links),
@@ -87,11 +98,22 @@ class Flows:
         far_ends = self._known.places.graph.peer[[link for link in tally.links if link != NONE]]
         is_located = len(tally.links) > 1 or (by_runs and not np.isin(far_ends, holes).any()) or fault["port"] != NONE
         tally.is_black_hole = bool(is_located and _kills_flows(tally, rate, by_runs, by_flows))
-        return tally.is_black_hole
+        tally.is_so_lately = bool(is_located and rate < LOUD and _kills_flows_lately(tally))
+        return tally.is_black_hole or tally.is_so_lately
+
+
+def _kills_flows_lately(tally: _Tally) -> bool:
+    """The earlier survivors may all be other faults', which were not yet known. Random loss would have gone on leaving
+    more of them than strays die."""
+    died = sum(moment * MOMENT_S > tally.known_at for moment in tally.moments)
+    return not tally.halved and died >= max(FEW, 2 * tally.survived_since / (1 + FEW * tally.is_so_lately))
 
 
 def _kills_flows(tally: _Tally, rate: float, by_runs: bool, by_flows: bool) -> bool:
     if tally.died < FEW**2 * tally.halved:
+        return False
+    # Most halved repeats of routed flows are not seen. Of the rest, even heavy loss halves a good share.
+    if rate >= LOUD and tally.halved > max(FEW**2, tally.died_in_view / (2 * FEW)):
         return False
     # A quiet fault kills flows one at a time, so all that die in one moment count as one.
     died = len(tally.moments) if rate < LOUD else tally.died
@@ -120,6 +142,11 @@ def _kills_flows(tally: _Tally, rate: float, by_runs: bool, by_flows: bool) -> b
 
 
 @inner
+def _is_in_view(loss, at):
+    return loss["nic"] < 0 or 0 <= at - loss["outward_hops"] <= 1  # and no far rack's
+
+
+@inner
 def _is_halved(known, fault, row):
     """Whether it lost one probe of the repeat, and the other came home or got further than missing copies explain."""
     loss = row["loss"]
@@ -128,7 +155,7 @@ def _is_halved(known, fault, row):
     is_apart = row["seen_at"] > seen_at + 1 if loss["flags"] & DEAD_FLOW else loss["arrived"] > 1
     if loss["flags"] & DEAD_FLOW and State.blocked.value <= worst_link(known.links, row) <= State.shut.value:
         return False  # all such flows die there, and of so many some lack several copies
-    is_own = loss["nic"] < 0 or 0 <= at - loss["outward_hops"] <= 1  # and no far rack's
+    is_own = _is_in_view(loss, at)
     is_own &= loss["nic"] < 0 or loss["first_lost_after"] != 2 * loss["outward_hops"] - 1  # or it had left for its host
     return is_apart and is_own and at < row["hops"] and acts_at(known.places, fault, row["path"][at])
 
@@ -153,9 +180,9 @@ def _would_die_anyway(known, fault, row, holes):
 
 @kernel
 def _count(known, fault, rows, holes, since, until):
-    """Of the lost flows that it may have lost: how many passed when sent again, survived and were halved, as in
-    `_Tally`; and on which link, and when, each of the rest died there."""
-    passed, survived, halved, died, stage = 0, 0.0, 0, 0, int(fault["mode"] != EATEN)
+    """Of the lost flows that it may have lost: how many passed when sent again, survived, were halved and died in
+    view, as in `_Tally`; and on which link, and when, each of the rest died there."""
+    passed, survived, halved, in_view, died, stage = 0, 0.0, 0, 0, 0, int(fault["mode"] != EATEN)
     links, times = np.zeros(len(rows), np.int64), np.zeros(len(rows))
     for number in range(len(rows) - 1, -1, -1):
         row = rows[number]
@@ -180,4 +207,5 @@ def _count(known, fault, rows, holes, since, until):
                 fault["rate"], LOUD / FEW
             ):
                 links[died], times[died], died = hop["ports"][stage], row["at"], died + 1
-    return passed, survived, halved, links[:died], times[:died]
+                in_view += _is_in_view(row["loss"], at)
+    return passed, survived, halved, in_view, links[:died], times[:died]

@@ -525,6 +525,10 @@ def _may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
         # They would about as often. Missing copies put a few of any loss on the way down.
         if fault["port"] != NONE or np.count_nonzero(is_down) < max(FEW, len(rows) / (2 * FEW)) or by_hosts > FEW:
             return False
+        # Of a loud fault's runs only a few have rows, so there it is the runs that must be counted.
+        is_few = 2 * FEW * (losses["runs"] @ is_down) < rows["loss"]["runs"] @ (weighing.shares * is_across)
+        if is_few and fault["rate"] > 1 / 2:
+            return False
         ports = np.union1d(ports, left_by[is_down])
     # What hosts drop seems lost on the link whenever their ToR's copies go missing.
     missing = evidence.mirrors.shares[last["node"][at_tor], 0, ANY_COPY] ** np.minimum(losses["together"][at_tor], 2)

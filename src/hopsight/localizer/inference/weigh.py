@@ -8,6 +8,7 @@ import numpy as np
 
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit, known_rate, unnamed_rate
+from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
 from hopsight.localizer.evidence.places import (
     BY_ALL,
@@ -34,7 +35,16 @@ from hopsight.localizer.inference.last_uplink import (
     spares_routed_probes,
     spares_way_down,
 )
-from hopsight.localizer.inference.patterns import ANY_FAULT, ANYTHING, FLOWS, PATTERNS, QUEUE, RANDOM, chances_of
+from hopsight.localizer.inference.patterns import (
+    ANY_FAULT,
+    ANYTHING,
+    FLOWS,
+    OUTAGE,
+    PATTERNS,
+    QUEUE,
+    RANDOM,
+    chances_of,
+)
 from hopsight.localizer.inference.rivals import DECAP_POLICER, FULL_QUEUE, KINDS, is_on_link, list_rivals, probed_at
 from hopsight.localizer.inference.uncopied import copied_rows, set_aside, share_of_unseen
 from hopsight.localizer.inference.work import MOST_ROWS, PER_ENTRY, PER_ROW, PER_WEIGHING, allowance
@@ -115,6 +125,8 @@ def best_weighing(
         weighing = found if found and found.margin > RIVAL_ODDS else weighing
     if weighing and weighing.margin >= RIVAL_ODDS and not is_congestion and (link := _dead_way_in(known, weighing)):
         weighing = weighing._replace(fault=link[0])
+    if weighing and weighing.margin >= RIVAL_ODDS and not is_congestion and (link := _dead_way_out(known, weighing)):
+        weighing = weighing._replace(fault=link[0], supposed_rate=1.0)
     if not (first and weighing) or weighing.margin >= RIVAL_ODDS or is_congestion or work[0] <= 0:
         return weighing
     if part := _telling_part(known, first):
@@ -215,6 +227,27 @@ def _dead_way_in(known: Known, weighing: Weighing) -> list[np.void]:
     fault["slot"], fault["port"], fault["place"] = BY_PORT + ENTERING, port, places.of_port[port, 0] + ENTERING
     fault["rate"], fault["probed"], fault["precise"] = min(rate, 1), own, odds
     return [fault] * bool(rate > 1 / 2 and odds > RIVAL_ODDS)
+
+
+def _dead_way_out(known: Known, weighing: Weighing) -> list[np.void]:
+    """The one uplink on which all loopbacks die, if all of a switch's losses may have been bound for it and its other
+    uplinks pass theirs. No copy shows which one a lost reply was to take, so its whole way up fits those better."""
+    fault, graph, rows = np.array([weighing.fault])[0], known.places.graph, weighing.rows
+    if fault["slot"] >= BY_PORT or (fault["mode"], fault["pattern"]) != (SHOWN, OUTAGE):
+        return []
+    side = np.array(ports_of(graph, int(fault["node"]), UPPER))
+    links = known.links[side]
+    is_stopped = links["deaths"] >= FEW
+    if np.count_nonzero(is_stopped) != 1 or len(side) < 2 or links["state"][is_stopped][0] == State.shut:
+        return []
+    hops, port = rows["path"][np.arange(len(rows)), weighing.hops], int(side[is_stopped][0])
+    is_there = (hops["way"] & 1 == UPPER) & np.isin(hops["ports"][:, LEAVING], (port, NONE))
+    events, has_passed = rows["loss"]["events"] * weighing.shares, links["passed_at"] > links["died_at"][is_stopped][0]
+    if events @ ~is_there > events.sum() / ENOUGH or not has_passed[~is_stopped].all() or _is_to_prober(graph, port):
+        return []
+    fault["slot"], fault["port"], fault["place"] = BY_PORT + LEAVING, port, known.places.of_port[port, 0] + LEAVING
+    fault["probed"], fault["rate"], fault["precise"] = fault["probed"] * fault["rate"], 1, 2 * RIVAL_ODDS
+    return [fault] * bool(weighing.fault["rate"] > 1 / FEW / len(side) and events @ (rows["loss"]["nic"] >= 0) > FEW)
 
 
 def _routed_into(places: Places, fault: np.void, port: int, count: Callable[[Places, np.void], float]) -> float:
