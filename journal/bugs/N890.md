@@ -1,9 +1,10 @@
 # N890: Lossy switches read healthy while a prober's kernel refuses some sends
 
-- **State:** fixed
-- **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_own_drops.py`, `tests/wire/test_interfaces.py::test_a_sender_says_which_packets_the_kernel_refused`
+- **State:** partly fixed
+- **Kind:** late or missed
+- **Test:** `tests/lab/sim/test_own_drops.py`, `tests/wire/test_interfaces.py::test_a_sender_says_which_packets_the_kernel_refused`; expected to fail: `tests/lab/sim/test_own_drops.py::test_the_only_prober_finds_lossy_switches_though_its_socket_overflows_without_a_break`
 - **Found by:** a tester of the core
+- **Known issue:** While the only prober's reply socket overflows without a break, or its kernel refuses most probes, faults can go unalerted; it has a `prober_loss` notice, and they do not read healthy.
 
 **How it showed.** On the Linux Clos, one of the prober's two uplinks had an MTU of 1450, or a transmit queue that overflowed. A spine that then lost 1% read
 `healthy` for all of 24 s, with no alert and no notice. A reply socket that keeps overflowing did the same.

@@ -85,6 +85,13 @@ class LongFullSocket(FullSocket):
     EVERY_S, FULL_S = 0.3, 0.06
 
 
+class EverFullSocket(TroubledWire):
+    """It drops something in every tick, though here none of the replies."""
+
+    def overflows(self) -> int:
+        return int(1000 * self.now()) * self.is_troubled()
+
+
 def run(monkeypatch, wire: type, events: list[dict], probers: int = 1, seed: int = 9230000, **more: object):
     """Who was alerted; when each switch last read healthy; and the last notices."""
     healthy_at, notices, report = {}, set(), Surveyor.report
@@ -115,3 +122,12 @@ def test_the_only_prober_still_finds_lossy_switches_and_is_said_to_be_in_trouble
 def test_probes_whose_losses_no_localizer_hears_of_make_no_switch_healthy(monkeypatch) -> None:
     _, healthy_at, notices = run(monkeypatch, UntoldRefusals, FAULTS)
     assert max(healthy_at.values(), default=0) < FAULT_AT + 3 and ("prober_loss", "prober-0") in notices
+
+
+def test_a_socket_that_overflows_without_a_break_makes_no_switch_healthy(monkeypatch) -> None:
+    _, healthy_at, notices = run(monkeypatch, EverFullSocket, FAULTS)
+    assert max(healthy_at.values(), default=0) < FAULT_AT and notices == {("prober_loss", "prober-0")}
+
+
+def test_the_only_prober_finds_lossy_switches_though_its_socket_overflows_without_a_break(monkeypatch) -> None:
+    assert run(monkeypatch, EverFullSocket, FAULTS)[0].keys() == {"leaf-0-1", "tor-0-1"}
