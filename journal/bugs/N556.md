@@ -13,3 +13,6 @@ a link, so none of the checks on a far end applied. Why those copies were missin
 **Fix.** Probes that were bound for a switch while it showed no sign of life are no proof against the port before it, unless that eats most of them. The test is on hand-built evidence.
 
 **Cost.** Such a fault is alerted only once its far end is back.
+
+**A bug of the first fix.** It also looked up the far end of a port to a host, and so every localizer met an error for as long as such a port ate probes. A tester of the fix found it
+within minutes; `test_a_port_to_a_host_has_no_far_end_to_be_dead` holds it.

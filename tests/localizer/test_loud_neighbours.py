@@ -2,6 +2,8 @@
 
 There the comparison of explanations errs now and then, by chance. Here it is made to, and the controls must hold."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -286,3 +288,13 @@ def test_a_spines_port_is_not_named_for_probes_bound_for_a_dead_leaf_whose_copie
     port = port_of(bench, SPINE, LEAF)
     place = bench.evidence.places.of_port[port, 0] + LEAVING
     assert is_proved(bench, SPINE, place, slot=BY_PORT + LEAVING, port=port, mode=EATEN) != is_dead
+
+
+def test_a_port_to_a_host_has_no_far_end_to_be_dead(bench):
+    graph, fault = bench.site.graph, np.zeros(1, FAULT)[0]
+    bench.drop(TOR, 0.2)
+    bench.probe(bench.to_hosts(TOR), 1)
+    rows, port = bench.rows_near(TOR), ports_of(graph, bench.number[TOR], LOWER)[-1]
+    fault["node"], fault["port"], fault["slot"], fault["mode"] = bench.number[TOR], port, BY_PORT + LEAVING, EATEN
+    assert len(rows) and graph.far_port[port] == NONE
+    assert not proof._were_bound_for_the_dead(bench.evidence, SimpleNamespace(fault=fault, rows=rows)).any()

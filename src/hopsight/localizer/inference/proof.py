@@ -595,9 +595,9 @@ def _were_bound_for_the_dead(evidence: Evidence, weighing: Weighing) -> np.ndarr
     that share their power die together, so it counts for nothing that one fault here would explain them all.
     Nor is a port shown to eat a few of the probes that die one hop on in any case: only their copies are missing."""
     graph, fault, rows = evidence.site.graph, weighing.fault, weighing.rows
-    if fault["mode"] == EATEN and fault["slot"] == BY_PORT + LEAVING and fault["rate"] < 1 / 2:
-        has_far_end = graph.far_port[fault["port"]] != NONE
-        return np.asarray(has_far_end & (rows["sent_by"] < evidence.lifeless_at[graph.peer[fault["port"]]] + RECENT_S))
+    is_to_a_switch = fault["slot"] == BY_PORT + LEAVING and graph.far_port[fault["port"]] != NONE
+    if fault["mode"] == EATEN and is_to_a_switch and fault["rate"] < 1 / 2:
+        return np.asarray(rows["sent_by"] < evidence.lifeless_at[graph.peer[fault["port"]]] + RECENT_S)
     if fault["mode"] != SHOWN:
         return np.zeros(len(rows), bool)
     every, sent_by = np.arange(len(rows)), rows["sent_by"]
