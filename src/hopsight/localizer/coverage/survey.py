@@ -67,6 +67,7 @@ class Surveyor:
         that had not been located keeps its notice until there has been time to see it again. A switch that died
         meanwhile will never show this localizer that its mirror worked."""
         number, is_new = self._site.fabric.number, now - self._started_at < SILENT_S
+        self.note_off(view)
         for name, seconds in view.clean_s.items():
             if (trial := self._trials.get(number.get(name, -1))) and not trial.is_promising:
                 # A standby knows only of the time since it began, and in that it must not have seen the fault.
@@ -84,6 +85,16 @@ class Surveyor:
         self._evidence.mirrors.take_over(view.mirrored, self._started_at)
         if is_new:
             self._inherited = [(n.kind, number[n.switch], n.text) for n in view.notices if n.kind in DOUBTS]
+
+    def note_off(self, view: Coverage) -> None:
+        """The switches above the racks that another localizer knew to be out of service."""
+        fabric = self._site.fabric
+        if view.topology == fabric.fingerprint:
+            off = np.flatnonzero(view.reasons == Reason.out_of_service).tolist()
+        else:
+            names = {notice.switch for notice in view.notices if notice.kind == Reason.out_of_service.name}
+            off = [fabric.number[name] for name in names & fabric.number.keys()]
+        self._evidence.links.take_over([node for node in off if node < fabric.first_tor])
 
     def _names(self, switches: Iterable[int]) -> list[str]:
         """With another address it is another mirror session."""
@@ -172,6 +183,7 @@ class Surveyor:
         beside = [peer for node in unseen for peer in graph.peer[ports_of(graph, node)] if peer < len(fabric)]
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         unreachable = {*evidence.unreachable} - self.notices.dark_pods(now).keys()  # their links seem shut at times
+        were_off = evidence.links.were_off * (now - self._started_at < SILENT_S)  # lest another restart forget them
         for reason, which in (  # the last that applies stands
             (Reason.loss_not_located, np.flatnonzero(unbounded | is_disputed(odds, clean))),
             (Reason.loss_not_located, self._bounds.losing_tops(odds)),
@@ -195,6 +207,7 @@ class Surveyor:
                 Reason.out_of_service,
                 [node for node in unreachable if not is_heard[node] and evidence.is_away(node, now)],
             ),
+            (Reason.out_of_service, [node for node in were_off if not is_heard[node]]),
             (Reason.maintenance, maintenance),
             (Reason.alert_open, alerted),
         ):

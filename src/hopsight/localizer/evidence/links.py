@@ -101,6 +101,9 @@ class Links:
         self._replied_at, self.reached_at, self._reached_since = np.full((3, site.nodes), -np.inf)
         self._routed_at = np.full(site.nodes, -np.inf)  # and when any was last sent to its hosts
         self._stops: dict[int, list[float]] = {}  # when its loopbacks and replies lately stopped together
+        self.were_off: list[int] = []  # by another localizer's word, and no loopback has got to them since
+        self._inherited: set[int] = set()  # the links to them that have been taken for shut
+        self._retried_until: dict[int, float] = {}  # of those, the ones that may yet show that they came back dead
 
     def note_racks(self, tallies: np.ndarray, sent_at: float) -> None:
         _note_racks(tallies, self._replied_at, self.reached_at, self._reached_since, self._routed_at, sent_at)
@@ -137,6 +140,7 @@ class Links:
     def review(self, tallies: np.ndarray, has_late_replies: np.ndarray, faults: np.ndarray, now: float) -> None:
         """It clears the columns of `tallies` that it reads. `has_late_replies` is for each rack. `faults` is for each
         node: the share of probes that it is known to drop with their copies."""
+        self._inherit_shut(now)
         ports = np.union1d(self.troubled, np.array([*self._fresh], np.int64))
         links, fade = self.table[ports], math.exp((self._reviewed_at - now) / RECENT_S)
         self._policed += (1 - fade) * (self._missing[:, 0, ANY_COPY] - self._missing[:, 0, LONE_COPY] - self._policed)
@@ -171,6 +175,33 @@ class Links:
         self._lost_by_port *= fade
         self._fresh.clear()
         tallies[:, [ROUTED, REPLIED]] = 0
+
+    def has_unreached_switch(self) -> bool:
+        """Above the racks: one that loopbacks have died on every way down to, ever since this localizer began."""
+        nodes = np.unique(self._site.graph.peer[self.troubled[self.table["passed_at"][self.troubled] == 0]])
+        down = (self.table[self._links_down_to(node)] for node in nodes[nodes < self._site.fabric.first_tor].tolist())
+        return any(links["deaths"].all() and not links["passed_at"].any() for links in down)
+
+    def take_over(self, were_off: list[int]) -> None:
+        """Beside a dead link, one is known to be shut only because it stopped first. To a new localizer both stopped
+        as it began. A switch that has come back dead meanwhile is found as any other is, by the routed probes."""
+        self.were_off = self._never_reached(sorted({*self.were_off, *were_off}))
+
+    def _never_reached(self, nodes: list[int]) -> list[int]:
+        return [node for node in nodes if not self.table["passed_at"][self._links_down_to(node)].any()]
+
+    def _inherit_shut(self, now: float) -> None:
+        graph, self.were_off = self._site.graph, self._never_reached(self.were_off)
+        for port in {far for node in self.were_off for far in graph.far_port[ports_of(graph, node)].tolist()}:
+            if port not in self._inherited and (link := self.table[port])["deaths"]:
+                self._inherited.add(port)
+                self._retried_until[port] = now + SILENT_S
+                link["state"], link["odds"], link["deaths"] = State.shut, -DEAD_ODDS, max(link["deaths"], FEW)
+                link["died_at"], link["dead_at"] = min(link["died_at"], now) - ACTIVE_S, 0
+        for port in [port for port, until in self._retried_until.items() if now > until]:
+            del self._retried_until[port]
+            if self.table["state"][port] == State.shut:
+                self.table["odds"][port] = -DEAD_ODDS
 
     def _note_bypassed(self, now: float) -> None:
         """Links only look shut below a switch that ends no IP-in-IP, but then routed probes still come down them."""
@@ -297,7 +328,8 @@ class Links:
         if_dead, if_shut = (lossy + unsettled) / (working + unsettled), lossy / working.clip(1)
         share = np.where(share < 1, 1 - (1 - DEAD_SHARE) * (1 - if_shut / if_dead), 1)
         beside_loud = -beside["dying"] * np.log(share) - (1 - share) * if_dead * expected * beside["links"]
-        beside_loud[links["state"] == State.shut] = 0  # it is not likely to have come back dead just now
+        # One that is shut is not likely to have come back dead just now, unless it went unwatched until lately.
+        beside_loud[(links["state"] == State.shut) & ~np.isin(ports, [*self._retried_until])] = 0
         is_beside_loud = (lossy > 0) & (lossy < working)
         # A death may be told of a review or two after its probe was counted, so no one review may turn a link.
         most = np.where(is_beside_loud | (links["state"] >= State.shut), DEAD_ODDS / 2, np.inf)
