@@ -125,8 +125,10 @@ class Pods:
             traffic.outages = [outage for outage in traffic.outages if outage.until > now - QUIET_S]
             traffic.heavy = traffic.heavy if traffic.heavy and traffic.heavy.until > now - QUIET_S else None
             if len({stop.tor for stop in traffic.stops if stop.is_routed}) > 1:  # loopbacks die on shut links too
-                self._find_heavy_loss(pod, kind, traffic, seconds, now)
-                if self._can_tell(kind, traffic, bool(can_loop[self._leaves[pod]].all())):
+                loops = bool(can_loop[self._leaves[pod]].all())
+                can_tell = self._can_tell(kind, traffic, loops)
+                self._find_heavy_loss(pod, kind, traffic, seconds, now, can_tell or not loops)
+                if can_tell:
                     self._find_outages(pod, traffic, now)
             else:
                 traffic.crossed = 0.0
@@ -163,7 +165,9 @@ class Pods:
             if np.count_nonzero(were_sound) > 1:  # the last ToR to stop is one cause, and its leaves would be several
                 traffic.outages.append(Outage(since, until, tors[were_sound].tolist()))
 
-    def _find_heavy_loss(self, pod: int, kind: Kind, traffic: Traffic, seconds: float, now: float) -> None:
+    def _find_heavy_loss(
+        self, pod: int, kind: Kind, traffic: Traffic, seconds: float, now: float, can_tell: bool
+    ) -> None:
         """Nearly all its ToRs lose much, and no leaf is spared. Only routed probes count: policers take loopbacks."""
         tors, nodes = self._tors[pod], np.append(self._tors[pod], self._leaves[pod])
         rates = self._routed_down(nodes, kind, now)
@@ -171,7 +175,7 @@ class Pods:
         is_sound = (self._known.faults["rate"][tors] < LOUD) & (self._mirrors.passed_at[tors] > now - ACTIVE_S)
         sound, lost = {*tors[is_sound].tolist()}, np.zeros((2, self._site.nodes))
         stops = [stop for stop in traffic.stops if stop.probes and stop.tor in sound]
-        if len({stop.tor for stop in stops}) <= max((1 - 1 / FEW) * len(sound), 1):
+        if not can_tell or len({stop.tor for stop in stops}) <= max((1 - 1 / FEW) * len(sound), 1):
             return
         at, leaf, tor, _, _, *counts = np.array(stops).T
         for end in (leaf, tor):
