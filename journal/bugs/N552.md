@@ -12,3 +12,5 @@
 **Fix.** After a turn that was cut short, those that have had their last tries do not lead the next.
 
 **Cost.** If the receiver is mended just then, those old events come after the page, as `history.*`.
+
+With the fix the tester's page came after 93 s. In that one run its two controls took 49 and 69 s, against 9 to 49 s before.

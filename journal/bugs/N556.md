@@ -16,3 +16,5 @@ a link, so none of the checks on a far end applied. Why those copies were missin
 
 **A bug of the first fix.** It also looked up the far end of a port to a host, and so every localizer met an error for as long as such a port ate probes. A tester of the fix found it
 within minutes; `test_a_port_to_a_host_has_no_far_end_to_be_dead` holds it.
+
+The tester's starved case then gave no false page in two clusters, which says little of so rare a bug. [N857](N857.md) is a second guard. Once, under yet more load and beside a dead spine that had no alert, a sound leaf was paged for its link to a sound ToR; two more tries did not repeat it.

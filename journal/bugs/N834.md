@@ -15,3 +15,6 @@ and no leaf in use loses under a quarter of what another does, those losses prov
 **Cost.** ToRs that all do drop so much with their copies were paged on some seeds, by the same chance. They now get only the notice, like the leaves of [N673](N673.md).
 
 **Not tried.** Below a sixteenth the weighing decides alone, as before. The tests of N673, at 5%, are all that was run there.
+
+**A bug of the first fix.** Mirrors that stopped above stalled hosts looked like such loss, and the whole pod got a false `ambiguous_loss` notice: `test_a_random_scenario_keeps_the_promises[innocent-2]` failed.
+Where loopbacks go, some of them must now be lost too.

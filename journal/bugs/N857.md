@@ -14,4 +14,6 @@ the check before an alert did not allow for that, has not been traced. Injected 
 **Fix.** No alert is opened for a link while its far end is alerted as down and was still losing probes at the time. Such a link carries nothing anyway.
 The test hands the localizer such a proof; the starved run was not repeated.
 
+This is the same bug as [N556](N556.md), whose fix is in the check before an alert. Both guards stay.
+
 **Cost.** A link that really is bad is alerted only once its far end is back. A proof that names no link is not covered.
