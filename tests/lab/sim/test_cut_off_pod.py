@@ -108,3 +108,8 @@ def test_one_leaf_with_that_mtu_is_paged() -> None:
 def test_and_so_is_the_one_tor_that_does_not_come_back_with_its_pod() -> None:
     record = run(12, DEAD_TOR, *each(TORS[1:], {"at": 2, "for": 4, "kind": "switch_down"}))
     assert [(alert.switch, alert.kind) for alert in record.claims if alert.seen_at < 11] == [(TORS[0], "down")]
+
+
+def test_a_tor_that_dies_while_all_of_its_pod_drop_large_packets_is_paged() -> None:
+    record = run(16, *each(TORS, WITH_COPIES | MTU | {"at": 2}), DEAD_TOR | {"at": 6}, seed=1)
+    assert [alert.switch for alert in record.firing if alert.seen_at < 16] == [TORS[0]]

@@ -79,3 +79,12 @@ def test_a_leaf_that_dies_just_after_two_others_go_off_is_paged_in_time() -> Non
     fields = {"duration": 20, "seed": 1, "fabric": fabric, "noise": NOISE, "events": events}
     record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1, "stores": 1, "apis": 1}})).run()
     assert [alert.switch for alert in record.firing if alert.seen_at < 17] == ["leaf-0-2"]
+
+
+@pytest.mark.parametrize("seed", [9150000, 9150001])
+def test_two_of_four_top_switches_that_die_together_are_paged_with_one_prober(seed: int) -> None:
+    events = [{"at": 3, "kind": "switch_down", "switch": f"border-{number}"} for number in range(2)]
+    fabric = FABRIC | {"tors_per_pod": 4, "spines_per_plane": 2, "borders": 4, "levels": 2}
+    fields = {"duration": 7, "seed": seed, "fabric": fabric, "noise": NOISE, "events": events}
+    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1, "probers": 1}})).run()
+    assert {alert.switch for alert in record.firing if alert.seen_at < 7} == {"border-0", "border-1"}

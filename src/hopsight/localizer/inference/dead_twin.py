@@ -16,9 +16,10 @@ from hopsight.topology.graph import NONE, UPPER
 
 
 def weigh_as_dead(evidence: Evidence, node: int, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    """None unless it is such a switch, and no rival comes close."""
+    """None unless it is such a switch, and no rival comes close. A top switch is left to its links from the probers:
+    with one prober, all its losses lie on one link, which proves nothing against a whole switch."""
     twin, fault = evidence.twins.twin_of(node), np.zeros(1, FAULT)[0]
-    if node not in evidence.lifeless or twin not in evidence.lifeless:
+    if node not in evidence.lifeless or twin not in evidence.lifeless or evidence.site.graph.level[node] == 0:
         return None
     fault["node"], fault["port"], fault["traffic"], fault["mode"], fault["rate"] = node, NONE, ANY, EATEN, 1
     fault["slot"], fault["place"] = BY_SIDE + ENTERING, evidence.places.first[node] + SIDE + 2 * ENTERING + UPPER
