@@ -102,3 +102,7 @@ def test_outages_are_alerted_at_a_tor_whose_queues_are_full_too() -> None:
     queues = {"at": 1, "kind": "congestion", "switch": TOR, "direction": "down", "rate": 0.01, "drop": 0.75}
     loss = {"at": 3, "kind": "loss", "switch": TOR, "rate": 0.02, "burst_ms": 4, "direction": "down", "stage": "egress"}
     assert_is_alerted(run(14, queues, loss, erspan=2))
+
+
+def test_a_tor_that_stops_ending_ip_in_ip_just_before_its_rack_is_switched_off_is_not_paged() -> None:
+    assert not run(14, REFUSES, {"at": 4.8, "kind": "host_off", "rack": TOR}, mirror_egress=False).firing
