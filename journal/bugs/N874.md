@@ -13,3 +13,5 @@
 None of the seven runs left the link out. Both cases of the test fail without the fix.
 
 **Cost.** One page came 0.6 s later. One run had no alert within 4 s, with the fix or without it ([L15](L15.md)).
+
+**A bug of the first fix.** With a prober as the suspect, which has no uplinks, the localizer met an error: `loud:9300002` crashed. `tests/localizer/test_loud_neighbours.py::test_a_prober_has_no_uplink_to_be_dead` holds it.

@@ -13,8 +13,9 @@ from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, SIDE, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference import proof
+from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.inference.proof import Proof, check
-from hopsight.localizer.inference.weigh import _count_own, weigh
+from hopsight.localizer.inference.weigh import _count_own, _dead_way_out, weigh
 from hopsight.localizer.tuning import DEAD_ODDS
 from hopsight.messages import PINNED
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, ports_of
@@ -298,3 +299,9 @@ def test_a_port_to_a_host_has_no_far_end_to_be_dead(bench):
     fault["node"], fault["port"], fault["slot"], fault["mode"] = bench.number[TOR], port, BY_PORT + LEAVING, EATEN
     assert len(rows) and graph.far_port[port] == NONE
     assert not proof._were_bound_for_the_dead(bench.evidence, SimpleNamespace(fault=fault, rows=rows)).any()
+
+
+def test_a_prober_has_no_uplink_to_be_dead(bench):
+    fault = np.zeros(1, FAULT)[0]
+    fault["node"], fault["mode"], fault["pattern"] = len(bench.site.fabric), SHOWN, OUTAGE
+    assert not _dead_way_out(bench.evidence.known, SimpleNamespace(fault=fault, rows=bench.rows_near(TOR)))

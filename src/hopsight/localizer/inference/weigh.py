@@ -235,7 +235,7 @@ def _dead_way_out(known: Known, weighing: Weighing) -> list[np.void]:
     fault, graph, rows = np.array([weighing.fault])[0], known.places.graph, weighing.rows
     if fault["slot"] >= BY_PORT or (fault["mode"], fault["pattern"]) != (SHOWN, OUTAGE):
         return []
-    side = np.array(ports_of(graph, int(fault["node"]), UPPER))
+    side = np.array(ports_of(graph, int(fault["node"]), UPPER), np.int64)  # a prober has none
     links = known.links[side]
     is_stopped = links["deaths"] >= FEW
     if np.count_nonzero(is_stopped) != 1 or len(side) < 2 or links["state"][is_stopped][0] == State.shut:
