@@ -93,6 +93,10 @@ class Picture:
         self.reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
         self._states = _STATE_OF_REASON[self.reasons]
 
+    @property
+    def unobserved(self) -> list[str]:
+        return self._named("unobserved") + self._fabric.left_out
+
     def report(self) -> CoverageReport:
         return CoverageReport(
             stale=self.stale,
@@ -100,7 +104,7 @@ class Picture:
             switches=len(self._fabric) + len(self._fabric.left_out),
             healthy=self._counts()["healthy"],
             faulty=self._named("faulty"),
-            unobserved=self._named("unobserved") + self._fabric.left_out,
+            unobserved=self.unobserved,
             partial=self._named("partial"),
             notices=self.notices,
             suspects=self.suspects,

@@ -21,7 +21,7 @@ def event(switch: str, seq: int = 1, state: str = "firing", severity: str = "cri
 def test_it_is_resolved_only_when_it_has_fired_again_or_has_been_watched_for_in_vain(tools, monkeypatch):
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
-    picture = SimpleNamespace(blind=False, blindness=[], standing=[])
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[], unobserved=[])
     tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
     courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
 
@@ -56,3 +56,31 @@ def test_it_is_resolved_only_when_it_has_fired_again_or_has_been_watched_for_in_
     assert after(20, restored) == held
     assert peer.alerts()["new"]["labels"]["after_lost_writes"] == "7"
     assert after(12, restored) == {"new": "critical", "congested": "warning"}
+
+
+def test_it_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved(tools, monkeypatch):
+    peer, now = tools.alertmanager(tools.receiver()), [0.0]
+    monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[], unobserved=["dead"])
+    tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
+    courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
+
+    def after(seconds: int, alerts: AlertState) -> set[str | None]:
+        tracker.confirmed_alerts = lambda: alerts
+        for _ in range(seconds):
+            now[0] += 1
+            courier._step()
+        return set(peer.alerts())
+
+    assert after(1, AlertState().followed_by([event("dead"), event("mended")])) == {"dead", "mended"}
+    restored = AlertState(lineage=Lineage((Generation(), Generation(id=7, lost=True))))
+    tracker.loss = LostWrites(text="restored")
+    assert after(35, restored) == {"dead"}
+    tracker.loss = None  # it is no longer news
+    assert after(35, restored) == {"dead"}
+    ends_at = peer.alerts()["dead"]["endsAt"]
+    monkeypatch.setattr(alertmanager, "FIRING_LIFE_S", 2 * alertmanager.FIRING_LIFE_S)  # as if half of it had passed
+    assert after(1, restored) == {"dead"} and peer.alerts()["dead"]["endsAt"] > ends_at
+    picture.unobserved = []
+    assert after(28, restored) == {"dead"}
+    assert after(4, restored) == set()

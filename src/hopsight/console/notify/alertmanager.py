@@ -9,7 +9,7 @@ a slow path to it leaves changes of wording to the others, if they make them.
 
 After a restore the ledger holds alerts as open that may have ended long ago. One of those that the peer lacks is posted
 only once the localizer stands by it. The ledger also lacks alerts whose faults may go on. The peer keeps each of those
-until it has fired again, or hopsight has watched for as long as an all-clear takes.
+until it has fired again, or hopsight has watched its switch for as long as an all-clear takes.
 """
 
 import json
@@ -67,7 +67,7 @@ class AlertmanagerCourier(Courier):
         self._beat_due_at, self._peer_ahead_s = math.inf, 0.0  # the next heartbeat at the latest; the peer's clock
         self._left: set[str] = set()  # the switches whose rewording it has just left to the other nodes
         self._borne_out: set[tuple[int, str]] = set()  # restored alerts, each with the ledger's generation
-        self._watched_s = 0.0  # for how long this node has not been blind, since the last loss
+        self._watched_s: dict[str, float] = {}  # for how long each lost alert's switch has been in view
         self._stepped = 0, 0.0  # that loss, and the time, at the last step
 
     def start(self) -> None:
@@ -98,6 +98,7 @@ class AlertmanagerCourier(Courier):
         doubted = kept | self._doubted(alerts, held, kept)
         faults = self._faults(alerts, held, peer_now, self._request_s > SLOW_S)
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
+        faults += _renewed([alert for alert in _named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
         self._send([*faults, *self._own_health(held, peer_now), *self._loss(peer_now)])
         next_at = asked_at + (BLIND_REPEAT_S if self._left or doubted or self._tracker.picture().blind else REPEAT_S)
         self._history.alerts(alerts.cursor, max(0.0, min(next_at, self._pages_at) - time.monotonic()), limit=1)
@@ -134,17 +135,19 @@ class AlertmanagerCourier(Courier):
 
     def _kept(self, alerts: AlertState, held: list[Posted]) -> set[str]:
         """The switches whose alert at the peer is newer than what the ledger has gone back to."""
-        if not self._tracker.loss or not (loss := alerts.lineage.last_loss):
+        if not (loss := alerts.lineage.last_loss):
             return set()
         now, (known, stepped_at) = time.monotonic(), self._stepped
+        lost = {alert["labels"].get("switch") for alert in _named(FAULT, held) if self._is_lost(alerts, alert, loss)}
         if known != loss.id:
-            self._watched_s = 0.0
-        elif not self._tracker.picture().blind:
-            self._watched_s += min(now - stepped_at, REPEAT_S)
-        self._stepped = loss.id, now
-        if self._watched_s > KEPT_S:
-            return set()
-        return {alert["labels"].get("switch") for alert in _named(FAULT, held) if self._is_lost(alerts, alert, loss)}
+            self._watched_s, stepped_at = {}, now
+        self._stepped, picture = (loss.id, now), self._tracker.picture()
+        watched = set() if picture.blind or not lost else lost.difference(picture.unobserved)
+        for switch in lost if self._tracker.loss else lost - watched:  # an old loss counts only for what is out of view
+            self._watched_s.setdefault(switch, 0.0)
+        for switch in watched & self._watched_s.keys():
+            self._watched_s[switch] += min(now - stepped_at, REPEAT_S)
+        return {switch for switch in lost if self._watched_s.get(switch, math.inf) <= KEPT_S}
 
     def _is_lost(self, alerts: AlertState, held: Posted, loss: Generation) -> bool:
         if (switch := held["labels"].get("switch")) not in alerts.last:
@@ -257,6 +260,12 @@ def _named(alertname: str, alerts: list[Posted]) -> list[Posted]:
 
 def _lasting(alerts: list[Posted], peer_now: float) -> list[Posted]:
     return [alert for alert in alerts if _unix_s(alert["endsAt"]) > peer_now + FIRING_LIFE_S - RENEWED_S]
+
+
+def _renewed(alerts: list[Posted], peer_now: float) -> list[Posted]:
+    """Those that are due, as they are. One that lapsed would read as an all-clear."""
+    lasting, life = _lasting(alerts, peer_now), {"endsAt": _timestamp(peer_now + FIRING_LIFE_S)}
+    return [_resolved(alert, peer_now) | life for alert in alerts if alert not in lasting]
 
 
 def _content(alert: Posted) -> str:
