@@ -84,3 +84,19 @@ def test_it_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved(tools, mon
     picture.unobserved = []
     assert after(28, restored) == {"dead"}
     assert after(4, restored) == set()
+
+
+def test_one_whose_switch_is_in_view_and_has_no_fault_is_resolved_at_once(tools, monkeypatch):
+    peer, now = tools.alertmanager(tools.receiver()), [0.0]
+    monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[], unobserved=[])
+    tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
+    courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
+    tracker.confirmed_alerts = lambda: AlertState().followed_by([event("mended")])
+    courier._step()
+    tracker.confirmed_alerts = lambda: AlertState(lineage=Lineage((Generation(), Generation(id=7, lost=True))))
+    tracker.loss = LostWrites(text="restored")
+    for _ in range(2):
+        now[0] += 1
+        courier._step()
+    assert not peer.alerts()
