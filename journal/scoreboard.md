@@ -28,6 +28,42 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 1b60eb5, against e6c266b
+
+The same 72 seeds, from 9300000, in the same simulator. An earlier commit, 3acc568, was run on them first, and crashed in five ([N556](bugs/N556.md), [N874](bugs/N874.md)).
+One run of the new code crashed, `loud` 9300002, and its 8 due faults count as `never`.
+As much of `production` is in time as before, and fewer of its runs and of `innocent`'s are clean.
+
+| campaign | runs | clean | wrong | due | in time | late | never | read healthy | sound named | false alerts | cpu s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| production old | 36 | 13 | 19 | 517 | 87.81% | 15 | 48 | 1 | 0 | 0 | 182 |
+| production new | 36 | 11 | 20 | 517 | 87.81% | 18 | 45 | 0 | 0 | 0 | 192 |
+| innocent old | 12 | 8 | 1 | 0 | - | 0 | 0 | 0 | 1 | 1 | 112 |
+| innocent new | 12 | 6 | 1 | 0 | - | 0 | 0 | 0 | 1 | 1 | 115 |
+| beside-loud old | 16 | 7 | 3 | 16 | 100% | 0 | 0 | 0 | 0 | 0 | 102 |
+| beside-loud new | 16 | 8 | 2 | 16 | 93.75% | 0 | 1 | 0 | 0 | 0 | 101 |
+| loud old | 8 | 6 | 1 | 67 | 98.51% | 0 | 1 | 0 | 0 | 0 | 201 |
+| loud new | 8 | 5 | 2 | 67 | 86.57% | 0 | 9 | 0 | 0 | 0 | 225 |
+
+The new code's wrong answers, other than faults never alerted:
+
+| job | check | what | the old code |
+|---|---|---|---|
+| loud:9300002 | no_crash | `IndexError` in `_dead_way_out` ([N874](bugs/N874.md)). With its fix, 93ca33a, that run is clean, and all 8 faults are in time | no crash |
+| innocent:9300006 | no_false_alerts, no_needless_pages, alert_evidence, no_host_alerts | a false critical page for tor-0-1 at 7.4 s | the same, at 7.9 s |
+| beside-loud:9300004 | every_alert_precise | border-1 as a black hole, the wrong kind | the same |
+| loud:9300003 | every_alert_precise | leaf-2-1 at 42.6 s does not name the link | - |
+| production:9300008 | every_alert_precise | tor-2-4 as a black hole at 5.0 s, the wrong kind | - |
+| production:9300013 | every_alert_precise | spine-1-1 at 46.0 s does not name the link | the same |
+| production:9300013 | alerts_resolve | the alert for spine-3-2 stays open too long | - |
+| production:9300019 | alert_evidence, every_alert_precise | a warning for spine-0-2 at 15.6 s: the wrong rate, and evidence that the wire does not fully bear out | no_false_all_clear for spine-3-0 |
+| production:9300024 | alert_kinds_true | tor-2-3 at 4.6 s, the wrong kind | the same |
+| production:9300024 | alerts_precise | a black hole on the link of tor-1-3 with leaf-1-0 at 40.6 s | - |
+| production:9300025 | alert_kinds_true | tor-2-0 at 43.5 s, the wrong kind | - |
+| production:9300030 | alert_details_true | border-1 at 38.6 s, the direction of the loss | - |
+
+healthy_when_quiet fails in 14 runs of `production`, 5 of `innocent`, 5 of `beside-loud` and 2 of `loud`.
+
 ### 52b0775, against d36042b
 
 The same 72 unused seeds, from 7200000, in the same lab; every run ended. The difference is within chance. The wrong answers are in [N325](bugs/N325.md).

@@ -4,7 +4,7 @@
 - **Kind:** wrong answer
 - **Test:** those of the bugs below. Also `tests/lab/sim/test_claims.py::test_a_new_working_day_has_no_false_all_clear`, a whole day; expected to fail: `tests/lab/sim/test_lone_prober.py::test_a_top_switchs_loss_on_its_way_down_is_not_put_on_its_link_to_the_only_prober`
 - **Found by:** a sweep of new seeds
-- **Known issue:** Each new set of simulated runs has had a few wrong answers with new causes, mostly an alert's kind or detail, so expect more. Of those found so far, one remains: with only one prober, a top switch's loss may be put on its link to that prober.
+- **Known issue:** Each new set of simulated runs has a few wrong answers with new causes, so expect more. In the last 72, one paged a sound ToR, and eight had an alert with a wrong kind, rate, direction or link, or one that stayed open too long.
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.
 In 4500031 a due fault reads healthy, and 4500041 fails `never_falsely_healthy`, as it did at d24d86c. Four runs have an alert that does not resolve
@@ -72,3 +72,5 @@ What those runs had left:
 | a dead link's alert did not name the link | `loud:8100016` | mended: [N874](N874.md) |
 | a black hole was called `loss` | `loud:8100005`, `8100006` | not traced; the first no longer shows it, and the second was not run again to its end |
 | a false `ambiguous_loss` notice, which may be N755 | `beside-loud:8100252`, `8100266` | not run again |
+
+The wrong answers of 72 runs from 9300000 are listed in [the scoreboard](../scoreboard.md). The false page is [N559](N559.md), and the link that is left out [N4](N4.md). The others are not traced. Six runs have one that e6c266b did not have there, and four have lost one.

@@ -2,8 +2,8 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** those of the bugs below, and `tests/lab/sim/test_claims.py::test_no_detail_is_false_on_a_policed_working_day`. The false notices have none: no seed shows them on the present code
-- **Known issue:** On simulated working days with policed mirrors and many faults at once, the alert for a quiet bad link once named only its spine. That has not recurred, and is not known to be mended.
+- **Test:** those of the bugs below, and `tests/lab/sim/test_claims.py::test_no_detail_is_false_on_a_policed_working_day`. Expected to fail: `tests/lab/sim/test_claims.py::test_a_quiet_bad_link_is_named_on_a_working_day`
+- **Known issue:** On simulated working days with policed mirrors and many faults at once, the alert for a quiet bad link now and then names only its spine.
 
 **How it showed.** On ee956b2, in 56 new seeds from 3700000. It is now one bug for each cause:
 
@@ -44,4 +44,4 @@ happened to lose nothing for a while, and the search, short of probes, had not p
 That day has had neither since [N770](N770.md) to [N777](N777.md). None of those was aimed at them, and any change alters a run, so they are not known to be mended.
 
 **Since then.** The border's case has been cut down and mended: [N875](N875.md). The link's has not. With that day's policers, its ToR without IP-in-IP and that one fault, the first alert named the link in six runs of six.
-So no test shows it, and there is no case to try a fix on.
+It has since shown on `production:9300013`, which the test now runs whole. No fix has been tried on that.

@@ -12,6 +12,6 @@ still dead (P35, P21). It read `unobserved`, and was not paged again. Seeds 9140
 And an api node counted N856's 30 s as watched, though this switch was out of view.
 
 **Fix.** The 30 s are counted for each switch, and not while it is `unobserved`, even once the loss is over an hour old. A kept alert is renewed, so that it does not lapse.
-The switch is still not paged again: [N911](N911.md).
+With it, the tester's script had the alert still at Alertmanager after 62 s. Nobody has tried to break the fix. The switch is still not paged again: [N911](N911.md).
 
 **Cost.** A lost alert whose switch was mended, but is off, unmirrored or in maintenance, stays at Alertmanager until 30 s after that ends, or after the switch leaves the topology.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (48)
+## Open, or partly fixed (57)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -12,7 +12,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [L15](L15.md) | Faults in policed pods, and behind policed mirrors, are alerted late or never (partly fixed) | late or missed | `lab/sim/test_policed_fabrics.py` |
 | [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
-| [L19](L19.md) | A switch that has been switched off is paged (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py`, `localizer/test_loud_neighbours.py` |
+| [L19](L19.md) | A switch that has been switched off is paged (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py`, `localizer/test_loud_neighbours.py`, `lab/sim/test_dead_twins.py` |
 | [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | wrong answer | `lab/sim/test_claims.py` |
 | [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_policed_fabrics.py` |
 | [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
@@ -26,7 +26,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N200](N200.md) | In a fabric of two levels, racks that are switched off page (partly fixed) | wrong answer | `lab/sim/test_sound_switches.py` |
 | [N228](N228.md) | Sprayed replies that a ToR loses are not pinned on it | late or missed | `lab/sim/test_working_day.py` |
 | [N318](N318.md) | In single seconds the fleet gets more probes than `probing.budget` | other | `prober/test_followup.py` |
-| [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy (partly fixed) | wrong answer | `lab/sim/test_claims.py` |
+| [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy (partly fixed) | wrong answer | `lab/sim/test_claims.py`, `lab/sim/test_lone_prober.py` |
 | [N429](N429.md) | A ToR without a mirror that drops all replies on one uplink gets no notice | late or missed | `lab/sim/test_side_by_side.py` |
 | [N464](N464.md) | A policer of IP-in-IP is taken to allow a third of what it does | late or missed | `localizer/test_policed_mirrors.py` |
 | [N480](N480.md) | Without IP-in-IP, a dead spine, or a dead link above the leaves, is not alerted (partly fixed) | late or missed | `lab/sim/test_no_ip_in_ip.py` |
@@ -36,27 +36,36 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted | late or missed | `lab/sim/test_side_by_side.py` |
 | [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_unplaced_loss.py` |
 | [N541](N541.md) | Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies (partly fixed) | other | `lab/sim/test_unplaced_loss.py` |
-| [N542](N542.md) | Stalled hosts beside an overflowing capture start a mended leaf's clean spell again | other | none |
-| [N543](N543.md) | The demo without root once blamed a prober's NIC | wrong answer | none |
+| [N543](N543.md) | The demo without root blames a prober's NIC for what its lab dropped (partly fixed) | wrong answer | `lab/network/test_processes.py` |
 | [N544](N544.md) | A ToR that drops all for its hosts one second in four reads healthy (partly fixed) | late or missed | `lab/sim/test_flapping_last_hop.py` |
-| [N546](N546.md) | After a restart of everything, a few switches read healthy after 2.7 s of probes, not 3 | other | none |
-| [N547](N547.md) | An alert's evidence once did not show in SQL as network timeouts | other | `console/notify/test_monitoring.py` |
-| [N610](N610.md) | A quiet black hole that begins together with other faults goes on being called loss | wrong answer | `localizer/test_black_holes.py` |
-| [N624](N624.md) | Of two spines that die together, one is alerted late (partly fixed) | late or missed | `lab/sim/test_sound_switches.py` |
-| [N640](N640.md) | A webhook that comes back from 500s between two requests can get one event late | lost data | `console/notify/test_awkward_receivers.py` |
+| [N550](N550.md) | Very short outages that come many times a second are called a black hole (partly fixed) | wrong answer | `localizer/test_black_holes.py`, `lab/sim/test_kinds.py` |
+| [N551](N551.md) | A leaf that dies a second after two others of its pod are switched off is paged late or never | late or missed | `lab/sim/test_dead_twins.py` |
+| [N558](N558.md) | A ToR that dies while all the ToRs of its pod drop large packets is not paged | late or missed | `lab/sim/test_cut_off_pod.py` |
+| [N559](N559.md) | A sound ToR is paged if it stops ending IP-in-IP just as its whole rack is switched off | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `console/notify/test_slow_peer.py` |
 | [N673](N673.md) | When both leaves of a pod lose on their way down, there is no alert, and at equal rates no notice (partly fixed) | late or missed | `lab/sim/test_twin_leaves.py` |
 | [N674](N674.md) | A mended ToR's alert stays open for over 60 s while its host ports are congested | other | `localizer/test_all_clear.py` |
-| [N676](N676.md) | A chip's alert goes to and fro between the chip and the whole switch once that polices IP-in-IP | wrong answer | `lab/sim/test_policed_chip.py` |
 | [N701](N701.md) | When all the ToRs of a pod die together, none is alerted | late or missed | `lab/sim/test_dark_pod.py` |
-| [N721](N721.md) | A lost alert that fires again within one `group_interval` makes no new page | other | none |
+| [N773](N773.md) | Heavy loss of every size is said to be mainly of large packets (partly fixed) | wrong answer | `localizer/test_what_is_said.py` |
+| [N790](N790.md) | A switch that dies as its twin is switched off in maintenance is not paged | late or missed | `lab/sim/test_dead_twins.py` |
+| [N810](N810.md) | A webhook that comes back from 500s between two requests can get events after its switch's next | late or missed | `console/notify/test_awkward_receivers.py` |
+| [N835](N835.md) | When both leaves of a pod drop everything going down, with its copies, none is alerted | late or missed | `lab/sim/test_cut_off_pod.py` |
+| [N872](N872.md) | With one prober, a top switch's loss on its way down is put on its link to that prober | wrong answer | `lab/sim/test_lone_prober.py` |
+| [N890](N890.md) | Lossy switches read healthy while a prober's kernel refuses some sends (partly fixed) | late or missed | `lab/sim/test_own_drops.py`, `wire/test_interfaces.py` |
+| [N901](N901.md) | A switch that was off and comes back dead is not paged while its twin is dead | late or missed | `lab/sim/test_off_across_a_restart.py` |
+| [N902](N902.md) | If one switch goes off and its twin dies within one gap of hopsight's own, they cannot be told apart | late or missed | `lab/sim/test_off_across_a_restart.py` |
+| [N911](N911.md) | After a restore with the analyzers restarted, a switch that died after the backup is not paged again | late or missed | `lab/sim/test_dead_since_the_backup.py` |
+| [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended | other | `console/notify/test_kept_pages.py` |
+| [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | none |
+| [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
+| [N918](N918.md) | One of an alert's listed probes was lost by another switch | wrong answer | none |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [X5](X5.md) | Congestion, a deep queue or a flapping link pages or warns as loss (partly fixed) | wrong answer | see its file |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
-| [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py` |
+| [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (427)
+## Fixed (480)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -361,6 +370,17 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N538](N538.md) | A flapping fault gets an all-clear if one of its spells falls in a gap of hopsight's own | wrong answer | `lab/sim/test_failures.py`, `localizer/test_all_clear.py` |
 | [N539](N539.md) | A quiet second fault makes a dead link's page read thirty times milder | wrong answer | `lab/sim/test_two_faults.py` |
 | [N540](N540.md) | A damaged folder of marks stops the archive, and no cure is named | crash or hang | `ledger/test_damaged_day.py` |
+| [N542](N542.md) | Stalled hosts beside an overflowing capture start a mended leaf's clean spell again | other | `lab/sim/test_overflowing_capture.py` |
+| [N546](N546.md) | After a restart of everything, a few switches read healthy after 2.7 s of probes, not 3 | other | `localizer/test_healthy.py` |
+| [N547](N547.md) | The cluster says `ready` while an analyzer's start still leaves lost probes undecided | other | `analyzer/test_waiting.py`, `console/test_api.py` |
+| [N548](N548.md) | An api node that has just answered `stale` says that it is not, and makes the next request wait again | other | `console/test_lost_ledger.py` |
+| [N549](N549.md) | A webhook's page that was set aside is not tried again while another switch's hopeless events take its turn | late or missed | `console/notify/test_awkward_receivers.py` |
+| [N552](N552.md) | A page never gets its turn behind its own switch's hopeless events, if their 500s are slow | late or missed | `console/notify/test_awkward_receivers.py` |
+| [N553](N553.md) | A node that cannot reach a webhook keeps holding its events for 5 s while one is set aside | late or missed | `console/notify/test_awkward_receivers.py` |
+| [N554](N554.md) | `trace` says `never sent` of a probe whose prober died before reporting it | wrong answer | `console/test_terminal.py` |
+| [N555](N555.md) | `ack` and `maintenance start` crash for a user ID without a name | crash or hang | `console/test_terminal.py` |
+| [N556](N556.md) | Short of CPU, a sound spine is paged for its link to a dead leaf | wrong answer | `localizer/test_loud_neighbours.py` |
+| [N557](N557.md) | With one prober, two top switches that die together are not paged | late or missed | `lab/sim/test_dead_twins.py` |
 | [N560](N560.md) | An uplink that still loses large packets is resolved once its leaf ends no IP-in-IP | wrong answer | `lab/sim/test_alert_life.py` |
 | [N561](N561.md) | A bad uplink that is named from its leaf is resolved once that leaf loses IP-in-IP and its mirror | wrong answer | `lab/sim/test_alert_life.py` |
 | [N562](N562.md) | The alert of a dead link into a ToR goes to and fro between the link and the whole switch | wrong answer | `localizer/test_loud_faults.py` |
@@ -378,12 +398,15 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N607](N607.md) | A leaf is paged for replies that one of its spines eats | wrong answer | `localizer/test_proof.py` |
 | [N608](N608.md) | A ToR that eats one class of traffic is called down | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N609](N609.md) | A ToR that drops all but the smallest packets is said to lack IP-in-IP | wrong answer | `lab/sim/test_what_is_told.py` |
+| [N610](N610.md) | A quiet black hole that begins together with other faults goes on being called loss | wrong answer | `localizer/test_black_holes.py` |
 | [N620](N620.md) | A ToR's black hole gets an all-clear once its mirror stops | wrong answer | `lab/sim/test_unplaced_loss.py`, `localizer/test_all_clear.py` |
 | [N621](N621.md) | A sound leaf is paged for one ToR's loss, amid what the pod's policers cut | wrong answer | `localizer/test_policed_neighbours.py` |
 | [N622](N622.md) | A leaf that drops only what goes down is called `down` for good | wrong answer | `lab/sim/test_claims.py` |
 | [N623](N623.md) | An alert for corruption turns into one for plain loss | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N624](N624.md) | Of two spines that die together, one is alerted late | late or missed | `lab/sim/test_dead_twins.py`, `lab/sim/test_sound_switches.py` |
 | [N625](N625.md) | A true alert for a link is widened to its whole spine | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N626](N626.md) | A page's rate is lowered by the losses of congestion that began after its fault had ended | wrong answer | `lab/sim/test_claims.py` |
+| [N640](N640.md) | A webhook that comes back from 500s between two requests can lose an event | lost data | `console/notify/test_awkward_receivers.py` |
 | [N641](N641.md) | `restore-ledger` fails while the last store is paused or hung | crash or hang | `ledger/test_given_up_but_running.py` |
 | [N642](N642.md) | With a proxy in the environment, `restore-ledger` fails and blames the backup | crash or hang | `ledger/test_given_up_but_running.py` |
 | [N643](N643.md) | Once a lost store's name no longer resolves, giving up two stores never brings the ledger back | crash or hang | `ledger/test_given_up_but_running.py` |
@@ -392,13 +415,52 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N671](N671.md) | A dead ToR is never alerted while its other leaf is drained or off | late or missed | `lab/sim/test_below_a_drained_leaf.py` |
 | [N672](N672.md) | Loss on the last link down to a ToR is never alerted | late or missed | `lab/sim/test_below_a_drained_leaf.py` |
 | [N675](N675.md) | A quiet fault gets an all-clear while its switch's queues are full | wrong answer | `localizer/test_all_clear.py` |
+| [N676](N676.md) | A chip's alert goes to and fro between the chip and the whole switch once that polices IP-in-IP | wrong answer | `lab/sim/test_policed_chip.py` |
 | [N700](N700.md) | Sound leaves are paged when all the ToRs of their pod die together, even in maintenance | wrong answer | `lab/sim/test_dark_pod.py`, `localizer/test_proof.py` |
 | [N702](N702.md) | A switch whose fault ends with its maintenance is paged when it is back | wrong answer | `lab/sim/test_alert_life.py`, `localizer/test_explained_alert.py` |
 | [N703](N703.md) | An alert resolves without a word when its class is taken out of `probing.classes` | wrong answer | `localizer/test_new_topology.py` |
 | [N720](N720.md) | After a restore, switches that were mended long ago page anew | wrong answer | `console/notify/test_stale_pages.py`, `lab/sim/test_restored_alerts.py` |
+| [N721](N721.md) | A lost alert that fires again within one `group_interval` makes no new page | other | `console/notify/test_fired_again.py` |
 | [N722](N722.md) | A guard can end while its key and certificate are being renewed | crash or hang | `security/test_passing_trouble.py` |
 | [N723](N723.md) | After one passing read error, an api node refuses every token until their file changes | crash or hang | `security/test_passing_trouble.py` |
 | [N724](N724.md) | `restore-ledger` waits in silence for an S3 that never answers | other | `ledger/test_silent_archive.py` |
+| [N750](N750.md) | The alert for bit errors that take every large packet goes to and fro between two kinds | wrong answer | `lab/sim/test_kinds.py` |
+| [N751](N751.md) | An alert is updated for a neighbour's black hole, long after its own fault has ended | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N752](N752.md) | A shut link is paged beside a dead border whose rate reads low | wrong answer | `localizer/test_loud_neighbours.py` |
+| [N753](N753.md) | A sound leaf is paged for late replies that a spine ate as its fault ended | wrong answer | `localizer/test_loud_neighbours.py` |
+| [N754](N754.md) | As a leaf or a border dies, the ToRs below it get a notice of loss at the last hop | wrong answer | `localizer/test_notices.py` |
+| [N755](N755.md) | Beside a loud fault and overrun policers, a sound switch gets a notice of ambiguous loss | wrong answer | `localizer/test_notices.py` |
+| [N756](N756.md) | When work is short, a dead switch's fault lapses, and it is not called down | wrong answer | `localizer/test_bounded_work.py` |
+| [N770](N770.md) | A fault's rate is thinned by probes that never met it, and it gets a warning for a page | wrong answer | `localizer/test_what_is_said.py` |
+| [N771](N771.md) | A warning is said again for a new kind while its proof leans towards a page | wrong answer | `localizer/test_rise_to_critical.py` |
+| [N772](N772.md) | A ToR that drops only large packets is called `down` | wrong answer | `localizer/test_what_is_said.py` |
+| [N774](N774.md) | A black hole on the way up is said to be east-west only | wrong answer | `localizer/test_what_is_said.py` |
+| [N775](N775.md) | A leaf's random loss is called a black hole for flows that its ToR eats | wrong answer | `localizer/test_black_holes.py` |
+| [N776](N776.md) | A loud black hole goes on being called loss where hosts police their replies | wrong answer | `localizer/test_black_holes.py` |
+| [N777](N777.md) | Background loss gives an east-west fault the direction `down` | wrong answer | `localizer/test_what_is_said.py` |
+| [N811](N811.md) | An api node that cannot reach a webhook holds up event after event by 5 s | late or missed | `console/notify/test_awkward_receivers.py` |
+| [N830](N830.md) | Sound ToRs are paged as down when both leaves of their pod drop everything going down | wrong answer | `lab/sim/test_cut_off_pod.py` |
+| [N831](N831.md) | Sound leaves are paged when all the ToRs of their pod drop large packets, or one class | wrong answer | `lab/sim/test_cut_off_pod.py` |
+| [N832](N832.md) | A dead ToR's alert is rewritten as a fault of its link to a sound leaf | wrong answer | `lab/sim/test_cut_off_pod.py` |
+| [N833](N833.md) | A pod that is cut off for one second in four gets no notice, or its sound ToRs are paged | wrong answer | `lab/sim/test_cut_off_pod.py` |
+| [N834](N834.md) | Sound ToRs are paged when both leaves of their pod drop much of what goes down | wrong answer | `lab/sim/test_cut_off_pod.py` |
+| [N850](N850.md) | After a restore, a mended switch still pages anew if there is other trouble nearby | wrong answer | `lab/sim/test_restored_beside_trouble.py` |
+| [N851](N851.md) | A huge `--after-probe` is accepted, and the probers then crash | crash or hang | `ledger/test_operators_slips.py` |
+| [N852](N852.md) | After a restore by root, the store never returns | crash or hang | `ledger/test_operators_slips.py` |
+| [N853](N853.md) | `give-up-archive` does not cure an archive whose folder `identity` is damaged | crash or hang | `ledger/test_damaged_day.py` |
+| [N854](N854.md) | A backup's name, or the operator's shell, breaks a backup or a restore | other | `ledger/test_operators_slips.py` |
+| [N855](N855.md) | Ctrl-C is ignored while a restore waits for S3 | crash or hang | `ledger/test_silent_archive.py` |
+| [N856](N856.md) | A restore resolves at Alertmanager an alert whose fault goes on | wrong answer | `console/notify/test_kept_pages.py` |
+| [N857](N857.md) | Short of CPU, a sound spine is paged for its link to a dead leaf | wrong answer | `localizer/test_link_to_the_dead.py` |
+| [N870](N870.md) | A leaf's loss on its way down is not alerted while its twin ends no IP-in-IP | late or missed | `lab/sim/test_unplaced_loss.py` |
+| [N871](N871.md) | Heavy random loss at a leaf is called a black hole | wrong answer | `localizer/test_black_holes.py` |
+| [N873](N873.md) | A switch that drops all of its east-west traffic, and nothing else, is not alerted | late or missed | `lab/sim/test_directions.py` |
+| [N874](N874.md) | A spine's uplink that drops everything is alerted as the whole spine | wrong answer | `lab/sim/test_total_loss.py` |
+| [N875](N875.md) | A top switch with rare outages reads healthy against its marked probes | wrong answer | `localizer/test_healthy.py` |
+| [N891](N891.md) | A flapping fault gets an all-clear if one of its spells falls in a restart of all localizers | wrong answer | `lab/sim/test_failures.py` |
+| [N892](N892.md) | After a restart, a black hole's alert is updated to `loss` | wrong answer | `lab/sim/test_failures.py` |
+| [N900](N900.md) | After a restart, a switch that was switched off long before is paged if its twin is dead | wrong answer | `lab/sim/test_off_across_a_restart.py` |
+| [N910](N910.md) | After a restore with the analyzers restarted, a switch that died after the backup gets an all-clear | wrong answer | `console/notify/test_kept_pages.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |

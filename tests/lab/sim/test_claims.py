@@ -110,3 +110,13 @@ def test_a_new_working_day_has_no_false_all_clear() -> None:
     """A black hole of 0.1% is updated as a warning when it is due a page."""
     problems = findings_of(Simulation(draw_scenario("production", 7100022)).run()).problems
     assert not [str(problem) for problem in problems if problem.check == "no_false_all_clear"]
+
+
+def test_a_quiet_bad_link_is_named_on_a_working_day() -> None:
+    problems = findings_of(Simulation(draw_scenario("production", 9300013)).run()).problems
+    assert not [str(problem) for problem in problems if problem.check == "every_alert_precise"]
+
+
+def test_a_top_switch_that_eats_half_of_what_the_only_prober_sends_it_is_alerted() -> None:
+    problems = findings_of(Simulation(draw_scenario("beside-loud", 9300010)).run()).problems
+    assert not [str(problem) for problem in problems if problem.check == "every_fault_alerted"]
