@@ -73,4 +73,4 @@ What those runs had left:
 | a black hole was called `loss` | `loud:8100005`, `8100006` | not traced; the first no longer shows it, and the second was not run again to its end |
 | a false `ambiguous_loss` notice, which may be N755 | `beside-loud:8100252`, `8100266` | not run again |
 
-The wrong answers of 72 runs from 9300000 are listed in [the scoreboard](../scoreboard.md). The false page is [N559](N559.md), and the link that is left out [N4](N4.md). The others are not traced. Six runs have one that e6c266b did not have there, and four have lost one.
+The wrong answers of 72 runs from 9300000 are listed in [the scoreboard](../scoreboard.md). The false page is [N559](N559.md), and the link that is left out [N4](N4.md). The others are not traced. Seven runs have one that e6c266b did not have there, and about as many have lost one.
