@@ -65,7 +65,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (480)
+## Fixed (481)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -461,6 +461,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N892](N892.md) | After a restart, a black hole's alert is updated to `loss` | wrong answer | `lab/sim/test_failures.py` |
 | [N900](N900.md) | After a restart, a switch that was switched off long before is paged if its twin is dead | wrong answer | `lab/sim/test_off_across_a_restart.py` |
 | [N910](N910.md) | After a restore with the analyzers restarted, a switch that died after the backup gets an all-clear | wrong answer | `console/notify/test_kept_pages.py` |
+| [N919](N919.md) | On real interfaces a prober can stay behind for good after a spell of load, and switches read `partial` | late or missed | `prober/test_held_letters.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |

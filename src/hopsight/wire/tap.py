@@ -9,6 +9,7 @@ import mmap
 import socket
 import struct
 import time
+from collections.abc import Callable
 
 import numpy as np
 
@@ -98,11 +99,18 @@ class Tap:
 
     def flush(self) -> None:
         """Waits until `receive` can see every packet that has arrived so far."""
+        is_flushed = self.begin_flush()
+        while not is_flushed():
+            time.sleep(BLOCK_WAIT_MS / 8000)
+
+    def begin_flush(self) -> Callable[[], bool]:
+        """For a caller that cannot wait: it is given what says when that is so."""
         in_order = (self._headers[(self._block + ahead) % len(self._headers)] for ahead in range(len(self._headers)))
         filling = next((header for header in in_order if not header[STATUS] & OURS), None)
+        if not filling or not filling[PACKET_COUNT]:
+            return lambda: True
         deadline = time.monotonic() + LONGEST_FLUSH_S
-        while filling and filling[PACKET_COUNT] and not filling[STATUS] & OURS and time.monotonic() < deadline:
-            time.sleep(BLOCK_WAIT_MS / 8000)
+        return lambda: not filling[PACKET_COUNT] or bool(filling[STATUS] & OURS) or time.monotonic() >= deadline
 
     def overflows(self) -> int:
         """How many packets the kernel has dropped because the ring was full. Raises OSError once its interface is gone:
