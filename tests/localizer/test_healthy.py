@@ -281,6 +281,32 @@ def test_a_mirror_that_has_missed_most_of_a_few_copies_is_not_yet_taken_for_soun
     assert Reason.watched not in reasons
 
 
+def mirror_reasons(bench, small_missing: float, large_missing: float) -> list[Reason]:
+    """For six seconds after a gap that met a trial. The census sends a few small probes, and a watch large ones."""
+    timeline, reasons = Timeline(bench, 4.1), []
+    timeline.run(5, LEAF)
+    bench.missing[LEAF] = 0.999
+    bench.probe(bench.loopbacks(LEAF), ROUND_S, 8000)
+    for _ in range(12):
+        bench.missing[LEAF] = large_missing
+        for _ in bench.rounds(RECENT_S):
+            bench.report_unmarked(timeline.looped, timeline.routed)
+            bench.send(bench.loopbacks(LEAF), 8, 2, large=True)
+        bench.missing[LEAF] = small_missing
+        bench.send(bench.loopbacks(LEAF), 2, 2)
+        reasons.append(bench.reason(LEAF))
+    return reasons
+
+
+def test_a_moments_gap_in_its_mirror_that_met_a_trial_is_soon_forgotten(bench):
+    assert {*mirror_reasons(bench, 0, 0)[2:]} == {Reason.watched}
+
+
+@pytest.mark.parametrize("missing", [(0.8, 0), (0, 0.8), (0.8, 0.8)], ids=["small", "large", "both"])
+def test_a_mirror_that_goes_on_missing_most_copies_of_either_size_stays_lossy(bench, missing):
+    assert {*mirror_reasons(bench, *missing)} == {Reason.mirror_lossy}
+
+
 def test_a_mirror_that_was_sound_is_lossy_within_three_seconds_of_counts(bench):
     timeline = Timeline(bench)
     timeline.run(20)

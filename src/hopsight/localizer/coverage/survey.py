@@ -11,7 +11,7 @@ from hopsight.localizer.coverage.notices import Notices
 from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
+from hopsight.localizer.evidence.mirrors import LONE_COPY, LOSSY_SHARE
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Wait
@@ -22,7 +22,6 @@ from hopsight.plan import Avoided
 from hopsight.records import Coverage, Notice, Reason, Suspect, Tally
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, ports_of
 
-LOSSY_SHARE = 0.6  # chosen: a mirror that loses more of its copies is not relied on
 BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
 MOST_NOTICES = 1000
 BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
@@ -159,7 +158,7 @@ class Surveyor:
         self._unwatched_at[
             [*np.flatnonzero(~evidence.baselines.is_probed[: len(fabric)] & ~is_bounded(clean)).tolist(), *maintenance]
         ] = now
-        is_lossy = (shares[..., ANY_COPY] > LOSSY_SHARE).any(axis=1) & np.isinf(evidence.policers.limits[COPIES])
+        is_lossy = evidence.mirrors.misses_most() & np.isinf(evidence.policers.limits[COPIES])
         is_lossy |= (shares[:, 0, LONE_COPY] > LOSSY_SHARE) | self._is_swamped(now)
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
         proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}

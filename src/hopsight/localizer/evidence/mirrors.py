@@ -1,9 +1,11 @@
 """How likely each switch's mirror is to miss a copy, measured on probes that are known to have passed it."""
 
+import math
+
 import numpy as np
 
 from hopsight.jit import hot, inner, signed
-from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, RECENT_S, SILENT_S
+from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, HEALTHY_ODDS, RECENT_S, SILENT_S
 from hopsight.memory import expect
 from hopsight.messages import (
     CUT,
@@ -29,6 +31,9 @@ ANY_COPY, LONE_COPY, RUN_END = range(3)
 RATIOS = ((DUE, MISSED), (VOUCHED, STRAYED), (ENDINGS, CUT))
 SPAN_S = RECENT_S / 2  # the first two are also kept by when the probes were sent, for SILENT_S
 DARK_SHARE = 0.98  # chosen: a mirror that misses so many of its copies gives no coverage
+LOSSY_SHARE = 0.6  # chosen: a mirror that loses more of its copies is not relied on
+# In odds, for a mirror that loses a third of that against one that loses that: a copy that came, and one that did not.
+CAME_ODDS, MISSED_ODDS = math.log((1 - LOSSY_SHARE / 3) / (1 - LOSSY_SHARE)), math.log(1 / 3)
 
 
 class Mirrors:
@@ -42,17 +47,25 @@ class Mirrors:
         self.tallies = np.zeros((site.nodes, TALLIES))  # since whoever reads a column last cleared it
         self.copied_at, self.passed_at = np.full((2, site.nodes), -np.inf)  # the latter when a probe was sent that did
         self.working_at = self.copied_at.copy()  # like `copied_at`, but a gap of hopsight's own does not age it
+        self._mended = np.zeros(site.nodes)  # the odds of that, by its latest small copies
         self._spans = np.full(round(SILENT_S / SPAN_S), -1)
         self._by_span = np.zeros((len(self._spans), site.nodes, RUN_END, 2), np.float32)
 
     def add(self, tallies: np.ndarray, sent_at: float) -> None:
         _note_passed(tallies, self.passed_at, sent_at, self.tallies, self._sums, self.shares)
         _add(tallies, self.tallies, self._sums, self.shares, self.in_view, self.is_flickering)
+        _note_mended(tallies, self._mended)
         span = int(sent_at / SPAN_S)
         if self._spans[slot := span % len(self._spans)] < span:
             self._spans[slot], self._by_span[slot] = span, 0
         if self._spans[slot] == span:
             _add_to_span(tallies, self._by_span[slot])
+
+    def misses_most(self) -> np.ndarray:
+        """For each switch. Outside a trial only a few small copies a second are due from it, and those would take many
+        seconds to outweigh the thousand that one look may have missed in a gap."""
+        small, large = (self.shares[..., ANY_COPY] > LOSSY_SHARE).T
+        return large | (small & (self._mended < HEALTHY_ODDS))
 
     def shares_when(self, sent_at: float, sent_by: float, nodes: np.ndarray) -> np.ndarray:
         """For probes that waited for a slow host. A mirror may have mended since, and one that no probe measured
@@ -139,6 +152,19 @@ def _add(tallies, totals, sums, shares, in_view, is_flickering):
                     by_policer = shares[node, size, ANY_COPY] - shares[node, size, LONE_COPY]
                     is_stopped = by_policer >= 1 - 1 / FEW**2 and not is_flickering[node]
                     in_view[node, size] = 1 if by_policer <= 1 / FEW or is_stopped else max(1 - by_policer, 1 / FEW**2)
+
+
+@hot
+def _note_mended(tallies, odds):
+    """A cumulative sum. A look's tallies are all added before it is bounded."""
+    for tally in tallies:
+        node, what = divmod(signed(tally["key"]), TALLIES)
+        if 0 <= node < len(odds) and what in (DUE, MISSED):
+            odds[node] += tally["probes"] * (CAME_ODDS if what == DUE else MISSED_ODDS - CAME_ODDS)
+    for tally in tallies:
+        node, what = divmod(signed(tally["key"]), TALLIES)
+        if 0 <= node < len(odds) and what == DUE:
+            odds[node] = min(max(odds[node], 0.0), 2 * HEALTHY_ODDS)
 
 
 @hot
