@@ -97,6 +97,8 @@ class Mailbox:
         self._collected_at = time.monotonic()
         self._heard: dict[str, Heard] = {}  # by label
         self._foreign_at = -math.inf  # when a node with another topology was last heard
+        self._strangers: set[str] = set()  # those that were heard before they were met
+        self.stranger_at = -math.inf  # when the latest of them was first heard
         self.meet({})
 
     def meet(self, registered: dict[str, str]) -> None:
@@ -119,6 +121,10 @@ class Mailbox:
             socket.connect(f"tcp://{address}")
             self._peers[label] = Peer(address, socket)
             self._liveness.meet(label)
+
+    @property
+    def has_strangers(self) -> bool:
+        return not self._strangers <= self._peers.keys()
 
     def live(self, role: str) -> list[str]:
         return self._liveness.live(role)
@@ -171,6 +177,8 @@ class Mailbox:
         end = 1 + int.from_bytes(letter[:1])
         topology, dated, *fields = msgpack.unpackb(letter[1:end])
         header, body, now = Header(*fields), memoryview(letter)[end:], time.monotonic()
+        if header.label not in self._peers and header.label not in self._strangers:
+            self._strangers, self.stranger_at = self._strangers | {header.label}, now
         if header.label in self._peers and not header.stranded:
             self._heard[header.label] = Heard(int(topology), float(dated), now)
         if topology != self._topology:

@@ -27,7 +27,7 @@ from hopsight.topology.reload import TopologyWatch, start_over
 
 log = structlog.get_logger()
 
-MEMBERS_S, LONGEST_SLEEP_S = 4.0, 0.1
+MEMBERS_S, NEWCOMER_S, LONGEST_SLEEP_S = 4.0, 0.2, 0.1
 LAST_LETTERS_S, LAST_CALLS_S = 0.2, 2.0
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
 
@@ -152,7 +152,10 @@ class Node:
             letters = self.mailbox.collect()
         for clerk in self._clerks:
             clerk.deliver()
-        if time.monotonic() >= self._members_at:
+        # Until all know of a newcomer, they differ on who takes which racks and copies. It may not have registered yet.
+        now, mailbox = time.monotonic(), self.mailbox
+        is_meeting = now - mailbox.stranger_at < MEMBERS_S and mailbox.has_strangers
+        if now >= self._members_at - (MEMBERS_S - NEWCOMER_S) * is_meeting:
             self._members_at = float("inf")
             self._registrar.ask("members", then=self._meet)
         return letters
