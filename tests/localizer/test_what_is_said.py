@@ -338,3 +338,19 @@ def test_a_few_losses_to_background_on_the_way_down_give_an_east_west_fault_no_d
     assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "down"
     proof.extent.lost[DOWN] *= 2 / proof.extent.lost[DOWN].sum() + 1e-6
     assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "any"
+
+
+def test_no_probe_is_listed_that_was_lost_two_hops_on_with_the_copies_between(new_bench) -> None:
+    """One such probe in each round, beside a fault that takes about as many."""
+    for seed in SEEDS:
+        bench, strays = new_bench(seed=seed), set()
+        for _ in bench.rounds(2):
+            bench.drops, bench.missing = [], {}
+            bench.drop("leaf-1-1", 0.001)
+            bench.send(bench.loopbacks("leaf-[01]-*"), 125)
+            bench.drops, bench.missing = [], {"spine-*": 1}
+            bench.drop("border-*", 1, behind="spine-*", eats_copy=True)
+            strays.add(str(bench._next_id))
+            bench.send(bench.loopbacks("leaf-1-1"), 1, 1)
+        if isinstance(bench.verdict("leaf-1-1"), Proof):
+            assert strays.isdisjoint(probe.probe_id for probe in said_of(bench, "leaf-1-1").evidence), seed

@@ -5,6 +5,7 @@ import pytest
 from hopsight.console.coverage import Picture
 from hopsight.lab.drill.record import Record
 from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim import quorum
 from hopsight.lab.sim.simulation import WARM_UP_S, Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 1, "hosts_per_tor": 20}
@@ -59,3 +60,10 @@ def test_switches_stay_healthy_when_the_leading_analyzer_is_cut_off_and_comes_ba
     )
     reports = {at: picture.report() for at, picture in pictures.items() if at >= 8}
     assert not [at for at, report in reports.items() if report.healthy < 0.75 * report.switches]
+
+
+def test_the_longest_election_among_the_stores_blinds_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(quorum, "ELECTION_S", (quorum.ELECTION_S[1],) * 2)
+    events = [{"at": 4, "for": 4, "kind": "pause", "process": "store-leader"}]
+    _, pictures = watch(Scenario.model_validate({"duration": 9, "fabric": FABRIC, "events": events}))
+    assert not [at for at, picture in pictures.items() if at > 3 and picture.report().blind]
