@@ -304,7 +304,30 @@ def test_a_moments_gap_in_its_mirror_that_met_a_trial_is_soon_forgotten(bench):
 
 @pytest.mark.parametrize("missing", [(0.8, 0), (0, 0.8), (0.8, 0.8)], ids=["small", "large", "both"])
 def test_a_mirror_that_goes_on_missing_most_copies_of_either_size_stays_lossy(bench, missing):
-    assert {*mirror_reasons(bench, *missing)} == {Reason.mirror_lossy}
+    assert {*mirror_reasons(bench, *missing)[1:]} == {Reason.mirror_lossy}
+
+
+def reason_after_a_look(timeline: Timeline, missing: float) -> Reason:
+    bench = timeline.bench
+    for _ in bench.rounds(RECENT_S):
+        bench.report_unmarked(timeline.looped, timeline.routed)
+    bench.missing[TOR] = missing
+    bench.send(bench.loopbacks(TOR), 200, 2, large=True)
+    return bench.reason(TOR)
+
+
+def test_one_look_whose_copies_were_held_up_does_not_make_a_mirror_lossy(bench):
+    timeline = Timeline(bench, 4.1)
+    timeline.run(5)
+    assert {reason_after_a_look(timeline, missing) for missing in (0, 0.85, 0, 0)} == {Reason.watched}
+
+
+@pytest.mark.parametrize("between", [0, 1, 4])
+def test_a_second_such_look_soon_after_does(bench, between):
+    timeline = Timeline(bench, 4.1)
+    timeline.run(5)
+    reasons = [reason_after_a_look(timeline, missing) for missing in (0.85, *[0] * between, 0.85)]
+    assert reasons[-1] == Reason.mirror_lossy
 
 
 def test_a_mirror_that_was_sound_is_lossy_within_three_seconds_of_counts(bench):

@@ -36,7 +36,7 @@ class Surveyor:
         self._site, self._evidence, self._bounds, self._trials = evidence.site, evidence, bounds, trials
         self._started_at, self._silent_at = now, np.full(self._site.nodes, -np.inf)
         self._has_chips = np.bincount(self._site.graph.owner, self._site.graph.chip)[: len(self._site.fabric)] > 0
-        self._unwatched_at = self._silent_at.copy()
+        self._unwatched_at, self._lossy_at = self._silent_at.copy(), self._silent_at.copy()
         self._inherited: list[tuple[str, int, str]] = []
         self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
@@ -113,8 +113,13 @@ class Surveyor:
     ) -> Coverage:
         site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
         odds[0, self._with_chips_beside(avoided.spared)] = np.inf  # the baseline may not reach all of their chips
-        reasons = self._reasons(odds, clean, alerted, maintenance, now)
+        is_lossy = self._lossy_mirrors()
+        reasons = self._reasons(odds, clean, is_lossy, alerted, maintenance, now)
         self._choose_watched(odds, clean, reasons, now)
+        # A mirror's loss may be that of a single look, whose copies were held up on their way. So it takes two views.
+        if (is_first := is_lossy & (now - self._lossy_at > SILENT_S)).any():
+            reasons = self._reasons(odds, clean, is_lossy & ~is_first, alerted, maintenance, now)
+        self._lossy_at[is_lossy] = now
         found = [("blind", -1, why)] if (why := self.blindness(now)) else self.notices.of(reasons, now)
         found = [*dict.fromkeys([*found, *self._inherited * (now - self._started_at < WINDOW_S + SILENT_S)])]
         # A ToR that drops all for its hosts now and then looks like hosts that fall silent, whose probes count for
@@ -149,17 +154,25 @@ class Surveyor:
         peers = {peer for node in switches for peer in graph.peer[ports_of(graph, node)].tolist()}
         return [peer for peer in peers if peer < len(self._has_chips) and self._has_chips[peer]]
 
+    def _lossy_mirrors(self) -> np.ndarray:
+        mirrors, is_policed = self._evidence.mirrors, np.isfinite(self._evidence.policers.limits[COPIES])
+        return (mirrors.misses_most() & ~is_policed) | (mirrors.shares[:, 0, LONE_COPY] > LOSSY_SHARE)
+
     def _reasons(
-        self, odds: np.ndarray, clean: np.ndarray, alerted: list[int], maintenance: list[int], now: float
+        self,
+        odds: np.ndarray,
+        clean: np.ndarray,
+        is_lossy: np.ndarray,
+        alerted: list[int],
+        maintenance: list[int],
+        now: float,
     ) -> np.ndarray:
         evidence, trials, fabric, graph = self._evidence, self._trials, self._site.fabric, self._site.graph
-        is_heard, shares = evidence.mirrors.is_heard(now), evidence.mirrors.shares
+        is_heard = evidence.mirrors.is_heard(now)
         self._silent_at[~is_heard & (now - self._started_at > SILENT_S)] = now
         self._unwatched_at[
             [*np.flatnonzero(~evidence.baselines.is_probed[: len(fabric)] & ~is_bounded(clean)).tolist(), *maintenance]
         ] = now
-        is_lossy = evidence.mirrors.misses_most() & np.isinf(evidence.policers.limits[COPIES])
-        is_lossy |= (shares[:, 0, LONE_COPY] > LOSSY_SHARE) | self._is_swamped(now)
         unbounded, troubled = ~is_bounded(odds), evidence.links.having(State.blocked, State.dead)
         proved = {node: trial.fault for node, trial in trials.items() if trial.fault is not None}
         faults = evidence.known.faults
@@ -198,7 +211,7 @@ class Surveyor:
                 Reason.hosts_not_answering,
                 fabric.first_tor + np.flatnonzero(evidence.baselines.is_short_of_replies(passing * MUTE_SHARE)),
             ),
-            (Reason.mirror_lossy, is_lossy),
+            (Reason.mirror_lossy, is_lossy | self._is_swamped(now)),
             (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
             (Reason.not_probed, ~evidence.baselines.is_probed),
             (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
