@@ -264,6 +264,7 @@ class Coverage:
     mirrored_names: list[str] = field(default_factory=list)
     standing: list[str] = field(default_factory=list)  # the open alerts that are not in doubt: see `Alerting.standing`
     gaps: dict[str, tuple[float, float]] = field(default_factory=dict)  # in those of `clean_s`: see `Trial.gaps`
+    off_for_work: list[str] = field(default_factory=list)  # out of service, which their reason `maintenance` hides
 
 
 class Publication(NamedTuple):

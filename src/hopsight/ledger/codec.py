@@ -78,13 +78,14 @@ def encode_coverage(coverage: Coverage) -> bytes:
     tallies, date = (coverage.rechecks, coverage.peers), (coverage.after_revision, coverage.after_s)
     doubts = [suspect.model_dump() for suspect in coverage.suspects], coverage.untested
     rest = coverage.topology, *date, coverage.clean_s, *doubts, coverage.mirrored.tobytes(), coverage.mirrored_names
-    return _pack(reasons, floors, notices, coverage.nodes, *tallies, *rest, coverage.standing, coverage.gaps)
+    newest = coverage.standing, coverage.gaps, coverage.off_for_work
+    return _pack(reasons, floors, notices, coverage.nodes, *tallies, *rest, *newest)
 
 
 def decode_coverage(data: bytes) -> Coverage:
     reasons, floors, notices, nodes, rechecks, peers, topology, revision, after_s, *rest = _unpack(data)
     clean_s, suspects, untested, *newer = rest  # an older version's view lacks the last
-    mirrored, mirrored_names, standing, gaps = newer + [b"", [], list(clean_s), {}][len(newer) :]
+    mirrored, mirrored_names, standing, gaps, off_for_work = newer + [b"", [], list(clean_s), {}, []][len(newer) :]
     return Coverage(
         np.frombuffer(reasons, np.uint8),
         np.frombuffer(floors, "<f4"),
@@ -102,4 +103,5 @@ def decode_coverage(data: bytes) -> Coverage:
         mirrored_names,
         standing,
         {switch: tuple(seconds) for switch, seconds in gaps.items()},
+        off_for_work,
     )

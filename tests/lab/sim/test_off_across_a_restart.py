@@ -45,3 +45,20 @@ def test_so_is_one_that_comes_back_dead_beside_its_dead_twin_while_it_is_watched
 
 def test_where_one_goes_off_and_the_other_dies_within_the_gap_the_dead_one_is_paged() -> None:
     assert paged(run(GOES_OFF | {"at": 8.2, "switch": "border-0"}, dies("border-1", 8.9), RESTART)) == {"border-1"}
+
+
+IN_WORK = {"at": 0, "kind": "maintenance", "switch": OFF}
+
+
+def test_it_is_known_to_be_off_though_it_is_in_maintenance_and_its_twin_that_dies_in_the_gap_is_paged() -> None:
+    assert paged(run(IN_WORK, GOES_OFF, dies(TWIN, 8.5), RESTART)) == {TWIN}
+
+
+def test_it_is_still_known_to_be_off_if_its_maintenance_ends_in_the_gap() -> None:
+    record = run(IN_WORK | {"for": 8.5}, GOES_OFF, dies(TWIN, 5), RESTART)
+    assert paged(record) == {TWIN}
+    assert all(("out_of_service", OFF) in reading.notices for reading in record.coverage[13:17])
+
+
+def test_one_that_comes_back_dead_as_its_maintenance_ends_in_the_gap_is_paged() -> None:
+    assert paged(run(IN_WORK | {"for": 8.5}, GOES_OFF | {"for": 8.5}, dies(OFF, 8.5), RESTART)) == {OFF}

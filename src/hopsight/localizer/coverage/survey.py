@@ -93,6 +93,7 @@ class Surveyor:
         else:
             names = {notice.switch for notice in view.notices if notice.kind == Reason.out_of_service.name}
             off = [fabric.number[name] for name in names & fabric.number.keys()]
+        off += [fabric.number[name] for name in view.off_for_work if name in fabric.number]
         self._evidence.links.take_over([node for node in off if node < fabric.first_tor])
 
     def _names(self, switches: Iterable[int]) -> list[str]:
@@ -130,6 +131,7 @@ class Surveyor:
         mirrors, mirrored = self._evidence.mirrors, self._evidence.would_show_death()[: len(site.fabric)]
         is_silent = mirrors.working_at[: len(site.fabric)] < max(mirrors.copied_at.max(), self._started_at) - SILENT_S
         is_silent |= np.isinf(mirrors.copied_at[: len(site.fabric)])
+        off_for_work = {*maintenance}.intersection(self._off(now) if maintenance else ())
         return Coverage(
             reasons,
             np.where(UNOBSERVED[reasons] | (reasons == Reason.loss_not_located), 1, floors.clip(max=1)).astype(
@@ -145,6 +147,7 @@ class Surveyor:
                 Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()
             ],
             untested=self._untested(),
+            off_for_work=[site.name_of(n) for n in sorted(off_for_work) if reasons[n] == Reason.maintenance],
             mirrored=mirrored,
             mirrored_names=self._names(np.flatnonzero(mirrored & (is_silent | self.is_leaving)).tolist()),
         )
@@ -194,8 +197,6 @@ class Surveyor:
         unseen = [node for node in unseen if node < len(fabric) and not is_heard[node] and node not in alerted]
         beside = [peer for node in unseen for peer in graph.peer[ports_of(graph, node)] if peer < len(fabric)]
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
-        unreachable = {*evidence.unreachable} - self.notices.dark_pods(now).keys()  # their links seem shut at times
-        were_off = evidence.links.were_off * (now - self._started_at < SILENT_S)  # lest another restart forget them
         for reason, which in (  # the last that applies stands
             (Reason.loss_not_located, np.flatnonzero(unbounded | is_disputed(odds, clean))),
             (Reason.loss_not_located, self._bounds.losing_tops(odds)),
@@ -215,11 +216,7 @@ class Surveyor:
             (Reason.mirror_silent, ~is_heard | (now - self._silent_at < SILENT_S)),
             (Reason.not_probed, ~evidence.baselines.is_probed),
             (Reason.no_mirror_session, np.flatnonzero(fabric.erspan == 0)),
-            (
-                Reason.out_of_service,
-                [node for node in unreachable if not is_heard[node] and evidence.is_away(node, now)],
-            ),
-            (Reason.out_of_service, [node for node in were_off if not is_heard[node]]),
+            (Reason.out_of_service, self._off(now)),
             (Reason.maintenance, maintenance),
             (Reason.alert_open, alerted),
         ):
@@ -228,6 +225,13 @@ class Surveyor:
         ends = np.array([graph.owner[self.lossy_links.lossy], graph.peer[self.lossy_links.lossy]])
         reasons[ends[:, (reasons[ends] == Reason.watched).all(axis=0)]] = Reason.loss_not_located
         return reasons[: len(fabric)]
+
+    def _off(self, now: float) -> list[int]:
+        evidence, is_heard = self._evidence, self._evidence.mirrors.is_heard(now)
+        unreachable = {*evidence.unreachable} - self.notices.dark_pods(now).keys()  # their links seem shut at times
+        were_off = evidence.links.were_off * (now - self._started_at < SILENT_S)  # lest another restart forget them
+        away = (node for node in unreachable if not is_heard[node] and evidence.is_away(node, now))
+        return sorted({*away, *(node for node in were_off if not is_heard[node])})
 
     def _probed_since(self) -> np.ndarray:
         """For each switch. The first probe may have come a little after the start, or the last view without any."""
