@@ -13,4 +13,9 @@ The failed run's waits were not measured, so this is the likely cause. With ever
 
 **Fix.** The look waits, and the prober goes on sending. The Linux test is unchanged.
 
-**Cost.** A look can begin up to one slice, 10 ms, later. Nobody has tried to break the fix.
+**Cost.** A look can begin up to one slice, 10 ms, later.
+
+**A tester's try.** No false alert came of a stuttering prober, load, or links that flapped. But the same symptom came twice with the fix, on a virtual machine whose host took half of its cores' time:
+the prober sheds probes, and the switches read `partial`, which is true. That may also have been the first failure's cause; the host's share was not measured then.
+
+`make test` now runs that test by itself, since its hosts load every core, and other tests ran against the clock beside it.
