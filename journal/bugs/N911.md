@@ -4,7 +4,7 @@
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_dead_since_the_backup.py::test_a_switch_that_has_died_is_paged`
 - **Found by:** the tester who found [N910](N910.md)
-- **Known issue:** If the analyzers are restarted along with a restore, a switch that died after the backup is not alerted again. It reads `unobserved`. An alert that Alertmanager already had stays there, unless Alertmanager restarts. After a restore, check each switch that is `unobserved`.
+- **Known issue:** If the analyzers are restarted along with a restore, a switch that died after the backup is not alerted again. It reads `unobserved`, or keeps the warning that the backup had for it. An alert that Alertmanager already had stays there, unless Alertmanager restarts. After a restore, check each switch that is `unobserved` or has a warning.
 
 **How it showed.** As N910. The localizers prove the loss, and hold the alert for want of a mirror that is known to have worked.
 

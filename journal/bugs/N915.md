@@ -4,7 +4,7 @@
 - **Kind:** other
 - **Test:** `tests/console/notify/test_kept_pages.py::test_one_whose_switch_is_in_view_and_has_no_fault_is_resolved_at_once`
 - **Found by:** the outside check of the promises
-- **Known issue:** After a restore or a loss of writes, Alertmanager keeps an alert that the ledger has lost for about 30 s, even if its fault has ended; and for as long as its switch is `unobserved`.
+- **Known issue:** After a restore or a loss of writes, Alertmanager keeps an alert that the ledger has lost for about 30 s, even if its fault has ended; and for as long as its switch is `unobserved`, or its hosts do not answer.
 
 **How it showed.** `python -m audit rollbacks --seed 77001` fails P35: two alerts that the feed no longer had stayed at Alertmanager for 33 s.
 

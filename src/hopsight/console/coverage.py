@@ -97,6 +97,15 @@ class Picture:
     def unobserved(self) -> list[str]:
         return self._named("unobserved") + self._fabric.left_out
 
+    @property
+    def out_of_view(self) -> list[str]:
+        """The switches that could drop everything without a page. An open alert hides that a switch's mirror is not
+        known to work, and a ToR that has cut its hosts off may look like hosts that do not answer."""
+        is_hidden = self.reasons == Reason.hosts_not_answering
+        if len(self._view.mirrored) == len(self.reasons):
+            is_hidden |= (self.reasons == Reason.alert_open) & ~self._view.mirrored
+        return self.unobserved + [self._fabric.names[number] for number in np.flatnonzero(is_hidden).tolist()]
+
     def report(self) -> CoverageReport:
         return CoverageReport(
             stale=self.stale,

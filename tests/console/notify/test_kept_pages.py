@@ -21,7 +21,7 @@ def event(switch: str, seq: int = 1, state: str = "firing", severity: str = "cri
 def test_it_is_resolved_only_when_it_has_fired_again_or_has_been_watched_for_in_vain(tools, monkeypatch):
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
-    picture = SimpleNamespace(blind=False, blindness=[], standing=[], unobserved=[])
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[])
     tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
     courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
 
@@ -61,7 +61,7 @@ def test_it_is_resolved_only_when_it_has_fired_again_or_has_been_watched_for_in_
 def test_it_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved(tools, monkeypatch):
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
-    picture = SimpleNamespace(blind=False, blindness=[], standing=[], unobserved=["dead"])
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=["dead"])
     tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
     courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
 
@@ -81,7 +81,7 @@ def test_it_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved(tools, mon
     ends_at = peer.alerts()["dead"]["endsAt"]
     monkeypatch.setattr(alertmanager, "FIRING_LIFE_S", 2 * alertmanager.FIRING_LIFE_S)  # as if half of it had passed
     assert after(1, restored) == {"dead"} and peer.alerts()["dead"]["endsAt"] > ends_at
-    picture.unobserved = []
+    picture.out_of_view = []
     assert after(28, restored) == {"dead"}
     assert after(4, restored) == set()
 
@@ -89,7 +89,7 @@ def test_it_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved(tools, mon
 def test_one_whose_switch_is_in_view_and_has_no_fault_is_resolved_at_once(tools, monkeypatch):
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
-    picture = SimpleNamespace(blind=False, blindness=[], standing=[], unobserved=[])
+    picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[])
     tracker, history = SimpleNamespace(picture=lambda: picture, loss=None), SimpleNamespace(alerts=lambda *_, limit: 0)
     courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url=peer.url), Notify(), history, tracker)
     tracker.confirmed_alerts = lambda: AlertState().followed_by([event("mended")])

@@ -142,7 +142,7 @@ class AlertmanagerCourier(Courier):
         if known != loss.id:
             self._watched_s, stepped_at = {}, now
         self._stepped, picture = (loss.id, now), self._tracker.picture()
-        watched = set() if picture.blind or not lost else lost.difference(picture.unobserved)
+        watched = set() if picture.blind or not lost else lost.difference(picture.out_of_view)
         for switch in lost if self._tracker.loss else lost - watched:  # an old loss counts only for what is out of view
             self._watched_s.setdefault(switch, 0.0)
         for switch in watched & self._watched_s.keys():

@@ -1,0 +1,74 @@
+"""After a restore, hopsight says nothing either way of a switch that it cannot see. The analyzers are restarted."""
+
+from collections.abc import Callable
+from types import SimpleNamespace
+
+import pytest
+
+from hopsight.config import Alertmanager, Notify
+from hopsight.console.coverage import Picture
+from hopsight.console.notify import alertmanager
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.simulation import Simulation
+from hopsight.ledger.alert_state import AlertState
+from hopsight.ledger.lineage import Generation, Lineage
+from hopsight.records import AlertEvent, Loss, LostWrites, Publication
+
+FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
+GAP = {"at": 3, "for": 2, "kind": "kill", "process": "analyzer-0"}
+DIES = {"at": 3.5, "kind": "switch_down", "switch": "spine-1-0"}
+CUTS_OFF = {"at": 3.5, "kind": "loss", "switch": "tor-0-1", "rate": 1, "direction": "down", "stage": "egress"}
+KEPT_S = 6  # in place of the courier's, for a short run
+LASTS_S = 18  # and then the faults end
+
+
+def warning(switch: str) -> AlertEvent:
+    loss = Loss(estimate=3e-4, low=2e-4, high=6e-4, lost=9, of=30_000)
+    return AlertEvent(switch=switch, seq=1, state="firing", kind="loss", severity="warning", at=1, loss=loss)
+
+
+def simulation_of(*events: dict) -> Simulation:
+    fields = {"seed": 9420001, "duration": LASTS_S, "fabric": FABRIC, "cluster": {"analyzers": 1}}
+    return Simulation(Scenario.model_validate(fields | {"events": [GAP, *events]}))
+
+
+def restore(simulation: Simulation, saved: list[AlertEvent], watch: Callable[[float, Picture], None]) -> None:
+    def restore_or_watch(at: float, picture: Picture) -> None:
+        if 4 <= at < 5:  # it leaves no view
+            simulation.ledger._newest = Publication(simulation.ledger.read_coverage()[0].revision, None)
+            simulation.ledger._latest |= {event.switch: event for event in saved}
+        elif 5 <= at < LASTS_S:
+            watch(at, picture)
+
+    simulation.run(restore_or_watch)
+
+
+def test_the_alert_of_a_switch_that_has_been_left_out_since_does_not_page_anew() -> None:
+    simulation, standing = simulation_of(), set[str]()
+    simulation.site.fabric.left_out.append("emptied")
+    restore(simulation, [warning("emptied")], lambda _, picture: standing.update(picture.standing))
+    assert (standing, simulation.ledger.latest_alerts()["emptied"].state) == (set(), "firing")
+
+
+@pytest.mark.parametrize(
+    ("fault", "warned"), [(DIES, ["spine-1-0"]), (CUTS_OFF | {"eats_mirror": True}, [])], ids=["warned", "cut off"]
+)
+def test_a_lost_page_is_kept_while_its_fault_is_out_of_view(fault: dict, warned: list[str], monkeypatch) -> None:
+    """Those of two mended switches are not, though the backup has a warning for one."""
+    simulation, saved, kept = simulation_of(fault), [*map(warning, [*warned, "spine-0-0"])], list[set[str]]()
+    tracker = SimpleNamespace(loss=LostWrites(text="restored"))
+    courier = alertmanager.AlertmanagerCourier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
+    alerts = AlertState(lineage=Lineage((Generation(), Generation(id=7, alerts=len(saved), lost=True))))
+    held = [
+        {"labels": courier._labels(alertmanager.FAULT, severity="critical", switch=switch), "annotations": {"seq": "2"}}
+        for switch in (fault["switch"], "spine-0-0", "tor-1-0")
+    ]
+    monkeypatch.setattr(alertmanager, "KEPT_S", KEPT_S)
+
+    def step(at: float, picture: Picture) -> None:
+        monkeypatch.setattr(alertmanager, "time", SimpleNamespace(monotonic=lambda: at))
+        tracker.picture = lambda: picture
+        kept.append(courier._kept(alerts.followed_by(saved), held))
+
+    restore(simulation, saved, step)
+    assert (len(kept[0]), kept[-1]) == (len(held), {fault["switch"]})
