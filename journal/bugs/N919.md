@@ -15,6 +15,8 @@ The failed run's waits were not measured, so this is the likely cause. With ever
 
 **Cost.** A look can begin up to one slice, 10 ms, later.
 
+At first its test passed with the wait put back in the prober's loop; a second one now fails so.
+
 **A tester's try.** No false alert came of a stuttering prober, load, or links that flapped. But the same symptom came twice with the fix, on a virtual machine whose host took half of its cores' time:
 the prober sheds probes, and the switches read `partial`, which is true. That may also have been the first failure's cause; the host's share was not measured then.
 
