@@ -19,6 +19,8 @@ from hopsight.messages import ANALYZER, LOCALIZER
 
 HEARTBEAT_S, LIVE_S, STALE_S = 0.25, 1.2, 3.0
 STRANDED_S, IN_TOUCH_S, STEADY_S = 2.5, 1.5, 3.0
+AWAITED_S = 10.0  # chosen: longer than it takes to connect again, or to find that the ledger is out of reach too
+HUNG_UP_S = 2 * LIVE_S  # derived: ZeroMQ itself closes a connection only after 3 s of silence
 DRIFT = 0.001  # derived: NTP slews each of two clocks by at most 500 ppm
 
 
@@ -57,6 +59,7 @@ class Peer:
     refusing: bool = False  # a killed process's connections close at once, long before its silence would show
     lead_s: float = math.inf  # of our clock over its own, and the shortest that a message has lately taken
     heard_at: float = -math.inf
+    awaited_s: float = 0.0  # for how much longer it may only seem to be gone: see `Liveness.awaits`
 
 
 class Liveness:
@@ -64,7 +67,7 @@ class Liveness:
         self.label, self.ledger = label, LedgerContact()
         self._peers: dict[str, Peer] = {}
         self._live: dict[str, list[str]] = {}
-        self._sent, self._beat_at = 0, -math.inf
+        self._sent, self._beat_at, self._counted_at = 0, -math.inf, -math.inf
 
     def meet(self, label: str) -> None:
         """A peer that is new, or has moved."""
@@ -72,6 +75,16 @@ class Liveness:
 
     def live(self, role: str) -> list[str]:
         return self._live.get(role, [])
+
+    def awaits(self, role: str, now: float) -> bool:
+        """Whether one may still be there, live or not. One that hangs up is gone. One that falls silent is gone only
+        once this node has run for a while and in touch with the ledger: after its own pause, or a cut, all seem dead."""
+        peers = (peer for label, peer in self._peers.items() if label.partition("/")[0] == role)
+        return any(peer.awaited_s > 0 and not self._passed_over(peer, now) for peer in peers)
+
+    def note_gone(self, label: str) -> None:
+        if peer := self._peers.get(label):
+            peer.awaited_s = 0.0
 
     def header_for(self, label: str, now: float) -> Header:
         peer, self._sent = self._peers[label], self._sent + 1
@@ -98,6 +111,7 @@ class Liveness:
             return False
         peer.stamp, peer.echo, peer.number, peer.stranded = header.stamp, header.echo, header.number, header.stranded
         peer.lead_s, peer.heard_at = min(peer.lead_s + DRIFT * (now - peer.heard_at), now - header.stamp), now
+        peer.awaited_s = AWAITED_S
         # It was not sent before the reading that it echoes. So a restarted machine's new clock is soon allowed for.
         peer.lead_s = max(peer.lead_s, header.echo - header.stamp)
         # A localizer that is passed over may still take itself to be in charge.
@@ -119,7 +133,17 @@ class Liveness:
             if not peer or (now - peer.echo <= LIVE_S and not peer.refusing and not self._passed_over(peer, now)):
                 role, _, name = label.partition("/")
                 self._live.setdefault(role, []).append(name)
+        self._count_silence(now)
         return True
+
+    def _count_silence(self, now: float) -> None:
+        ran_s, self._counted_at = min(now - self._counted_at, HEARTBEAT_S), now
+        is_stranded = self.ledger.stranded(now)
+        for peer in self._peers.values():
+            if peer.refusing and now - peer.echo < HUNG_UP_S:
+                peer.awaited_s = 0.0
+            elif peer.awaited_s > 0:
+                peer.awaited_s = AWAITED_S if is_stranded else peer.awaited_s - ran_s
 
     def _passed_over(self, peer: Peer, now: float) -> bool:
         return peer.stranded and self.ledger.steady(now)

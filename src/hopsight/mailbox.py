@@ -129,6 +129,9 @@ class Mailbox:
     def live(self, role: str) -> list[str]:
         return self._liveness.live(role)
 
+    def awaits(self, role: str) -> bool:
+        return self._liveness.awaits(role, self._collected_at)
+
     @property
     def is_astray(self) -> bool:
         """Whether the cluster is at work on another topology than this node's. If both have a prober and a localizer,
@@ -184,6 +187,7 @@ class Mailbox:
         if topology != self._topology:
             self.counters["letters_from_another_topology"] += 1
             self._foreign_at = now
+            self._liveness.note_gone(header.label)
         elif not self._liveness.believes(header, now):
             self.counters["letters_stale"] += bool(body)
         elif body:

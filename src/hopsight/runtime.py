@@ -86,7 +86,7 @@ class ThreadClerk:
 
 class Node:
     def __init__(self, config: Config, role: str, name: str) -> None:
-        self._config, self.topology = config, TopologyWatch(config)
+        self._config, self._role, self.topology = config, role, TopologyWatch(config)
         self.site = Site.of(self.topology.fabric, config.promise, config.probing, config.secret(), config.alerting)
         self.mailbox, self.running = Mailbox(config, role, name, self.site.fingerprint, self.topology.dated), True
         self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
@@ -130,9 +130,14 @@ class Node:
         while self.running:
             counters["wakeups"] += 1
             due = tick(self._wait(due, expecting()))
-            if self.topology.outdated and (finished() if finished else not self.mailbox.live(PROBER)):
+            if self.topology.outdated and self._may_leave(finished):
                 self._wind_up()
                 start_over(self._config)
+
+    def _may_leave(self, finished: Callable[[], bool] | None) -> bool:
+        """There is no way back to the old topology, so it is not enough that its probers seem gone for a moment."""
+        has_finished = finished() if finished else not self.mailbox.live(PROBER)
+        return has_finished and (self._role == PROBER or not self.mailbox.awaits(PROBER))
 
     def _wind_up(self) -> None:
         """A clerk's calls are made in order, so its last seals and alerts are written once one more has returned."""

@@ -101,7 +101,7 @@ def run(config: Config, name: str) -> None:
         )
         # It keeps to the old topology for as long as the localizers report on that.
         server = _Server(
-            settings, stack.close, lambda: topology.outdated and node.tracker.picture().stale, node.late_requests
+            settings, stack.close, lambda: topology.outdated and node.tracker.is_deserted(), node.late_requests
         )
         server.run()
     if not server.should_exit:

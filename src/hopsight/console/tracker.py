@@ -24,6 +24,8 @@ COVERAGE_POLL_S = 0.5
 ROOM_POLL_S = 5.0
 ADVICE_POLL_S = 2.0
 LOSS_TOLD_S = 3600.0
+UNREAD_S = 3 * COVERAGE_POLL_S  # a longer gap between two reads is a pause of this node, or of the ledger
+RECOVERY_S = 10.0  # chosen: after such a gap, ample time for a localizer to publish again
 
 log = structlog.get_logger()
 
@@ -60,6 +62,7 @@ class Tracker:
         self._reading = Reading()
         self._read_at = self._room_checked_at = self._sees_until = -math.inf
         self._refused_at = -math.inf  # when a request began that found the ledger gone
+        self._interrupted_at = -math.inf  # when the last long gap between reads ended
         self._stopped = threading.Event()
 
     def start(self) -> None:
@@ -72,6 +75,15 @@ class Tracker:
     def picture(self) -> Picture:
         reading = replace(self._reading, coverage=None) if self._read_at < self._refused_at else self._reading
         return Picture(self._fabric, reading, self.alerts.open, time.monotonic(), self._config.probers, self._advice)
+
+    def is_deserted(self) -> bool:
+        """Whether the localizers no longer report on this node's topology. A ledger that cannot be read, or has only
+        just come back, says nothing of that."""
+        if (view := self._reading.coverage) and view.topology not in (0, self._fabric.fingerprint):
+            return True
+        if not self.picture().stale or time.monotonic() - self._read_at > 2 * COVERAGE_POLL_S:
+            return False
+        return self._has_quorum and self._read_at - max(self._interrupted_at, self._refused_at) > RECOVERY_S
 
     def confirmed_picture(self) -> tuple[Picture, AlertState]:
         """With every alert and maintenance that was confirmed before the call, or else stale."""
@@ -120,8 +132,9 @@ class Tracker:
             except Exception as error:  # whatever it was, the safe answer is to be blind and to try again
                 if not isinstance(error, LedgerUnavailable):
                     log.exception("cannot read the ledger")
+                self._has_quorum = False
                 self._reading, self._sees_until = replace(self._reading, coverage=None), self.saw_at
-                self.trouble, self._room_checked_at, self._has_quorum = str(error), -math.inf, False
+                self.trouble, self._room_checked_at = str(error), -math.inf
                 self._stopped.wait(COVERAGE_POLL_S)
 
     def _ask_guards(self) -> None:
@@ -138,6 +151,8 @@ class Tracker:
         if (now := time.monotonic()) >= due_at:
             lineage = self._ledger.rollbacks.check()
             found, last_alert = self._ledger.read_coverage()
+            if not self._has_quorum or UNREAD_S < now - self._read_at < math.inf:
+                self._interrupted_at = now
             self._has_quorum = True
             if lineage.current.id != self._generation or last_alert < self.alerts.cursor:  # the second, without guards
                 self._catch_up()

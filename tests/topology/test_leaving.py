@@ -1,0 +1,125 @@
+"""When a node that has the new topology's file leaves the old one, with the clock in the test's hands."""
+
+import math
+from collections import Counter
+from contextlib import suppress
+from functools import partial
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from hopsight import runtime
+from hopsight.console import tracker as tracking
+from hopsight.console.coverage import STALE_AFTER_S
+from hopsight.ledger.client import LedgerUnavailable
+from hopsight.liveness import AWAITED_S, HEARTBEAT_S, Liveness
+from hopsight.messages import ANALYZER, LOCALIZER, PROBER
+from hopsight.records import Coverage, Publication
+
+STEP_S, AT, END = 0.125, 20.0, 60.0
+
+
+class Left(Exception):
+    pass
+
+
+def leave(*_: object) -> None:
+    raise Left
+
+
+def node_leaves_at(monkeypatch, role: str, trouble: str, for_s: float) -> float:
+    """The trouble is between the node and the only prober on its topology. It has had the new file since long before."""
+    own, prober, now = Liveness(f"{role}/a"), Liveness(f"{PROBER}/p"), 0.0
+    own.meet(prober.label), prober.meet(own.label)
+
+    def wait(*_: object) -> list:
+        nonlocal now
+        now += STEP_S + for_s * (trouble == "own pause" and now == AT)
+        is_apart = AT < now < AT + for_s + 2 * HEARTBEAT_S  # it takes a moment to connect again
+        if is_apart and trouble == "cut" and now > AT + 5:
+            own.ledger.failed_at = now
+        elif not is_apart or trouble != "cut":
+            own.ledger.answered_at = now
+        own.note_sent(prober.label, accepted=not is_apart or (trouble != "hangs up" and now < AT + 3))
+        if not is_apart:
+            prober.believes(own.header_for(prober.label, now), now)
+            own.believes(prober.header_for(own.label, now), now)
+        elif trouble == "heard on the new one":
+            own.note_gone(prober.label)
+        own.beat(now, lambda _: None)
+        node.running = now < END
+        return []
+
+    node = object.__new__(runtime.Node)
+    node.mailbox = SimpleNamespace(label=own.label, live=own.live, awaits=lambda role: own.awaits(role, now))
+    node.topology, node.running = SimpleNamespace(outdated=False), True
+    vars(node).update(_role=role, _served=True, _wait=wait, _wind_up=leave)
+    monkeypatch.setattr(runtime, "log", SimpleNamespace(info=lambda *_, **__: None))
+    finished = None if role == LOCALIZER else lambda: not own.live(PROBER)
+    with suppress(Left):
+        node.serve(lambda _: setattr(node.topology, "outdated", now > 1) or 0.0, Counter(), finished=finished)
+        return math.inf
+    return now - AT
+
+
+@pytest.mark.parametrize("role", [LOCALIZER, ANALYZER])
+@pytest.mark.parametrize(("trouble", "for_s"), [("own pause", 4), ("own pause", 30), ("cut", 30), ("its pause", 5)])
+def test_a_node_stays_with_a_prober_that_only_seemed_gone(monkeypatch, role, trouble, for_s):
+    assert node_leaves_at(monkeypatch, role, trouble, for_s) == math.inf
+
+
+@pytest.mark.parametrize(
+    ("trouble", "within_s"), [("hangs up", STEP_S), ("heard on the new one", 1.25), ("dies", AWAITED_S + STEP_S)]
+)
+def test_it_follows_one_that_has_gone(monkeypatch, trouble, within_s):
+    assert 0 < node_leaves_at(monkeypatch, LOCALIZER, trouble, END) <= within_s
+
+
+def api_leaves_at(monkeypatch, site, trouble: str, for_s: float, quiet_s: float, then: int = 0) -> float:
+    """No view is published for `quiet_s`, and `then` one of a topology that differs by so much."""
+    now, left_at, view = 0.0, math.inf, None
+
+    def pass_time(seconds: float, is_awake: bool = True) -> None:
+        nonlocal now, left_at
+        for _ in range(max(1, round(seconds / STEP_S))):
+            now += STEP_S
+            if is_awake and now > AT and tracker.is_deserted():
+                left_at = min(left_at, now - AT)
+        if now > END:
+            tracker.stop()
+
+    def read_coverage() -> tuple[Publication, int]:
+        nonlocal view
+        if AT < now < AT + for_s:
+            if trouble == "no quorum":
+                raise LedgerUnavailable(trouble)
+            pass_time(for_s, is_awake=trouble != "own pause")
+        if not AT < now < AT + quiet_s:
+            made = partial(Coverage, *np.zeros((2, len(site.fabric)), np.uint8), after_revision=int(now / STEP_S))
+            view = made(topology=site.fabric.fingerprint + then * (now > AT))
+        return Publication(int(now / STEP_S), view), 0
+
+    lineage = SimpleNamespace(current=SimpleNamespace(id=0))
+    ledger = SimpleNamespace(read_coverage=read_coverage, room=lambda: SimpleNamespace(refusal=None))
+    ledger.rollbacks = SimpleNamespace(check=lambda: lineage)
+    history = SimpleNamespace(await_alerts=lambda _, seconds: pass_time(max(seconds, 0)))
+    monkeypatch.setattr(tracking, "time", SimpleNamespace(monotonic=lambda: now, time=lambda: now))
+    tracker = tracking.Tracker(SimpleNamespace(probers=[]), site.fabric, ledger, history)
+    monkeypatch.setattr(tracker._stopped, "wait", pass_time)
+    tracker._run()
+    return left_at
+
+
+@pytest.mark.parametrize("trouble", ["no quorum", "slow read", "own pause"])
+def test_an_api_node_stays_through_a_spell_without_the_ledger(monkeypatch, site, trouble):
+    assert api_leaves_at(monkeypatch, site, trouble, for_s=5, quiet_s=9) == math.inf
+
+
+@pytest.mark.parametrize(
+    ("for_s", "quiet_s", "within_s"),
+    [(0, END, STALE_AFTER_S), (5, 7, 7.5), (5, END, 6 + tracking.RECOVERY_S)],
+    ids=["the views stop", "another topology's view comes", "none comes after the ledger is back"],
+)
+def test_it_follows_the_localizers(monkeypatch, site, for_s, quiet_s, within_s):
+    assert api_leaves_at(monkeypatch, site, "no quorum", for_s, quiet_s, then=1) <= within_s
