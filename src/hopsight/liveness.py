@@ -78,7 +78,7 @@ class Liveness:
 
     def awaits(self, role: str, now: float) -> bool:
         """Whether one may still be there, live or not. One that hangs up is gone. One that falls silent is gone only
-        once this node has run for a while and in touch with the ledger: after its own pause, or a cut, all seem dead."""
+        once this node has run for a while in touch with the ledger: after its own pause, or a cut, all seem dead."""
         peers = (peer for label, peer in self._peers.items() if label.partition("/")[0] == role)
         return any(peer.awaited_s > 0 and not self._passed_over(peer, now) for peer in peers)
 

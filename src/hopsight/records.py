@@ -265,6 +265,8 @@ class Coverage:
     standing: list[str] = field(default_factory=list)  # the open alerts that are not in doubt: see `Alerting.standing`
     gaps: dict[str, tuple[float, float]] = field(default_factory=dict)  # in those of `clean_s`: see `Trial.gaps`
     off_for_work: list[str] = field(default_factory=list)  # out of service, which their reason `maintenance` hides
+    # Every switch, as in `mirrored_names`. They are stored apart and seldom, and a view that is read back has none.
+    names: list[str] = field(default_factory=list)
 
 
 class Publication(NamedTuple):

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from hopsight.config import Promise
-from hopsight.ledger.codec import decode_coverage, encode_coverage
+from hopsight.ledger.codec import decode_coverage, encode_coverage, encode_names, with_mirrors_named
 from hopsight.localizer.events import SIGNED, Events
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
@@ -119,6 +119,21 @@ def test_a_dead_switch_can_still_be_named_and_one_that_was_never_heard_cannot(ne
     old.watch.surveyor.is_leaving = dies == "during the change"
     view = decode_coverage(encode_coverage(old.watch.surveyor.report([], [], {}, Avoided(), old.now)))
     new.watch.surveyor.take_over(view, new.now)
+    new.missing = {"tor-1-1": 1, "tor-1-3": 1}
+    new.probe(new.loopbacks("tor-0-*"), seconds=4)
+    could_be_named = new.evidence.would_show_death()[np.array([new.number["tor-1-1"], new.number["tor-1-3"]])]
+    assert could_be_named.tolist() == [True, False]
+
+
+def test_so_can_one_that_dies_while_all_nodes_are_stopped_for_the_change(new_bench):
+    old, new = new_bench(), new_bench(hosts_per_tor=5)
+    old.missing["tor-1-3"] = 1
+    old.probe(old.loopbacks(), seconds=1)
+    last = old.watch.surveyor.report([], [], {}, Avoided(), old.now)
+    view, names = decode_coverage(encode_coverage(last)), encode_names(last)
+    for useless in (names[:-1], encode_names(new.watch.surveyor.report([], [], {}, Avoided(), new.now))):
+        assert with_mirrors_named(view, useless) is view
+    new.watch.surveyor.take_over(with_mirrors_named(view, names), new.now)
     new.missing = {"tor-1-1": 1, "tor-1-3": 1}
     new.probe(new.loopbacks("tor-0-*"), seconds=4)
     could_be_named = new.evidence.would_show_death()[np.array([new.number["tor-1-1"], new.number["tor-1-3"]])]

@@ -29,7 +29,7 @@ def leave(*_: object) -> None:
 
 
 def node_leaves_at(monkeypatch, role: str, trouble: str, for_s: float) -> float:
-    """The trouble is between the node and the only prober on its topology. It has had the new file since long before."""
+    """The trouble is between the node and the only prober on its topology. The new file came long before."""
     own, prober, now = Liveness(f"{role}/a"), Liveness(f"{PROBER}/p"), 0.0
     own.meet(prober.label), prober.meet(own.label)
 

@@ -73,6 +73,7 @@ class Ledger:
         self._latest = _Latest()  # replaced whole, so any thread's is good
         self._last_alert_position = 0  # only a guess: a wrong one costs a retry
         self._seals_seen = 0  # likewise
+        self._named_topology: int | None = None  # that of its last view, unless that was refused
 
     def close(self) -> None:
         self.etcd.close()
@@ -253,9 +254,17 @@ class Ledger:
         return {keys.name_in(keys.MEMBER, member.key): member.value.decode() for member in members}
 
     def publish_coverage(self, view: Coverage) -> Publication:
-        """Refused if a view has come since `view.after_revision`. The answer then has that one."""
+        """Refused if a view has come since `view.after_revision`. The answer then has that one, and if that is of
+        another topology, the names of its working mirrors. So a writer's first view in a row comes with its `names`."""
         fence, value = unchanged_since(keys.COVERAGE, view.after_revision), codec.encode_coverage(view)
-        return _publication(self.etcd.txn([fence], [put(keys.COVERAGE, value)], [get(keys.COVERAGE)]))
+        writes = [put(keys.COVERAGE, value)]
+        if view.names and view.topology != self._named_topology:
+            writes.append(put(keys.COVERAGE_NAMES, codec.encode_names(view)))
+        reply = self.etcd.txn([fence], writes, [get(keys.COVERAGE), get(keys.COVERAGE_NAMES)])
+        self._named_topology, answer = view.topology if reply.succeeded else None, _publication(reply)
+        if answer.view and answer.view.topology != view.topology and (names := found(reply)[1]):
+            return answer._replace(view=codec.with_mirrors_named(answer.view, names[0].value))
+        return answer
 
     def read_coverage(self) -> tuple[Publication, int]:
         """Also the position of the last alert event at that moment."""

@@ -1,5 +1,7 @@
 """Records as the bytes that etcd holds: MessagePack or JSON, compressed. Equal records give equal bytes."""
 
+from dataclasses import replace
+from itertools import compress
 from typing import Any
 
 import msgpack
@@ -80,6 +82,18 @@ def encode_coverage(coverage: Coverage) -> bytes:
     rest = coverage.topology, *date, coverage.clean_s, *doubts, coverage.mirrored.tobytes(), coverage.mirrored_names
     newest = coverage.standing, coverage.gaps, coverage.off_for_work
     return _pack(reasons, floors, notices, coverage.nodes, *tallies, *rest, *newest)
+
+
+def encode_names(coverage: Coverage) -> bytes:
+    return _pack(coverage.topology, coverage.names)
+
+
+def with_mirrors_named(coverage: Coverage, data: bytes) -> Coverage:
+    """Unchanged if those names are damaged, or another topology's."""
+    topology, names = _unpack(data) if is_intact(data) else (None, [])
+    if topology != coverage.topology or len(names) != len(coverage.mirrored):
+        return coverage
+    return replace(coverage, mirrored_names=list(compress(names, coverage.mirrored)))
 
 
 def decode_coverage(data: bytes) -> Coverage:

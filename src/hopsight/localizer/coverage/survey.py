@@ -44,6 +44,7 @@ class Surveyor:
         self.restart_s = 0.0  # taken for such a gap, if this process is new and no other has been in charge meanwhile
         self.far_ends: list[int] = []  # of lossy links that no alert names
         self.notices, self.lossy_links = Notices(evidence, trials), LossyLinks(evidence, now)
+        self._all_names = self._names(range(len(self._site.fabric)))
         self.is_leaving = False  # for another topology
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
 
@@ -78,7 +79,7 @@ class Surveyor:
                     trial.gaps = gaps if gaps[1] else trial.gaps
         self.restart_s = 0.0
         if view.topology != self._site.fabric.fingerprint:
-            names, ours = set(view.mirrored_names), self._names(range(len(self._site.fabric)))
+            names, ours = set(view.mirrored_names), self._all_names
             self._evidence.mirrors.take_over(np.array([name in names for name in ours]), self._started_at)
             return
         self._evidence.mirrors.take_over(view.mirrored, self._started_at)
@@ -150,6 +151,7 @@ class Surveyor:
             off_for_work=[site.name_of(n) for n in sorted(off_for_work) if reasons[n] == Reason.maintenance],
             mirrored=mirrored,
             mirrored_names=self._names(np.flatnonzero(mirrored & (is_silent | self.is_leaving)).tolist()),
+            names=self._all_names,
         )
 
     def _with_chips_beside(self, switches: Iterable[int]) -> list[int]:
