@@ -13,4 +13,4 @@ A rack that goes off as its ToR's mirror flickers, lags, is policed, loses 99% o
 
 **Cost.** The lab has no gear that drops for a down port before it copies, and no summary routes. With the first, or where a ToR withdraws its
 rack's route when the last port goes down and its leaves then drop those packets, a whole rack that goes off gives the same copies, and is paged.
-A rack that its ToR has never been seen to pass a probe for is left alone for that reason. So is a fault that began before every localizer's start.
+A rack that its ToR has never been seen to pass a probe for is left alone for that reason. So is a fault that began before every localizer's start ([N946](N946.md)).
