@@ -94,6 +94,18 @@ def test_nor_by_one_that_comes_back_later_and_takes_the_lead():
     assert all(alert.seen_at > 50 for alert in record.alerts if alert.state == "resolved")
 
 
+@pytest.mark.parametrize("paused", [["store-0", "store-1"], ["analyzer-0"]], ids=["stores", "analyzer"])
+def test_nor_for_a_spell_that_fell_in_a_gap_of_two_seconds(paused: list[str]):
+    loss = LOSS | {"at": 2, "rate": 0.02, "every": 22, "active": 1}
+    record = run(40, loss, *(fail("pause", process, 23.2, 2) for process in paused))
+    assert all(alert.seen_at > 40 for alert in record.alerts if alert.state == "resolved")
+
+
+def test_an_all_clear_after_so_short_a_gap_is_still_in_time():
+    record = run(64, LOSS | {"at": 2, "rate": 0.02, "for": 1}, fail("pause", "analyzer-0", 30, 2))
+    assert states(record) == ["firing", "acknowledged", "resolved"] and record.alerts[-1].seen_at <= 3 + RESOLVE_S
+
+
 def test_a_black_hole_is_still_called_one_after_a_restart():
     hole = {"at": 1, "kind": "blackhole", "switch": "leaf-1-0", "rate": 0.003, "direction": "up"}
     alerts = [alert for alert in run(24, hole, fail("kill", "analyzer-0", 12, 2)).alerts if alert.seen_at < 24]

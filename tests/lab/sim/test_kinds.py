@@ -43,3 +43,15 @@ def test_short_outages_in_step_with_the_repeats_are_never_called_a_black_hole(sw
     noise = {name: value for name, value in NOISE.items() if name != "busy_hosts"}
     record = Simulation(Scenario.model_validate(fields | {"noise": noise, "events": [fault]})).run()
     assert {alert.kind for alert in record.alerts} == {"loss"}
+
+
+@pytest.mark.parametrize("is_back", [False, True], ids=["for good", "until it is one again"])
+def test_a_black_hole_that_turns_into_random_loss_does_not_go_to_and_fro(is_back: bool) -> None:
+    fault = {"switch": "tor-1-2", "rate": 0.005, "direction": "down"}
+    events = [fault | {"at": 3, "for": 11, "kind": "blackhole"}, fault | {"at": 14, "for": 10, "kind": "loss"}]
+    events += [fault | {"at": 24, "kind": "blackhole"}] * is_back
+    fields = {"seed": 9400028, "duration": 34 if is_back else 24, "fabric": FABRIC | {"hosts_per_tor": 12}}
+    fields |= {"cluster": {"analyzers": 1}, "noise": NOISE | {"mirror_duplicate": 0.001, "clock_skew_ms": 200}}
+    record = Simulation(Scenario.model_validate(fields | {"events": events})).run()
+    kinds = [kind for kind, _ in groupby(alert.kind for alert in record.alerts)]
+    assert kinds[kinds.index("blackhole") :] == ["blackhole", "loss"] + ["blackhole"] * is_back

@@ -52,6 +52,11 @@ class Flows:
         loudest = last.loudest if last and last.until > since else 0.0
         self._tallies[node] = _Tally(since, now + ACTIVE_S, loudest, known_at=now)
 
+    def forget_black_hole(self, node: int, now: float) -> None:
+        """Its alert has been changed to `loss`. The flows that died before would keep calling it one again."""
+        if (last := self._tallies.get(node)) and (last.is_black_hole or last.is_so_lately):
+            self._tallies[node] = _Tally(now, now + ACTIVE_S, last.loudest, known_at=now)
+
     def needs_repeats(self, node: int, now: float) -> bool:
         tally = self._tallies.get(node)
         if tally is None or now >= tally.asks_until:

@@ -85,6 +85,7 @@ class Trial:
     share_at_fault: float = 1.0  # of its lead's losses, those that may be at its fault's port or chip
     clean_s: float = 0.0  # for how long it has been probed since it was last shown to be going on
     gaps: tuple[float, float] = (0.0, 0.0)  # in that spell: `clean_s` at the last, and how long they all took
+    gap_at: float = -math.inf  # when the last was counted
     broken_spell: tuple[float, float] = (0.0, -math.inf)  # the last long `clean_s`, and when unproved losses ended it
     is_corrupting: bool = False  # which it may take the switch's own copies to show
     takes_small: bool = False  # it has been shown to lose small probes too
@@ -160,12 +161,18 @@ class Trial:
             return 0.0
         return self.gaps[1] * (self.clean_s >= self.gaps[0]) + now - self.probed[1] - 1
 
-    def note_probes(self, probed: float, now: float) -> None:
-        """More have crossed its fault's place."""
-        if unseen_s := self.unseen_s(now):
-            self.gaps = self.clean_s, unseen_s
+    def note_probes(self, probed: float, gap: tuple[float, float], now: float) -> None:
+        """More have crossed its fault's place. A short gap does not show in them, since they may be few, or be told of
+        late. So the baseline's last `gap` counts too."""
+        unseen_s, (since, until) = self.unseen_s(now), gap
+        if not unseen_s and self.probed[1] and self.gap_at <= since and self.clean_s > now - until:
+            unseen_s = self.gaps[1] * self.has_gaps + max(until - since, now - self.probed[1]) - 1
+        if unseen_s:
+            self.gaps, self.gap_at = (self.clean_s, unseen_s), now
         elif self.clean_s < self.gaps[0]:
             self.gaps = 0.0, 0.0
+        elif self.has_gaps and self.probed[1]:  # or a stutter would put off the deadline
+            self.gaps = self.gaps[0], self.gaps[1] + max(now - self.probed[1] - 1, 0)
         self.clean_s, self.probed = self.clean_s + min(now - self.probed[1], 1), (probed, now)
 
     def may_have_two_faults(self, now: float) -> bool:
