@@ -1,5 +1,6 @@
 """Whole probers in virtual time, under greedy orders. Their packets are counted in every second, wherever it starts."""
 
+import math
 from collections import defaultdict
 from random import Random
 
@@ -13,6 +14,8 @@ from hopsight.lab.sim.nodes import SimulatedClerk, SimulatedNode
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER, Orders
 from hopsight.plan import NICS, RACKS, Plan, segment
 from hopsight.prober.prober import Prober
+from hopsight.prober.sender import Sender
+from hopsight.rates import lean_pace
 from hopsight.site import Site
 from hopsight.wire.trains import TRAIN, Packets
 
@@ -153,3 +156,58 @@ def test_the_budget_holds_whatever_is_ordered(site, budget):
     fleet = Fleet(site, Probing(budget=budget), greedy(24), probers=2)
     fleet.run_for(20)
     assert 0.8 < len(fleet.sent()[0]) / 20 / len(site.fabric.nic_address) / budget <= 1
+
+
+class CostlyMarks:
+    """A prober whose own core copies its marked probes, as in a fabric of software switches."""
+
+    def __init__(self, site: Site, monkeypatch: pytest.MonkeyPatch, orders: list[tuple], load: float = 1.0) -> None:
+        self.fleet = fleet = Fleet(site, Probing(), orders, probers=0)
+        self.capacity, self.paces = math.inf, list[float]()
+        monkeypatch.setattr(Sender, "delay_s", lambda *_: 0.25 * (self.work() > self.capacity))
+        node = SimulatedNode(fleet.agenda, fleet._roster, PROBER, "prober-0")
+        clerk = SimulatedClerk(fleet.agenda, fleet._ledger, node, Random(0))
+        wire = AnsweringWire(fleet.agenda, fleet._sent[0])
+        self.prober = Prober(fleet.site, 0, wire, node, clerk, lambda: load * fleet.agenda.now)
+        node.serve(self.prober.tick)
+
+    def last_second(self) -> tuple[int, int]:
+        """Unmarked probes, and marked."""
+        lots = self.fleet._sent[0]
+        lots[:] = [lot for lot in lots if len(lot[0]) and lot[0][0] > self.fleet.agenda.now - 1]
+        marked = sum(int(np.count_nonzero(lot[2])) for lot in lots)
+        return sum(len(lot[0]) for lot in lots) - marked, marked
+
+    def work(self) -> int:
+        unmarked, marked = self.last_second()
+        return unmarked + 10 * marked
+
+    def run(self, seconds: int) -> None:
+        for _ in range(seconds):
+            self.fleet.run_for(1)
+            self.paces.append(self.prober.counters["pace_percent"] / 100)
+
+
+WATCHES = [segment(RACKS, rack, 2000, run=1, large=True) for rack in range(6)]
+
+
+def test_watches_do_not_keep_a_prober_under_the_pace_that_would_make_them_needless(site, monkeypatch):
+    costly = CostlyMarks(site, monkeypatch, WATCHES)
+    costly.run(3)
+    costly.capacity = 2 * costly.last_second()[0]
+    costly.run(35)
+    lean = lean_pace(costly.fleet.site.rates) - 0.01
+    fell_at = next(at for at, pace in enumerate(costly.paces) if pace < 0.8 * lean)
+    assert "y" * 8 in "".join("ny"[pace >= lean] for pace in costly.paces[fell_at:]), costly.paces
+
+
+@pytest.mark.parametrize(
+    ("orders", "load"),
+    [([segment(RACKS, 0, 500, run=24, large=True)], 1.0), ([segment(RACKS, 0, 6000, run=2)], 1.0), (WATCHES, 0.1)],
+    ids=["a trial", "a trial for outages", "watches, where the wire is slow and its core is idle"],
+)
+def test_other_orders_go_on_meanwhile(site, monkeypatch, orders, load):
+    costly = CostlyMarks(site, monkeypatch, orders, load)
+    costly.capacity = 0
+    costly.run(12)
+    assert costly.last_second()[1] > 1000
