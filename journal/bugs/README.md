@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (57)
+## Open, or partly fixed (59)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -56,16 +56,18 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N902](N902.md) | If one switch goes off and its twin dies within one gap of hopsight's own, they cannot be told apart | late or missed | `lab/sim/test_off_across_a_restart.py` |
 | [N911](N911.md) | After a restore with the analyzers restarted, a switch that died after the backup is not paged again | late or missed | `lab/sim/test_dead_since_the_backup.py` |
 | [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended | other | `console/notify/test_kept_pages.py` |
-| [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | none |
+| [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
 | [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
-| [N918](N918.md) | One of an alert's listed probes was lost by another switch | wrong answer | none |
+| [N918](N918.md) | One of an alert's listed probes was lost by another switch | wrong answer | `localizer/test_what_is_said.py` |
+| [N937](N937.md) | A gap of about a second can still give a flapping fault an all-clear | wrong answer | `lab/sim/test_failures.py` |
+| [N946](N946.md) | A ToR that eats everything for its hosts is not paged if that began before every localizer's start | late or missed | `lab/sim/test_cut_off_in_a_gap.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
 | [X5](X5.md) | Congestion, a deep queue or a flapping link pages or warns as loss (partly fixed) | wrong answer | see its file |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (481)
+## Fixed (495)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -461,7 +463,21 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N892](N892.md) | After a restart, a black hole's alert is updated to `loss` | wrong answer | `lab/sim/test_failures.py` |
 | [N900](N900.md) | After a restart, a switch that was switched off long before is paged if its twin is dead | wrong answer | `lab/sim/test_off_across_a_restart.py` |
 | [N910](N910.md) | After a restore with the analyzers restarted, a switch that died after the backup gets an all-clear | wrong answer | `console/notify/test_kept_pages.py` |
-| [N919](N919.md) | On real interfaces a prober can stay behind for good after a spell of load, and switches read `partial` | late or missed | `prober/test_held_letters.py` |
+| [N919](N919.md) | On real interfaces a prober falls behind while it waits for the kernel to hand over replies | late or missed | `prober/test_held_letters.py` |
+| [N920](N920.md) | A moment's gap in the copies leaves a switch `partial` for many seconds | late or missed | `localizer/test_healthy.py` |
+| [N921](N921.md) | For up to 4 s after a machine joins, the nodes differ on who is in the cluster, and sound switches read `partial` | late or missed | `test_newcomer.py` |
+| [N922](N922.md) | One look whose copies came late makes many sound switches read `partial` for a view | late or missed | `localizer/test_healthy.py` |
+| [N923](N923.md) | After a restart, a switch that is off and in maintenance is no longer known to be off | wrong answer | `lab/sim/test_off_across_a_restart.py` |
+| [N924](N924.md) | After a spell of load, watches keep a prober behind for good, and switches stay `partial` | late or missed | `prober/test_caps.py` |
+| [N930](N930.md) | After a restore, a mended ToR whose rack has since been emptied pages anew | wrong answer | `lab/sim/test_out_of_view_after_a_restore.py` |
+| [N931](N931.md) | After a restore, a dead switch's page gives way to the warning that the backup had for it | wrong answer | `lab/sim/test_out_of_view_after_a_restore.py` |
+| [N932](N932.md) | After a restore, a ToR that still cuts its hosts off gets an all-clear | wrong answer | `lab/sim/test_out_of_view_after_a_restore.py` |
+| [N935](N935.md) | A gap of about 2 s still gives a flapping fault an all-clear | wrong answer | `lab/sim/test_failures.py` |
+| [N936](N936.md) | Once a black hole has turned into random loss, its alert goes to and fro between the two kinds | wrong answer | `lab/sim/test_kinds.py`, `localizer/test_black_hole_over.py` |
+| [N940](N940.md) | A node that wakes from a pause leaves the old topology, though the probers still run it | late or missed | `topology/test_leaving.py` |
+| [N941](N941.md) | An api node leaves the old topology when the ledger loses its quorum | wrong answer | `topology/test_leaving.py` |
+| [N942](N942.md) | A switch that dies while hopsight is stopped for a change of topology is never paged | late or missed | `ledger/test_ledger.py`, `localizer/test_new_topology.py` |
+| [N945](N945.md) | A ToR that begins to eat everything for its hosts while the stores have no quorum is never paged | late or missed | `lab/sim/test_cut_off_in_a_gap.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |

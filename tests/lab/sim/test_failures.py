@@ -156,3 +156,10 @@ def test_the_campaign_fails_several_machines_at_once_in_every_way_and_for_minute
     assert {failure.only for failure in failures} == {None, "sent", "received"}
     assert max(failure.lasts for failure in failures) > 100
     assert sum(later.at < one.at + one.lasts for one, later in pairwise(failures)) > len(failures) / 3
+
+
+def test_a_spell_that_falls_in_a_gap_of_a_second_keeps_its_alert_open():
+    spells = [LOSS | {"at": at, "for": lasts, "rate": 0.02, "expect": "either"} for at, lasts in ((2, 1), (24, 0.3))]
+    record = run(40, *spells, *(fail("pause", prober, 23.6, 1) for prober in ("prober-0", "prober-1")))
+    assert states(record)[0] == "firing"
+    assert not [alert.seen_at for alert in record.alerts if alert.state == "resolved" and alert.seen_at < 40]
