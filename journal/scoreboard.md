@@ -28,6 +28,52 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### f5da21e, against 09edf84
+
+What [N920](bugs/N920.md) cost. The same 161 unused seeds, from 9410000, in the same simulator, which does not run the code that N921 changed.
+The new code raised one false page that the old did not, in `flickering-mirrors` 9410001; its cause has not been traced ([N938](bugs/N938.md)). The fix was then changed to leave the watches as they were, and that seed is clean again.
+The rest were not run again, and the fixes from N922 on have not been compared so.
+After that was seen, 80 more seeds of that campaign were run, and in those both commits fail the same checks in the same runs: in all 92, the new code has 4 false alerts and the old 3.
+No due fault read healthy, and no run crashed. The findings of `production`, `real-gear` and `innocent` are identical, run for run.
+`failures` 9410005 was still running on both commits when its sweep was stopped after 520 s: it counts as `wrong`, and its 7 due faults as `never`.
+
+| campaign | runs | clean | wrong | due | in time | late | never | read healthy | sound named | false alerts | cpu s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| production old | 30 | 8 | 18 | 508 | 89.17% | 8 | 47 | 0 | 0 | 0 | 155 |
+| production new | 30 | 8 | 18 | 508 | 89.17% | 8 | 47 | 0 | 0 | 0 | 152 |
+| failures old | 21 | 10 | 2 | 84 | 91.67% | 0 | 7 | 0 | 0 | 0 | 256 |
+| failures new | 21 | 12 | 2 | 85 | 91.76% | 0 | 7 | 0 | 0 | 0 | 252 |
+| flickering-mirrors old | 12 | 11 | 1 | 0 | - | 0 | 0 | 0 | 1 | 1 | 65 |
+| flickering-mirrors new | 12 | 10 | 2 | 0 | - | 0 | 0 | 0 | 2 | 2 | 63 |
+| flickering-mirrors, 80 more, old | 80 | 72 | 8 | 0 | - | 0 | 0 | 0 | 2 | 2 | 58 |
+| flickering-mirrors, 80 more, new | 80 | 72 | 8 | 0 | - | 0 | 0 | 0 | 2 | 2 | 58 |
+| real-gear old | 12 | 3 | 7 | 157 | 92.99% | 0 | 11 | 0 | 0 | 0 | 179 |
+| real-gear new | 12 | 3 | 7 | 157 | 92.99% | 0 | 11 | 0 | 0 | 0 | 175 |
+| innocent old | 6 | 5 | 1 | 0 | - | 0 | 0 | 0 | 0 | 0 | 83 |
+| innocent new | 6 | 5 | 1 | 0 | - | 0 | 0 | 0 | 0 | 0 | 81 |
+
+Every job in which a check differs:
+
+| job | check | the old code | the new code |
+|---|---|---|---|
+| flickering-mirrors:9410001 | no_false_alerts, no_needless_pages, alert_evidence, no_host_alerts | clean | a false critical page for tor-1-2 at 13.0 s; the wire bears out none of its 3 probes, and hosts delayed or dropped 2 |
+| failures:9410007 | healthy_when_quiet | 12% of the undisturbed switches not healthy | clean |
+| failures:9410016 | healthy_when_quiet | 6% | clean |
+| failures:9410010 | healthy_when_quiet | 25%, and 55% of the spines | 18% |
+| failures:9410002 | healthy_when_quiet | 13% | 15% |
+| failures:9410003 | healthy_when_quiet | 29% | 29%, most often other switches |
+| failures:9410013 | notices_true | a `last_hop_loss` without cause, at 112 s | the same, from 111 s |
+| flickering-mirrors:9410074 | notices_true | a `hosts_off` without cause, from 8 to 9 s | from 8 to 10 s |
+| flickering-mirrors:9410086 | notices_true | a `hosts_off` without cause, from 10 to 20 s | from 10 to 17 s |
+| flickering-mirrors:9410018 | outcomes_true | 1,316 probes that a host failed are called `network_timeout` | 1,320 |
+| flickering-mirrors:9410088 | outcomes_true | 229 such probes | 232 |
+
+Times to alert moved both ways in 12 runs of `failures`, whose median went from 1.32 to 1.49 s; none of those alerts is late.
+The change also alters what is probed: the rates of probes or copies differ in 56 of the 161 runs.
+
+Both commits raise the same false alerts in three runs of `flickering-mirrors`: a warning for tor-1-1 at 8.0 s in 9410005,
+a critical page for tor-1-1 at 1.2 s in 9410032, and one for tor-0-1 at 5.8 s in 9410067.
+
 ### 1b60eb5, against e6c266b
 
 The same 72 seeds, from 9300000, in the same simulator. An earlier commit, 3acc568, was run on them first, and crashed in five ([N556](bugs/N556.md), [N874](bugs/N874.md)).

@@ -14,4 +14,7 @@ Afterwards only the census measures small ones, about sixteen a second, and the 
 **Fix.** For coverage, the share of small copies is set aside once the latest of them show, at the odds that `healthy` takes, that the mirror has mended: nine in a row. A mirror that goes on missing most copies of either size stays lossy,
 and losses are weighed as before. The test fails without the fix. The four simulated runs that showed it no longer do. The fleet test is unchanged.
 
+**What failed.** At first the watch of such a mirror ended sooner too. That changed what was probed in a third of 161 simulated runs, and one of them, `flickering-mirrors:9410001`, then had a false page ([N938](N938.md)).
+So the watch is now chosen as it was before, and only what the view says has changed.
+
 **Cost.** None measured.

@@ -13,4 +13,6 @@
 
 **Cost.** An all-clear after such a gap can be up to 20 s later, as after a longer one. With no such gap it comes when it did.
 
+**Rerun on real processes.** The paused analyzer's case comes right. The paused stores' does not, though it does in the simulator: see [N937](N937.md).
+
 **Limit.** Reports come each half second, so a gap of under about 1.75 s may not be counted. One prober's gap, while others go on, counts only from 3 s: see [N937](N937.md).

@@ -13,3 +13,5 @@ machines got the file, with a false `HopsightBlind` page. Alerts still went out.
 **Fix.** It leaves when the ledger holds another topology's view; or when the view is stale, though the ledger has been read without a break for 10 s.
 
 **Cost.** None in an ordinary change. While the ledger is out of reach, an api node keeps its old topology.
+
+**What is left.** [N943](N943.md).

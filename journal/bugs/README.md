@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures.txt`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (59)
+## Open, or partly fixed (61)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -59,7 +59,9 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
 | [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
 | [N918](N918.md) | One of an alert's listed probes was lost by another switch | wrong answer | `localizer/test_what_is_said.py` |
-| [N937](N937.md) | A gap of about a second can still give a flapping fault an all-clear | wrong answer | `lab/sim/test_failures.py` |
+| [N937](N937.md) | A short gap can still give a flapping fault an all-clear | wrong answer | `lab/sim/test_failures.py` |
+| [N938](N938.md) | A sound ToR can be paged if its hosts drop probes in the very moments in which its mirror fails | wrong answer | `lab/sim/test_claims.py` |
+| [N943](N943.md) | In a staged change of topology, a pause of the only localizer makes the api nodes change over too soon | wrong answer | `topology/test_leaving.py` |
 | [N946](N946.md) | A ToR that eats everything for its hosts is not paged if that began before every localizer's start | late or missed | `lab/sim/test_cut_off_in_a_gap.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py` |
@@ -67,7 +69,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | `lab/sim/test_simulation.py` |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (495)
+## Fixed (496)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -469,6 +471,7 @@ An open bug's test is in `tests/known_failures.txt`, and is expected to fail. Th
 | [N922](N922.md) | One look whose copies came late makes many sound switches read `partial` for a view | late or missed | `localizer/test_healthy.py` |
 | [N923](N923.md) | After a restart, a switch that is off and in maintenance is no longer known to be off | wrong answer | `lab/sim/test_off_across_a_restart.py` |
 | [N924](N924.md) | After a spell of load, watches keep a prober behind for good, and switches stay `partial` | late or missed | `prober/test_caps.py` |
+| [N925](N925.md) | A test of the ledger's room fails now and then | other | `ledger/test_quota.py` |
 | [N930](N930.md) | After a restore, a mended ToR whose rack has since been emptied pages anew | wrong answer | `lab/sim/test_out_of_view_after_a_restore.py` |
 | [N931](N931.md) | After a restore, a dead switch's page gives way to the warning that the backup had for it | wrong answer | `lab/sim/test_out_of_view_after_a_restore.py` |
 | [N932](N932.md) | After a restore, a ToR that still cuts its hosts off gets an all-clear | wrong answer | `lab/sim/test_out_of_view_after_a_restore.py` |

@@ -25,7 +25,13 @@ def test_alerts_do_not_stop_probing_but_a_backlog_beside_them_does(start_stores)
         event = stores.alert("tor", seq).model_copy(update={"note": secrets.token_hex(8000)})
         assert stores.eventually(partial(stores.ledger.append_alert, event))
     room = stores.eventually(lambda: (room := stores.ledger.room()).used_bytes > 2 << 20 and room)
-    stores.eventually(lambda: not stores.ledger.room().refusal)  # once the replaced `latest` events are compacted
+
+    def has_room() -> bool:
+        """etcd counts the pages that a compaction freed only at a later write. In a cluster, views keep coming."""
+        stores.ledger.register("prober/prober-0", "127.0.0.1:1")
+        return not stores.ledger.room().refusal
+
+    stores.eventually(has_room)  # once the replaced `latest` events are compacted
     for number in range(2 + (room.used_bytes >> 20)):
         stores.ledger.etcd.write(put(keys.numbered(keys.SEAL, number), secrets.token_bytes(1 << 20)))
     assert "not yet archived" in stores.eventually(lambda: stores.ledger.room().refusal)

@@ -123,3 +123,7 @@ def test_an_api_node_stays_through_a_spell_without_the_ledger(monkeypatch, site,
 )
 def test_it_follows_the_localizers(monkeypatch, site, for_s, quiet_s, within_s):
     assert api_leaves_at(monkeypatch, site, "no quorum", for_s, quiet_s, then=1) <= within_s
+
+
+def test_an_api_node_stays_through_a_pause_of_the_only_localizer(monkeypatch, site):
+    assert api_leaves_at(monkeypatch, site, "no quorum", for_s=0, quiet_s=4) == math.inf

@@ -120,3 +120,7 @@ def test_a_quiet_bad_link_is_named_on_a_working_day() -> None:
 def test_a_top_switch_that_eats_half_of_what_the_only_prober_sends_it_is_alerted() -> None:
     problems = findings_of(Simulation(draw_scenario("beside-loud", 9300010)).run()).problems
     assert not [str(problem) for problem in problems if problem.check == "every_fault_alerted"]
+
+
+def test_no_tor_is_paged_whose_hosts_drop_probes_just_while_its_mirror_flickers() -> None:
+    assert not Simulation(draw_scenario("flickering-mirrors", 9410067)).run().firing

@@ -11,7 +11,7 @@ from hopsight.localizer.coverage.notices import Notices
 from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.mirrors import LONE_COPY, LOSSY_SHARE
+from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY, LOSSY_SHARE
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Wait
@@ -115,12 +115,12 @@ class Surveyor:
     ) -> Coverage:
         site, trials, (odds, clean) = self._site, self._trials, self._bounds.odds()
         odds[0, self._with_chips_beside(avoided.spared)] = np.inf  # the baseline may not reach all of their chips
-        is_lossy = self._lossy_mirrors()
-        reasons = self._reasons(odds, clean, is_lossy, alerted, maintenance, now)
+        may_be_lossy, is_lossy = self._lossy_mirrors()
+        reasons = self._reasons(odds, clean, may_be_lossy, alerted, maintenance, now)
         self._choose_watched(odds, clean, reasons, now)
         # A mirror's loss may be that of a single look, whose copies were held up on their way. So it takes two views.
-        if (is_first := is_lossy & (now - self._lossy_at > SILENT_S)).any():
-            reasons = self._reasons(odds, clean, is_lossy & ~is_first, alerted, maintenance, now)
+        if ((is_shown := is_lossy & (now - self._lossy_at <= SILENT_S)) != may_be_lossy).any():
+            reasons = self._reasons(odds, clean, is_shown, alerted, maintenance, now)
         self._lossy_at[is_lossy] = now
         found = [("blind", -1, why)] if (why := self.blindness(now)) else self.notices.of(reasons, now)
         found = [*dict.fromkeys([*found, *self._inherited * (now - self._started_at < WINDOW_S + SILENT_S)])]
@@ -159,9 +159,12 @@ class Surveyor:
         peers = {peer for node in switches for peer in graph.peer[ports_of(graph, node)].tolist()}
         return [peer for peer in peers if peer < len(self._has_chips) and self._has_chips[peer]]
 
-    def _lossy_mirrors(self) -> np.ndarray:
+    def _lossy_mirrors(self) -> tuple[np.ndarray, np.ndarray]:
+        """Those whose shares say so, which are watched; and those of them that have not mended since."""
         mirrors, is_policed = self._evidence.mirrors, np.isfinite(self._evidence.policers.limits[COPIES])
-        return (mirrors.misses_most() & ~is_policed) | (mirrors.shares[:, 0, LONE_COPY] > LOSSY_SHARE)
+        is_high = (mirrors.shares[..., ANY_COPY] > LOSSY_SHARE).any(axis=1)
+        strays = mirrors.shares[:, 0, LONE_COPY] > LOSSY_SHARE
+        return (is_high & ~is_policed) | strays, (mirrors.misses_most() & ~is_policed) | strays
 
     def _reasons(
         self,
