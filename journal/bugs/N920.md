@@ -17,4 +17,4 @@ and losses are weighed as before. The test fails without the fix. The four simul
 **What failed.** At first the watch of such a mirror ended sooner too. That changed what was probed in a third of 161 simulated runs, and one of them, `flickering-mirrors:9410001`, then had a false page ([N938](N938.md)).
 So the watch is now chosen as it was before, and only what the view says has changed.
 
-**Cost.** None measured.
+**Cost.** None measured. By reading, a mirror that drops only small copies, in bursts, can read healthy between them.

@@ -9,6 +9,6 @@
 
 **Cause.** A mirror's loss may be that of the last look alone, and a copy that comes after its look counts as lost. A hold-up of some tens of milliseconds on the copies' way is enough.
 
-**Fix.** A mirror reads lossy from the second view that finds it so within 3 s. Its watch still begins at the first, so the same probes are sent, and a swamped capture still counts at once. The test fails without the fix.
+**Fix.** A mirror reads lossy from the second view that finds it so, in a row or within 3 s. Its watch still begins at the first, so the same probes are sent, and a swamped capture still counts at once. The test fails without the fix.
 
-**Cost.** A mirror that does turn lossy reads so half a second later. Whether `healthy` is earned by the probes is checked as before.
+**Cost.** A mirror that does turn lossy reads so half a second later, and one with a gap of under a second only every 4 s or more may not read so at all. Whether `healthy` is earned by the probes is checked as before.

@@ -330,6 +330,16 @@ def test_a_second_such_look_soon_after_does(bench, between):
     assert reasons[-1] == Reason.mirror_lossy
 
 
+def test_so_does_one_in_the_next_view_however_late_that_is(bench):
+    timeline = Timeline(bench, 4.1)
+    timeline.run(5)
+    reason_after_a_look(timeline, 0.85)
+    for _ in bench.rounds(SILENT_S):
+        bench.report_unmarked(timeline.looped, timeline.routed)
+        bench.send(bench.loopbacks(TOR), 8, 2, large=True)
+    assert reason_after_a_look(timeline, 0.85) == Reason.mirror_lossy
+
+
 def test_a_mirror_that_was_sound_is_lossy_within_three_seconds_of_counts(bench):
     timeline = Timeline(bench)
     timeline.run(20)

@@ -37,6 +37,7 @@ class Surveyor:
         self._started_at, self._silent_at = now, np.full(self._site.nodes, -np.inf)
         self._has_chips = np.bincount(self._site.graph.owner, self._site.graph.chip)[: len(self._site.fabric)] > 0
         self._unwatched_at, self._lossy_at = self._silent_at.copy(), self._silent_at.copy()
+        self._was_lossy = np.zeros(self._site.nodes, bool)  # in the last view
         self._inherited: list[tuple[str, int, str]] = []
         self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
@@ -119,9 +120,10 @@ class Surveyor:
         reasons = self._reasons(odds, clean, may_be_lossy, alerted, maintenance, now)
         self._choose_watched(odds, clean, reasons, now)
         # A mirror's loss may be that of a single look, whose copies were held up on their way. So it takes two views.
-        if ((is_shown := is_lossy & (now - self._lossy_at <= SILENT_S)) != may_be_lossy).any():
+        is_shown = is_lossy & (self._was_lossy | (now - self._lossy_at <= SILENT_S))
+        if (is_shown != may_be_lossy).any():
             reasons = self._reasons(odds, clean, is_shown, alerted, maintenance, now)
-        self._lossy_at[is_lossy] = now
+        self._lossy_at[is_lossy], self._was_lossy = now, is_lossy
         found = [("blind", -1, why)] if (why := self.blindness(now)) else self.notices.of(reasons, now)
         found = [*dict.fromkeys([*found, *self._inherited * (now - self._started_at < WINDOW_S + SILENT_S)])]
         # A ToR that drops all for its hosts now and then looks like hosts that fall silent, whose probes count for
