@@ -1,31 +1,32 @@
 # The promises, checked from outside
 
-In six runs, at `6bc7522` to `93ca33a`, all 143 faults were alerted in time, none of 151 alerts was false, and nothing that a disk had kept was seen to be lost or changed. Of the 50 promises, 42 held, six are broken, and two were not checked.
+In six runs, at `f20e5c7` and `307659f`, 140 of 143 faults were alerted in time, none of 151 alerts was false, all 562 listed probes were true, and nothing that a disk had kept was seen to be lost or changed. Of the 50 promises, 43 held, five are broken, and two were not checked.
 
-- After a loss of writes, Alertmanager kept the lost alerts of mended switches for about 34 s (P35; [N915](bugs/N915.md)). That is new: it is the cost of [N856](bugs/N856.md)'s fix.
-- When the stores' leader was paused, both api nodes were blind for under 2 s (P5; [N916](bugs/N916.md)). No alert was late for it.
-- One of 548 listed probes was dropped by another switch than its alert says (P15, [N918](bugs/N918.md); the audit counts it against P1 and P16 too). The alert named the right switch, and its other two probes were true.
+- Beside an analyzer that was paused for 0.8 s of each second, and whose capture overflowed, three faults of 0.1% were paged after 13 to 14 s (P5, P19; [O5](bugs/O5.md)).
+- In `together`, 90% of the undisturbed switches read healthy, and 95% are promised (P28). It passed last time, on more cores. The cause was not traced; see [L16](bugs/L16.md).
+- After a loss of writes, Alertmanager kept the lost alerts of mended switches for 33 to 36 s (P35; [N915](bugs/N915.md)).
 - The probe budget was passed for a second (P41; [N318](bugs/N318.md)).
 
-P19 and P28 held in these runs, but [O5](bugs/O5.md) and [L16](bugs/L16.md), which broke them last time, are only partly fixed, and these runs had more room.
+P1, P15 and P16 held in these runs, but [N918](bugs/N918.md), which broke them last time, is not fixed. Nor is [N916](bugs/N916.md), which did not show.
 
 ## What was run
 
 `python -m audit RUN --seed SEED`, once each, by someone who wrote none of the system. [promises.md](../docs/promises.md) describes the runs, and
-[promise-list.md](../docs/promise-list.md) has the list. Every node was a process of its own. Each run had a network namespace and 13 or 15 cores, clients included, which were on average at most 49% busy.
+[promise-list.md](../docs/promise-list.md) has the list. Every node was a process of its own. Each run had a network namespace and 12 cores, clients included, which were on average 41 to 79% busy. That is less room than last time.
 
 | run | commit | seed | probes that waited for the lab | faults in time | slowest outcome | median healthy | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| `rollbacks` | `6bc7522` | 77001 | 0.0% | 9 of 9 | not checked | not checked | P35 |
-| `singles` | `b91dd09` | 77002 | 1.5% | 48 of 48 | 5.6 s | 92% | P5 |
-| `restores` | `1b60eb5` | 77003 | 0.0% | 9 of 9 | not checked | capped | P35, P41; and the drill's own `probe_load`, and 13% of the undisturbed not healthy |
-| `stutters` | `1b60eb5` | 77004 | 0.0% | 48 of 48 | 5.5 s | 94% | P15, and with it P1 and P16 |
-| `together` | `93ca33a` | 77005 | 0.0% | 21 of 21 | 6.6 s | 96% | only the drill's own check: late outcomes |
-| `changes` | `1b60eb5` | 77006 | 0.1% | 8 of 8 | 4.7 s | 89% | only the drill's own checks: `probe_load`, 4 s without `/coverage`, and 16% of the undisturbed not healthy |
+| `singles` | `f20e5c7` | 77011 | 15.2% | 48 of 48 | 7.4 s | 92% | only the drill's own check: 3.1 s without `/coverage` |
+| `stutters` | `f20e5c7` | 77012 | 13.2% | 45 of 48 | 6.5 s | 92% | P5, P19 |
+| `together` | `307659f` | 77013 | 11.6% | 21 of 21 | 9.1 s | 95% | P28, by the drill's check; and the drill's own late outcomes |
+| `restores` | `f20e5c7` | 77014 | 0.0% | 9 of 9 | not checked | capped | P35, P41; and the drill's own `probe_load`, 4 s without `/coverage`, and 13% of the undisturbed not healthy |
+| `rollbacks` | `f20e5c7` | 77015 | 0.3% | 9 of 9 | not checked | not checked | P35 |
+| `changes` | `307659f` | 77016 | 3.4% | 8 of 8 | 6.6 s | 90% | only the drill's own checks: `probe_load`, 3 s without `/coverage`, and 18% of the undisturbed not healthy |
 
-All six commands failed. `together` and `changes` broke none of the audit's checks, and `singles` and `stutters` none of the drill's.
+All six commands failed. `singles`, `together` and `changes` broke none of the audit's checks.
 The drill's verdict knows nothing of the meant losses in `rollbacks` and `restores`, nor of the gaps for a new topology and a full ledger in `restores` and `changes`.
-In `together` it calls 1,155 outcomes late, by up to 10.4 s. The one that it names was sent 2.3 s before a store was killed as another came back empty. The stores then had no quorum, which only the audit counts as an outage.
+In `together` it calls 3,430 outcomes late, by up to 12.1 s. The one that it names was sent 2.7 s before a store was killed as another came back empty. The stores then had no quorum, which only the audit counts as an outage.
+In `singles` the drill's reader had no `/coverage` for 3.1 s, and 3 s are allowed, while an analyzer was cut off. That is new, and was not traced. Both api nodes answered the audit's readers twice in that time, within 0.6 s.
 
 ## The last check
 
@@ -33,36 +34,36 @@ What is marked *earlier* rests only on the check at `d36042b`.
 
 | promise | | counts |
 | --- | --- | --- |
-| P1 failures cost no right answer | **broken** | 139 failures of nodes. Only by P15's probe, listed while a prober stuttered; that the stutter caused it is not shown |
-| P2, P3 old and empty disks; nothing confirmed is lost | held | 3.0 million sampled outcomes and 378 alert events read again; 2.7 million and 41 stood through 4 meant losses |
-| P4 recovers by itself | held | no crash; ready 24 times, within 6.5 s |
-| P5 one failed node excuses nothing | **broken** | no deadline was missed, but 4 readings were blind at both api nodes, 1.7 to 2.0 s after the stores' leader was paused (N916) |
-| P6 one outcome | held | 647 million without overlap; 4.3 million probes from the wire |
-| P7 within 10 s | held | 2.8 million probes, within 6.6 s of their sending or of an outage's end |
+| P1 failures cost no right answer | held | 139 failures of nodes |
+| P2, P3 old and empty disks; nothing confirmed is lost | held | 2.2 million sampled outcomes and 379 alert events read again; 2.7 million and 41 stood through 4 meant losses |
+| P4 recovers by itself | held | no crash; ready 24 times, within 7.1 s |
+| P5 one failed node excuses nothing | **broken** | 3 alerts were late beside one stuttering analyzer (O5). No single failure blinded both api nodes |
+| P6 one outcome | held | 473 million without overlap; 3.1 million probes from the wire |
+| P7 within 10 s | held | 1.9 million probes, within 9.1 s of their sending or of an outage's end |
 | P8, P10 outcomes never change; cursors | held | 7 readers in each of 4 runs |
-| P9 true outcomes | held | 0 of 1,550,325 dropped probes `answered`; 0 of 2,727,392 answered blamed, 2.0% undecided; 65 of 648,383 timeouts on the wrong side |
-| P11 lookups; P12 `query`; P13 holes | held | 4,528 lookups, and 544 of alerts' probes; 110,123 sampled outcomes; 1 spoilt file |
+| P9 true outcomes | held | 0 of 1,154,143 dropped probes `answered`; 0 of 1,919,862 answered blamed, 2.0% undecided; 45 of 571,668 timeouts on the wrong side |
+| P11 lookups; P12 `query`; P13 holes | held | 3,144 lookups, and 568 of alerts' probes; 101,451 sampled outcomes; 1 spoilt file |
 | P14, P17, P20 no false or stale alert | held | 151 alerts, beside 28 troubles of hosts. The README's known false pages were not in the load |
-| P15 true evidence; P16 more than one probe | **broken** | 547 of 548 probes. One, listed as lost between a faulty ToR and its leaf, was dropped by a spine's background loss; not traced. P16 fails only by that shared check: every alert had two true probes, and none named one of 4 faulty switches without a mirror |
-| P18 details; P49 a page stands | held | 126 alerts; 124 faults |
-| P19 alerted in 10 s | held | 143 of 143. The slowest took 9.1 s, with capped probes; without a cap, 6.3 s |
-| P48 intervals | held | 114 of 122 on firing, and 110 of 119 once settled. In `changes` only 5 and 6 of 8, which the rule for small runs allows |
-| P21 one alert, resolved in 60 s | held | 131 faults; 84 resolved, within 45 s |
-| P22, P23, P24 order, acknowledgements, lists | held | 378 events; 272 racing requests; 636 lists |
-| P25, P26, P27, P47 never wrongly healthy | held | 5,897 readings; 49 in outages |
-| P28 sound switches healthy | held | medians of 89 to 96%, and 95% of the undisturbed in the three large runs. In `changes` 84%, by the drill's check, which counts the two meant gaps. After a gap, the first in 3.6 to 4.3 s, and half by 6.7 s |
-| P29 notices | held | 9 of loss or silence, and 6 of routine work. *Earlier:* broken by the demo without root ([N543](bugs/N543.md), partly fixed), which was not run again |
-| P30 status | held | 17 failures of probers and analyzers; 1 prober without its fabric; 117 runs of `status` |
-| P31 blindness and lost writes page | held | 2 pages for blindness, each on time, and none without an outage; both runs with losses paged. *Earlier:* three of Prometheus's rules. No Alertmanager was slow, as in [N645](bugs/N645.md) |
-| P32 maintenance | held | 4 faults, each alerted within 1.7 s of its end |
-| P33 a change of maintenance stands | held | 0 wrong of 8,412 readings; 32 plain requests were refused as late |
-| P34 webhooks | held | 811 events. No receiver was like those of [N640](bugs/N640.md) |
-| P35 Alertmanager | **broken** | 151 pages within 0.9 s, lost alerts that fired again included ([N721](bugs/N721.md)). But after each of 4 losses it kept a lost alert of a mended switch for 33 to 34 s: 187 of 3,351 readings (N915) |
-| P36 readers delay no alert | held | 600 readers; 13 events, within 0.1 s. *Earlier:* with S3 hung |
+| P15 true evidence; P16 more than one probe | held | 562 of 562 probes; no alert named one of 4 faulty switches without a mirror |
+| P18 details; P49 a page stands | held | 116 alerts; 124 faults |
+| P19 alerted in 10 s | **broken** | 140 of 143. The others took 13.2, 13.7 and 14.0 s (O5); none of them read healthy once its alert was due |
+| P48 intervals | held | 115 of 122 on firing, and 102 of 110 once settled. In `together` only 7 of 9 once settled, which the rule for small runs allows |
+| P21 one alert, resolved in 60 s | held | 131 faults; 84 resolved, within 58 s |
+| P22, P23, P24 order, acknowledgements, lists | held | 379 events; 284 racing requests; 600 lists |
+| P25, P26, P27, P47 never wrongly healthy | held | 4,828 readings; 46 in outages |
+| P28 sound switches healthy | **broken** | 95% of the undisturbed in `singles` and `stutters`, but 90% in `together`; about one point of that is two switches that the audit puts in maintenance. In `changes` 82%, counting the two meant gaps. The rest held: medians of 90 to 95%; after a gap, the first in 3.6 to 4.3 s, and half by 5.9 s |
+| P29 notices | held | 12 of loss or silence, and 6 of routine work. *Earlier:* broken by the demo without root ([N543](bugs/N543.md), partly fixed), which was not run again |
+| P30 status | held | 17 failures of probers and analyzers; 1 prober without its fabric; 111 runs of `status` |
+| P31 blindness and lost writes page | held | 3 pages for blindness, each on time, and none without an outage; both runs with losses paged. *Earlier:* three of Prometheus's rules. No Alertmanager was slow, as in [N645](bugs/N645.md) |
+| P32 maintenance | held | 4 faults, each alerted within 2.7 s of its end |
+| P33 a change of maintenance stands | held | 0 wrong of 4,670 readings; 62 plain requests were refused as late |
+| P34 webhooks | held | 819 events. No receiver was like those of [N640](bugs/N640.md) |
+| P35 Alertmanager | **broken** | 150 pages within 0.8 s, lost alerts that fired again included ([N721](bugs/N721.md)). But after each of 4 losses it kept a lost alert of a mended switch for 33 to 36 s: 205 of 3,322 readings (N915) |
+| P36 readers delay no alert | held | 600 readers; 14 events, within 0.3 s. *Earlier:* with S3 hung |
 | P37, P50 restores and lost writes | held | 2 of each; 8 lasting faults alerted again within 3.9 s; no ID twice in 3.0 million probes |
-| P38 one damaged disk; P39 full ledger; P40 new topology | held | 2 each. Probing resumed within 0.5 s, and the new topology showed within 12.4 s |
-| P41 caps | **broken** | 174 of 150 for the fleet in the worst second (N318); at most 478 of 500 for a NIC |
-| P42 status codes and bad input | held | 366 wrong requests; 8 commands. *Earlier:* `check` listed every mistake in 21 sets |
+| P38 one damaged disk; P39 full ledger; P40 new topology | held | 2 each. Probing resumed within 1.7 s, and the new topology showed within 16.0 s |
+| P41 caps | **broken** | 173 of 150 for the fleet in the worst second (N318); at most 480 of 500 for a NIC |
+| P42 status codes and bad input | held | 378 wrong requests; 8 commands. *Earlier:* `check` listed every mistake in 21 sets |
 | P44 tokens; P45 strangers | held | 150 requests; 19 ports; junk packets. *Earlier:* changed and replayed mail and datagrams |
 | P43 demo, tests and deploy steps | not checked | *Earlier:* `make runtime`, `make demo` and the commands beside it ran without root; `make test` and the deploy steps were not run |
 | P46 full size | not checked | |
@@ -81,7 +82,7 @@ A tester found rules that were weaker than their promises, and a second reader j
 `HopsightBlind` comes between 12 and 13 s (P31); Alertmanager has an alert in 2 s and keeps it (P35); racing acknowledgements get one answer (P23); a notice needs a cause in the last 20 s (P29); a new topology may blind for a start
 and 5 s (P5); nothing may be lost just after a meant loss (P3); small runs' intervals are checked (P48); and alerts' probes are looked up (P11).
 
-No rule has changed since the check before, except that its excuse for one missing page (P35) is out.
+No rule has changed since the check before.
 
 Still weaker than the words: the audit looks for stale news (P20) only in the feed, and not at the pager; it does not run Prometheus's rules; `hosts_overloaded` is not checked; `ambiguous_loss` needs only some recent fault; and no store fails in the middle of another's copy.
 A drill cannot cut an analyzer's control network alone, or the path between two nodes.
@@ -90,6 +91,7 @@ A drill cannot cut an analyzer's control network alone, or the path between two 
 
 | commit | runs | what broke |
 | --- | --- | --- |
+| `6bc7522` to `93ca33a` | a tester's six, on 13 or 15 cores (up to 1.5% of probes waited) | 42 held and 2 were not checked. 6 broke: P1, P15 and P16, by one wrong probe of 548 ([N918](bugs/N918.md)); P5 ([N916](bugs/N916.md)); P35 (N915); P41 (N318). All 143 faults were in time, none of 151 alerts was false, and medians were 89 to 96% healthy |
 | `aa4ecb1` to `7faba5f` | a tester's five, without `changes`, on 13 cores (up to 11% of probes waited) | 43 held and 2 were not checked. 5 broke: P5 and P19 ([O5](bugs/O5.md)); P28 ([L16](bugs/L16.md), [N546](bugs/N546.md)); P35 ([N721](bugs/N721.md)); P41 (N318). 134 of 135 faults were in time, none of 142 alerts was false, and medians were 91 to 93% healthy |
 | `d36042b` | a tester's six, `rollbacks` twice, on 8 cores (in the three large runs, 57 to 66% of probes waited), with scripts for single cases | 37 held, one was checked in part and one not at all. 11 broke: P5, P7, P19 and P28 in the starved runs (O5, [N537](bugs/N537.md)); P1 and P21 ([N542](bugs/N542.md)); P20 ([N720](bugs/N720.md)); P29 ([N543](bugs/N543.md)); P34 ([N519](bugs/N519.md)); P35 (N721); P41 (N318). 138 of 143 faults were in time, none of 151 alerts was false, and medians were 0, 0, 0 and 90% healthy |
 | `16b72cd` | a tester's six, on 10 shared cores (in the three large runs, 46 to 54% of probes waited) | 43 held and 2 were not checked. 5 broke: P5 and P19 (O5); P21 ([N535](bugs/N535.md)); P28, when starved; P41 (N318). 141 of 143 faults were in time, and none of 151 alerts was false |
