@@ -3,7 +3,8 @@
 A supposed fault may be alerted only if
 1. marked probes of several runs were lost at its place, and lately;
 2. that is beyond background, by the false-alarm budget;
-3. no other explanation comes close: other switches, hosts, probers, full queues, policers or missing copies;
+3. no other explanation comes close: other switches, hosts, probers, full queues, policers or missing copies; nor hosts
+   and missing copies together;
 4. its switch's mirror was working; and, if it is on one link, neither end has wider trouble.
 It is `critical` only if the loss is also shown to be more than what never pages.
 """
@@ -70,7 +71,15 @@ from hopsight.localizer.tuning import (
     STRAY_SHAPE,
     SURE,
 )
-from hopsight.messages import CORRUPTED, PINNED, SCATTERED, SLOW_HOST, TAIL, WHOLE_RUN
+from hopsight.messages import (
+    AMID_COPIES,
+    CORRUPTED,
+    PINNED,
+    SCATTERED,
+    SLOW_HOST,
+    TAIL,
+    WHOLE_RUN,
+)
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import ACROSS, DOWN, NONE, UP, UPPER, ports_of, side_of
 
@@ -155,6 +164,8 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     is_sure &= is_apart(evidence, weighing, is_sure, _for_neighbours(evidence, weighing, now), now)
     if rows["loss"]["events"][is_sure].sum() < max(FEW, events / FEW**2):
         return Wait.rival
+    if not is_dead and _lacks_witnesses(evidence, weighing, is_sure):
+        return Wait.rival
     is_sure &= rows["at"] > now - ACTIVE_S - SILENT_S * (rate < site.alerting.critical)
     is_like_gear = not is_dead and _is_like_a_policer(rows["loss"][(weighing.shares > SURE) & ~_may_be_hosts(weighing)])
     if not len(best := _surest(evidence, weighing, is_sure)) or (
@@ -230,6 +241,37 @@ def _may_still_forward(evidence: Evidence, node: int, now: float) -> bool:
     into = links.having(State.dead)[evidence.site.graph.peer[links.having(State.dead)] == node]
     is_dark = mirrors.copied_at[node] < links.table["died_at"][into].max(initial=-math.inf) + SILENT_S / 2
     return bool(is_dark and evidence.baselines.late_reply_at[node] > now - SILENT_S / 2)
+
+
+def _are_unwitnessed(rows: np.ndarray) -> np.ndarray:
+    """The runs that only their ToR's missing copies keep from being their hosts' losses, while nothing shows that its
+    mirror was working in that moment."""
+    losses = rows["loss"]
+    is_short_of_tor = (losses["nic"] >= 0) & (rows["seen_at"] + 1 == losses["outward_hops"])
+    is_whole = (losses["arrived"] == losses["together"]) & (losses["flags"] & CORRUPTED == 0)
+    return np.asarray(is_short_of_tor & is_whole & (losses["moment"] & AMID_COPIES == 0))
+
+
+def _lacks_witnesses(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> bool:
+    """A weighing takes hosts and mirrors to fail apart from each other. They need not, so any number of such runs
+    prove nothing by themselves. The same switch must also have such losses that are witnessed, or that go to no host.
+    Of a ToR that passes nothing there can be none."""
+    fault, rows, node = weighing.fault, weighing.rows, int(weighing.fault["node"])
+    events = rows["loss"]["events"] * is_sure
+    witnessed = events @ ~_are_unwitnessed(rows)
+    if evidence.is_missed[node] or 2 * witnessed >= events.sum():
+        return False
+    due, missed = evidence.mirrors.copies_since(rows["sent_by"][0], node)
+    if fault["rate"] > SURE and node >= evidence.site.fabric.first_tor and due >= 2 * FEW and missed < due / FEW:
+        return False  # it takes nearly all of some traffic, and its mirror has been copying the rest all the while
+    logged = evidence.log.since(0)
+    logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
+    losses, at = logged["loss"], np.minimum(logged["seen_at"] + (fault["mode"] == EATEN), logged["hops"] - 1)
+    hops = logged["path"][np.arange(len(logged)), at]
+    is_alike = (hops["node"] == node) & (losses["flags"] & WHOLE_RUN > 0)
+    is_alike &= (hops["weights"][:, fault["mode"]] > 0.5) & (hops["weights"][:, HOST] < 0.5)
+    is_alike &= (logged["is_deniable"] == 0) & ~may_be_policers(evidence, logged) & ~_are_unwitnessed(logged)
+    return bool(losses["events"] @ is_alike + witnessed * (fault["pattern"] == RANDOM) < FEW - 1)
 
 
 def _may_be_hosts(weighing: Weighing) -> np.ndarray:
