@@ -343,6 +343,7 @@ class Events:
         arrived = proof.rows["loss"]["arrived"]
         is_telling = np.where(is_pinned, (arrived >= FEW) | (fault["pattern"] == OUTAGE), arrived > 1)
         is_unlike = np.count_nonzero(flags & np.where(is_pinned, WHOLE_RUN, SCATTERED) * is_telling) > 1
+        is_unlike |= proof.takes_all_flows
         by_runs, by_flows = fault["pattern"] != RANDOM, fault["pattern"] == FLOWS
         is_black_hole = evidence.flows.is_black_hole(fault, by_runs, now, by_flows, bool(is_unlike))
         # One that goes with size reads high or low by the sizes that were last sent, and its kind must not follow.

@@ -74,6 +74,8 @@ from hopsight.localizer.tuning import (
 from hopsight.messages import (
     AMID_COPIES,
     CORRUPTED,
+    NEXT_LOST,
+    NEXT_SPARED,
     PINNED,
     SCATTERED,
     SLOW_HOST,
@@ -106,6 +108,7 @@ class Proof:
     sent_by: float  # several of them were sent about then, or later
     extent: Extent
     has_damage: bool  # it has changed some probes, even if those are not among `rows`
+    takes_all_flows: bool  # in the moments in which it takes any, which a black hole does not
 
     @property
     def is_critical(self) -> bool:
@@ -202,7 +205,14 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         float(np.sort(rows["sent_by"][weighing.shares > 0.5])[1 - FEW]),
         extent_of(evidence, weighing),
         bool(weighing.shares @ (rows["loss"]["flags"] & CORRUPTED > 0) > 0.5),
+        _takes_all_flows(weighing),
     )
+
+
+def _takes_all_flows(weighing: Weighing) -> bool:
+    """The flow that was sent next after one of its losses was lost too, in more than half of them and beyond chance."""
+    lost, spared = (weighing.shares @ (weighing.rows["loss"]["moment"] & fate > 0) for fate in (NEXT_LOST, NEXT_SPARED))
+    return bool(lost - spared > 2 * math.sqrt(lost + spared))
 
 
 def _was_overrun(evidence: Evidence, node: int, since: float) -> bool:
