@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from hopsight.analyzer import evidence as summaries
 from hopsight.localizer.alerting import DOWN_S
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.links import State
@@ -15,6 +16,7 @@ from hopsight.localizer.inference.weigh import best_weighing
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.messages import CORRUPTED
+from hopsight.plan import Plan
 from hopsight.records import AlertEvent
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
@@ -354,3 +356,19 @@ def test_no_probe_is_listed_that_was_lost_two_hops_on_with_the_copies_between(ne
             bench.send(bench.loopbacks("leaf-1-1"), 1, 1)
         if isinstance(bench.verdict("leaf-1-1"), Proof):
             assert strays.isdisjoint(probe.probe_id for probe in said_of(bench, "leaf-1-1").evidence), seed
+
+
+def test_small_probes_that_were_lost_and_got_no_row_do_not_count_as_spared(bench, monkeypatch) -> None:
+    """Of a round's losses at one place the analyzers keep four, evenly spaced. The small runs come before the first."""
+    plan_of, thin = Plan.of, summaries._thin
+
+    def with_small_runs(prober: int, rows: list[tuple]) -> Plan:
+        plan = plan_of(prober, rows)
+        plan.segments["large"][0] = False
+        return plan
+
+    monkeypatch.setattr(Plan, "of", with_small_runs)
+    monkeypatch.setattr(summaries, "_thin", lambda losses, steps: thin(losses, (steps + 1) * losses["large"]))
+    bench.drop("tor-1-1", 0.89, behind="leaf-*")
+    bench.probe(2 * bench.to_hosts("tor-1-1"), 2, 8000, run=2, large=True)
+    assert not said_of(bench, "tor-1-1").large_packets

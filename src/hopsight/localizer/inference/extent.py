@@ -42,6 +42,10 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     np.add.at(meanwhile, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_sure * (rows["at"] > began))
     besides, events = _lost_besides(weighing, evidence.log.since(0), began)
     np.add.at(meanwhile, (besides["way"], besides["cell"]), events)
+    # A loud fault's rows are a sample. Probes that were lost and got no row have not been spared.
+    of_size, of_class = (rows["loss"]["events"] * is_sure * (rows["at"] > began)) * rows["loss"]["others"].T
+    np.add.at(meanwhile, (hops["way"], hops["cell"] & ~LARGE), of_size * (hops["cell"] & LARGE))
+    np.add.at(meanwhile, (hops["way"], (hops["cell"] + SORTS) % meanwhile.shape[1]), of_class)
     # Lost and probed; by way, class, whether pinned and whether large.
     seen = np.stack([meanwhile, _chances(weighing, counts)]).reshape(2, WAYS, -1, 2, 2)
     seen, by_size = seen.sum(axis=3), own.reshape(WAYS, -1, SORTS // 2, 2).sum(axis=2)
