@@ -34,10 +34,12 @@ def extent_of(evidence: Evidence, weighing: Weighing) -> Extent:
     """Other probes were spared only if it would have lost several of them, and did not: at its place, on the same ways,
     and between its first loss and its last."""
     places, fault, rows, is_sure = evidence.places, weighing.fault, weighing.rows, weighing.shares > SURE
+    is_damaged = is_sure & (rows["loss"]["flags"] & CORRUPTED > 0)
     hops, times = rows["path"][np.arange(len(rows)), weighing.hops], rows["at"][is_sure]
     began, counts = evidence.history.between(int(fault["node"]), times.min(), times.max())
     own, meanwhile = np.zeros((2, WAYS, places.total.shape[1]))
     is_telling = is_sure & _is_on_one_way(weighing, hops) & ~_may_have_gone_on(evidence, weighing, hops)
+    is_telling &= is_damaged | (2 * is_damaged.sum() <= is_sure.sum())  # only damage shows where it corrupts
     np.add.at(own, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_telling)
     np.add.at(meanwhile, (hops["way"], hops["cell"]), rows["loss"]["events"] * is_sure * (rows["at"] > began))
     besides, events = _lost_besides(weighing, evidence.log.since(0), began)
