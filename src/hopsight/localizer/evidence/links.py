@@ -260,7 +260,8 @@ class Links:
         self, ports: np.ndarray, links: np.ndarray, is_blocked: np.ndarray, has_late_replies: np.ndarray, now: float
     ) -> np.ndarray:
         """Probes still reach the ToR, so its links are not all shut. Sound gear would need two causes to begin at
-        once: that it ends no more IP-in-IP, and that its hosts fall silent. Late replies cross those links too."""
+        once: that it ends no more IP-in-IP, and that its hosts fall silent. Late replies cross those links too.
+        But a reply that came after all the loopbacks had stopped shows that there were two."""
         graph, died_at = self._site.graph, links["died_at"]
         upward = np.where(ports >= graph.sides[2 * graph.owner[ports] + 1], graph.far_port[ports], ports)
         tors = graph.owner[upward]
@@ -271,6 +272,8 @@ class Links:
         for tor in {*tors[is_so].tolist()}:
             is_so[tors == tor] &= not has_late_replies[tor - self._site.fabric.first_tor]
             is_so[tors == tor] &= np.isin(ports_of(graph, tor, UPPER), upward[is_blocked]).all()
+            # A death is dated by its round's end and a reply by its round's start, so this order is certain.
+            is_so[tors == tor] &= self._replied_at[tor] <= died_at[is_blocked & (tors == tor)].max()
         return is_so
 
     def _stop_again_with_replies(
