@@ -8,6 +8,7 @@ import numpy as np
 from hopsight.localizer.tuning import ENOUGH, RECENT_S, SILENT_S
 from hopsight.messages import SORTS, Baseline
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
+from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import UNHEARD_S
 from hopsight.rates import lean_pace
 from hopsight.site import Site
@@ -50,7 +51,8 @@ class Baselines:
         self._rose_at = defaultdict[tuple[str, str], deque[float]](lambda: deque(maxlen=LASTING_DROPS[0]))
         self.sent_at = now  # when a prober last told of having sent any probe
         self.resumed_at = self._probed_at = -math.inf  # when the baseline last began after a gap; its last report
-        self.gap = -math.inf, -math.inf  # the reports on either side of the last GAP_S or more without one
+        self.gap = -math.inf, -math.inf  # the reports on either side of the last spell without probes
+        self._idle_s = defaultdict[str, float](float)  # what each prober has told of, since it last told of any probe
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
         self.hosts = np.zeros((len(site.fabric) - site.fabric.first_tor, 3))  # as in Baseline, fading
         # For each rack: of the probes that get to its ToR just now, the share whose loss would be told from a slow or
@@ -81,10 +83,13 @@ class Baselines:
                 if before and baseline.counters.get(counter, 0) > before.counters.get(counter, 0):
                     self._rose_at[prober, counter].append(now)
             self._latest[prober] = now, baseline
+            self._idle_s[prober] += baseline.idle_s
             if baseline.hosts[:, SENT].any():
                 if now - self._probed_at > SILENT_S / 2:
                     self.resumed_at = now - baseline.seconds + baseline.idle_s
-                if GAP_S < now - self._probed_at < math.inf:
+                # A short gap is not told from a late report by when that comes, but the prober knows of it.
+                unwatched_s = min(now - self._probed_at - baseline.seconds + baseline.idle_s, self._idle_s.pop(prober))
+                if (now - self._probed_at > GAP_S or unwatched_s > SLICE_S) and self._probed_at > -math.inf:
                     self.gap = self._probed_at, now
                 self._probed_at = now
             self.hosts[racks] += baseline.hosts * (not baseline.deaf)

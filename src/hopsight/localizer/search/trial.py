@@ -9,7 +9,17 @@ import numpy as np
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Proof, Wait, odds_against
-from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, CLEAR_ODDS, FEW, HEALTHY_ODDS, LOUD, QUIET_S, SILENT_S
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    BACKGROUND,
+    CLEAR_ODDS,
+    FEW,
+    HEALTHY_ODDS,
+    LOUD,
+    QUIET_S,
+    RECENT_S,
+    SILENT_S,
+)
 from hopsight.topology.graph import NONE
 
 LONGEST_QUIET_S = 50.0  # derived: the 60 s in which an alert is to resolve, less the 10 s in which loss may be noticed
@@ -166,7 +176,7 @@ class Trial:
         late. So the baseline's last `gap` counts too."""
         unseen_s, (since, until) = self.unseen_s(now), gap
         if not unseen_s and self.probed[1] and self.gap_at <= since and self.clean_s > now - until:
-            unseen_s = self.gaps[1] * self.has_gaps + max(until - since, now - self.probed[1]) - 1
+            unseen_s = self.gaps[1] * self.has_gaps + max(until - since - 1, now - self.probed[1] - 1, RECENT_S / 2)
         if unseen_s:
             self.gaps, self.gap_at = (self.clean_s, unseen_s), now
         elif self.clean_s < self.gaps[0]:
