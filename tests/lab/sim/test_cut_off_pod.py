@@ -113,3 +113,8 @@ def test_and_so_is_the_one_tor_that_does_not_come_back_with_its_pod() -> None:
 def test_a_tor_that_dies_while_all_of_its_pod_drop_large_packets_is_paged() -> None:
     record = run(16, *each(TORS, WITH_COPIES | MTU | {"at": 2}), DEAD_TOR | {"at": 6}, seed=1)
     assert [alert.switch for alert in record.firing if alert.seen_at < 16] == [TORS[0]]
+
+
+def test_their_tors_are_not_called_out_of_service() -> None:
+    record = run(14, *each(LEAVES, ALL_GOING_DOWN | {"at": 4, "stage": "egress", "eats_mirror": True}), seed=9200003)
+    assert "out_of_service" not in {kind for reading in record.coverage for kind, _ in reading.notices}

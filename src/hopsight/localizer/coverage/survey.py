@@ -238,6 +238,7 @@ class Surveyor:
         unreachable = {*evidence.unreachable} - self.notices.dark_pods(now).keys()  # their links seem shut at times
         were_off = evidence.links.were_off * (now - self._started_at < SILENT_S)  # lest another restart forget them
         away = (node for node in unreachable if not is_heard[node] and evidence.is_away(node, now))
+        away = (node for node in away if evidence.is_shown_off(node, now))
         return sorted({*away, *(node for node in were_off if not is_heard[node])})
 
     def _probed_since(self) -> np.ndarray:

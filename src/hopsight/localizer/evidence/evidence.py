@@ -20,7 +20,7 @@ from hopsight.localizer.evidence.starved import StarvedRacks
 from hopsight.localizer.evidence.twins import Twins
 from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
-from hopsight.localizer.tuning import FEW, LOUD, SILENT_S, TEST_RATE
+from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, SILENT_S, TEST_RATE
 from hopsight.messages import LARGE, SILENT_HOST, SLOW_HOST, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.fabric import EGRESS_NONE
@@ -113,6 +113,13 @@ class Evidence:
         return bool(
             is_shut and self.can_loop[graph.peer[ports]].any() and self.mirrors.passed_at[node] < now - SILENT_S
         )
+
+    def is_shown_off(self, node: int, now: float) -> bool:
+        """Of one that seems away: whether that may be said. A switch above must lately have copied a loopback that
+        then died on their link; those that vanish sooner show nothing of it. No prober makes such a copy."""
+        graph = self.site.graph
+        shown_at = self.links.table["shown_at"][graph.far_port[ports_of(graph, node, UPPER)]].max()
+        return bool(graph.level[node] == 0 or shown_at > now - ACTIVE_S)
 
     def is_drained(self, node: int, port: int, now: float) -> bool:
         """Whether routing goes round that switch, or round the link at that port, or the link's far end is off or dead,
