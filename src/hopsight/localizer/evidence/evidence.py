@@ -116,10 +116,11 @@ class Evidence:
 
     def is_shown_off(self, node: int, now: float) -> bool:
         """Of one that seems away: whether that may be said. A switch above must lately have copied a loopback that
-        then died on their link; those that vanish sooner show nothing of it. No prober makes such a copy."""
+        then died on their link; those that vanish sooner show nothing of it. No prober makes such a copy.
+        And beside a dead twin, no more routed probes may die than that one accounts for."""
         graph = self.site.graph
         shown_at = self.links.table["shown_at"][graph.far_port[ports_of(graph, node, UPPER)]].max()
-        return bool(graph.level[node] == 0 or shown_at > now - ACTIVE_S)
+        return bool(graph.level[node] == 0 or shown_at > now - ACTIVE_S) and node not in self.twins.not_off
 
     def is_drained(self, node: int, port: int, now: float) -> bool:
         """Whether routing goes round that switch, or round the link at that port, or the link's far end is off or dead,
@@ -244,6 +245,7 @@ class Evidence:
         eaten = faults["rate"] * ((faults["mode"] == EATEN) & (faults["port"] == NONE))
         eaten[self.lifeless] = eaten[self.lifeless] > LOUD  # a policed mirror makes a dead switch's rate read low
         self.twins.review(now)
+        self.links.retry(self.twins.not_off, now)
         self.pods.review(self.can_loop, now)
         self.links.review(self.mirrors.tallies, self.baselines.has_late_replies(), eaten, now)
         self.avoided_at[[*self.links.avoided(), *self.twins.nodes()]] = now

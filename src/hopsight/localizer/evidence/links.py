@@ -187,6 +187,13 @@ class Links:
         as it began. A switch that has come back dead meanwhile is found as any other is, by the routed probes."""
         self.were_off = self._never_reached(sorted({*self.were_off, *were_off}))
 
+    def retry(self, nodes: list[int], now: float) -> None:
+        """The links to those may show that they are dead, though they are shut and beside a loud fault."""
+        for node in nodes:
+            self._retried_until |= dict.fromkeys(
+                self._site.graph.far_port[ports_of(self._site.graph, node)].tolist(), now + SILENT_S
+            )
+
     def _never_reached(self, nodes: list[int]) -> list[int]:
         return [node for node in nodes if not self.table["passed_at"][self._links_down_to(node)].any()]
 

@@ -3,7 +3,8 @@
 Without egress copies from above, nothing shows which one a lost routed probe was sent to. If one is off, as many die
 as pass each of the switches that still work; if both are dead, twice as many. Until that shows, neither can be named.
 If they stopped a little apart, and routed probes were dying before the second did, then the first is dead and
-only the second waits for the count.
+only the second waits for the count. If they stopped long apart nothing waits, but the count goes on: it is all that can
+show that the one which was off has come back dead.
 """
 
 import math
@@ -31,6 +32,8 @@ class Twins:
         self._runs: dict[Pair, np.ndarray] = {}
         self.both_dead: set[Pair] = set()
         self.in_doubt: list[Pair] = []
+        self.not_off: list[int] = []  # of those that stopped long apart: so many die that routing must be using both
+        self._apart, self._both_used = set[Pair](), set[Pair]()
         self._dead_since: dict[int, float] = {}  # the review in which a link to each that has stopped first read dead
         self._may_be_off: dict[Pair, list[int]] = {}  # of each, by the order in which they stopped
         self._waiting: list[int] = []  # those that stopped just after their twin died
@@ -59,17 +62,22 @@ class Twins:
         """Before that of the links, which clears their counts."""
         self._note_dead(stopped_at := self._stopped())
         seconds, self._reviewed_at, table, runs = now - self._reviewed_at, now, self._links.table, {}
-        for pair, working in self._pairs(stopped_at):
+        apart = set[Pair]()
+        for pair, working, is_together in self._pairs(stopped_at):
+            apart |= set() if is_together else {pair}
             down, lately = self._links_down_to([*pair]), self._passed_lately(pair[0], working, now)
             runs[pair] = np.array([0, 0, lately])
-            if (before := self._runs.get(pair)) is None:
-                self._may_be_off[pair] = self._by_order(pair, stopped_at)
+            if (before := self._runs.get(pair)) is None or is_together == (pair in self._apart):
+                self._may_be_off[pair] = self._by_order(pair, stopped_at) * is_together
                 continue
             news = table["dying"][down].sum(), max(lately - before[2] * math.exp(-seconds / RECENT_S), 0)
             runs[pair][:2] = dying, passed = before[:2] * math.exp(-seconds / SILENT_S) + news
             if dying > max(BOTH_DEAD * passed, passed + FEW * math.sqrt(dying + passed)):
-                self.both_dead.add(pair)
-        self._runs, self.both_dead = runs, self.both_dead & runs.keys()
+                (self.both_dead if is_together else self._both_used).add(pair)
+            elif dying < BOTH_DEAD * passed:
+                self._both_used.discard(pair)
+        self._runs, self.both_dead, self._both_used = runs, self.both_dead & runs.keys(), self._both_used & apart
+        self.not_off, self._apart = [node for pair in self._both_used for node in pair], apart
         self._may_be_off = {pair: self._may_be_off[pair] for pair in runs}
         together = [pair for pair in runs if len(self._may_be_off[pair]) == 2]
         self.in_doubt = [pair for pair in together if pair not in self.both_dead]
@@ -93,8 +101,8 @@ class Twins:
         was_avoided = (self._links.table["odds"][self._links_down_to([first])] < -DEAD_ODDS / 2).any()
         return [] if was_avoided or apart_s > SHUT_S else [*pair]
 
-    def _pairs(self, stopped_at: dict[int, float]) -> Iterator[tuple[Pair, list[int]]]:
-        """Each with the switches that share its traffic and still work, if any do."""
+    def _pairs(self, stopped_at: dict[int, float]) -> Iterator[tuple[Pair, list[int], bool]]:
+        """Each with the switches that share its traffic and still work, if any do; and whether they stopped at once."""
         for node, at in stopped_at.items() if len(stopped_at) > 1 else ():
             alike = self._alike(node)
             apart_s = {each: abs(stopped_at[each] - at) for each in alike if each in stopped_at}
@@ -102,7 +110,9 @@ class Twins:
             twins = [each for each in apart_s if apart_s[each] < within_s]
             working = [each for each in alike if each not in stopped_at]
             if len(twins) == 2 and node == twins[0] and working:
-                yield (node, twins[1]), working
+                yield (node, twins[1]), working, True
+            elif len(apart_s) == 2 and node == min(apart_s) and working:
+                yield (node, max(apart_s)), working, False
 
     def _stopped(self) -> dict[int, float]:
         """When loopbacks began to die on their way to each switch that none now reaches."""
