@@ -72,3 +72,10 @@ def test_a_lost_page_is_kept_while_its_fault_is_out_of_view(fault: dict, warned:
 
     restore(simulation, saved, step)
     assert (len(kept[0]), kept[-1]) == (len(held), {fault["switch"]})
+
+
+def test_a_dead_switch_does_not_keep_the_warning_that_the_backup_had_for_it() -> None:
+    simulation = simulation_of(DIES)
+    restore(simulation, [warning(DIES["switch"])], lambda *_: None)
+    said = simulation.ledger.latest_alerts()[DIES["switch"]]
+    assert (said.kind, said.severity) == ("down", "critical")
