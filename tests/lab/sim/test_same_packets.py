@@ -14,9 +14,9 @@ FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane":
 TOR = "tor-0-1"
 
 
-def heard(duration: float, *events: dict, **fabric: object) -> tuple[str, str]:
+def heard(duration: float, *events: dict, probers: int = 2, **fabric: object) -> tuple[str, str]:
     """A digest of all the packets that came while the events lasted, and what the first alert ruled out."""
-    fields = {"seed": 1, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "events": events}
+    fields = {"seed": 1, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1, "probers": probers}, "events": events}
     simulation, digest = Simulation(Scenario.model_validate(fields | {"duration": duration})), hashlib.sha256()
     keep = ports._keep
 
@@ -72,3 +72,31 @@ def test_outages_and_a_queue_that_drops_everything_while_it_is_full() -> None:
     outages = heard(6, *(spell | {"kind": "loss", "rate": 1, "stage": "egress"} for spell in spells))
     assert outages == heard(6, *(spell | {"kind": "congestion", "rate": 1, "drop": 1} for spell in spells))
     assert "drops everything while it is full" in outages[1]
+
+
+def test_a_tor_that_drops_everything_and_one_that_stops_ending_ip_in_ip_as_its_rack_is_switched_off() -> None:
+    refusal = {"at": 4, "kind": "decap_limit", "switch": TOR, "per_second": 0}
+    idle = refusal | {
+        "at": 0,
+        "switch": "tor-1-1",
+        "per_second": 1e9,
+        "burst": 1e9,
+    }  # so the lab keeps time alike in both
+    faulty = heard(14, idle, {"at": 4, "kind": "loss", "switch": TOR, "rate": 1, "direction": "down"})
+    assert faulty == heard(14, idle, refusal, {"at": 4, "kind": "host_off", "rack": TOR})
+    assert faulty[1]
+
+
+def test_a_top_switchs_loss_on_its_way_down_and_that_of_its_link_to_the_only_prober() -> None:
+    loss = {"at": 1, "kind": "loss", "switch": "border-1", "rate": 0.13, "direction": "down", "eats_mirror": True}
+    assert heard(4, loss, probers=1) == heard(4, loss | {"peer": "prober-0"}, probers=1)
+
+
+def test_a_tor_that_eats_all_in_short_outages_and_one_whose_hosts_drop_all_while_its_mirror_is_off() -> None:
+    """Without IP-in-IP. With it, loopbacks that pass in those moments are copied in the first case alone."""
+    refusal = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
+    spells = [{"at": 1 + turn / 4, "for": 0.02} for turn in range(15)]
+    eats = {"kind": "loss", "switch": TOR, "rate": 1, "direction": "down", "eats_mirror": True}
+    innocent = {"kind": "mirror_off", "switch": TOR}, {"kind": "host_down", "rack": TOR}
+    faulty = heard(5, refusal, *(spell | eats for spell in spells))
+    assert faulty == heard(5, refusal, *(spell | cause for spell in spells for cause in innocent))
