@@ -5,11 +5,12 @@ from typing import Any, NoReturn
 import msgpack
 import numpy as np
 
+from hopsight.holders import ByCell, Holding
 from hopsight.messages import DTYPES, MESSAGES, RECORDS
 
 MALFORMED = (ValueError, TypeError, LookupError)  # what `decode` raises
 
-_TUPLES = (tuple, *RECORDS, *MESSAGES)
+_TUPLES = (tuple, *RECORDS, *MESSAGES, ByCell, Holding)
 _TUPLE, _ARRAY = "(", "["  # no counter has such a name
 
 
