@@ -59,3 +59,26 @@ def test_a_node_is_paused_killed_and_metered_together_with_its_etcd(tmp_path):
         assert nodes.cpu_seconds()["store"] == cpu_s > 0
         assert nodes.peak_rss_mb()["store"] == rss_mb > 0
         assert not nodes.crashed()
+
+
+def test_one_command_runs_all_of_a_machines_localizers_and_restarts_one_that_dies(tmp_path):
+    scenario = Scenario.model_validate({"duration": 1, "fabric": SHAPE, "cluster": {"localizers": 2}})
+    cluster = Cluster(scenario, tmp_path)
+    ports = {int(service.reach.rpartition(":")[2]) for service in cluster.config.analyzers["analyzer-0"].localizers}
+    command = [sys.executable, "-m", "hopsight", "localizer", "analyzer-0", "--config", cluster.config_path]
+
+    def listening() -> dict[int, psutil.Process]:
+        children = {child.pid: child for child in psutil.Process(machine.pid).children()}
+        sockets = (each for each in psutil.net_connections("tcp") if each.status == psutil.CONN_LISTEN)
+        return {each.laddr.port: children[each.pid] for each in sockets if each.pid in children}
+
+    with subprocess.Popen(command) as machine:
+        try:
+            assert soon(lambda: listening().keys() == ports) and len(ports) == 2
+            victim, survivor = listening().values()
+            victim.kill()
+            assert soon(lambda: (found := listening()).keys() == ports and victim not in found.values())
+            assert survivor in listening().values()
+        finally:
+            machine.kill()
+    assert soon(lambda: not any(each.laddr.port in ports and each.pid for each in psutil.net_connections("tcp")))

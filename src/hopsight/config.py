@@ -67,6 +67,16 @@ class Service(Strict):
         return not (is_loopback(str(self.listen)) and is_loopback(self.reach))
 
 
+def services_of(node: Strict) -> dict[str, Service]:
+    """A node's TCP ports, by their place in its section of the file."""
+    more = {f"more_localizers.{at}": service for at, service in enumerate(getattr(node, "more_localizers", ()))}
+    return {field: service for field, service in node if isinstance(service, Service)} | more
+
+
+def localizer_name(analyzer: str, process: int) -> str:
+    return f"{analyzer}/{process}" if process else analyzer
+
+
 class Promise(Strict):
     """One-way `loss` is alerted within `seconds`, but for `miss_chance`. Probe rates follow from it."""
 
@@ -141,6 +151,7 @@ class Prober(Strict):
 class Analyzer(Strict):
     mailbox: Service
     localizer: Service
+    more_localizers: list[Service] = Field([], max_length=63, description="a port for each further localizer process")
     interface: str | None = Field(None, description="where the switches' GRE arrives; analyzers may share one")
     capture: Address | None = Field(None, description="or the UDP port at which the lab's mirror copies arrive")
     health: Address = Field(description="UDP port that echoes while copies are being read")
@@ -150,6 +161,10 @@ class Analyzer(Strict):
         if bool(self.interface) == bool(self.capture):
             raise ValueError("give either `interface` or `capture`")
         return self
+
+    @property
+    def localizers(self) -> list[Service]:
+        return [self.localizer, *self.more_localizers]
 
 
 class Store(Strict):
@@ -311,8 +326,15 @@ class Config(Strict):
             f"{section}.{name}.{field}": service
             for section in NODES
             for name, node in getattr(self, section).items()
-            for field, service in node
-            if isinstance(service, Service)
+            for field, service in services_of(node).items()
+        }
+
+    @property
+    def localizers(self) -> dict[str, Service]:
+        return {
+            localizer_name(name, process): service
+            for name, analyzer in self.analyzers.items()
+            for process, service in enumerate(analyzer.localizers)
         }
 
     @property

@@ -40,7 +40,7 @@ def across_machines(localizers: Iterable[str]) -> list[str]:
 
 class Holders:
     def __init__(self, post: Post, cells: int) -> None:
-        self._post, self._cells = post, cells
+        self._post, self.cells = post, cells
         self.said: dict[str, Holding] = {}  # each localizer's last
         self._live: list[str] | None = None  # the localizers for which `_holders` was worked out
         self._holders: list[list[str]] = []
@@ -52,9 +52,9 @@ class Holders:
         return self._holders[cell]
 
     def _among(self, live: list[str]) -> list[list[str]]:
-        if self._cells == 1:
+        if self.cells == 1:
             return [across_machines(live)[:HOLDERS_OF_ONLY_CELL]]
-        holders: list[list[str]] = [[] for _ in range(self._cells)]
+        holders: list[list[str]] = [[] for _ in range(self.cells)]
         for name in live:
             for cell in self.said[name].cells if name in self.said else ():
                 holders[cell].append(name)
@@ -70,15 +70,15 @@ class Holders:
             self.send_to(LOCALIZER, name, envelope)
 
     def send_to(self, role: str, name: str, parts: list[tuple[int, tuple]]) -> None:
-        for message in [message for _, message in parts] if self._cells == 1 else [ByCell(parts)]:
+        for message in [message for _, message in parts] if self.cells == 1 else [ByCell(parts)]:
             self._post.send(role, name, message)
 
     def open(self, sender: str, message: tuple) -> list[tuple[int, tuple]]:
         """The parts of a message that has come, each with its cell. Every message must pass through here."""
         if isinstance(message, Holding):
-            if message != self.said.get(sender) and all(0 <= cell < self._cells for cell in message.cells):
+            if message != self.said.get(sender) and all(0 <= cell < self.cells for cell in message.cells):
                 self.said[sender], self._live = message, None
             return []
         if isinstance(message, ByCell):
-            return [(cell, aged(part, message.age_s)) for cell, part in message.parts if 0 <= cell < self._cells]
+            return [(cell, aged(part, message.age_s)) for cell, part in message.parts if 0 <= cell < self.cells]
         return [(0, message)]

@@ -27,9 +27,8 @@ MAX_FRAME_BYTES = PART_BYTES + 64  # CURVE adds 33
 
 def configured_mailboxes(config: Config) -> dict[str, Service]:
     found = {f"{PROBER}/{name}": prober.mailbox for name, prober in config.probers.items()}
-    for name, analyzer in config.analyzers.items():
-        found |= {f"{ANALYZER}/{name}": analyzer.mailbox, f"{LOCALIZER}/{name}": analyzer.localizer}
-    return found
+    found |= {f"{ANALYZER}/{name}": analyzer.mailbox for name, analyzer in config.analyzers.items()}
+    return found | {f"{LOCALIZER}/{name}": service for name, service in config.localizers.items()}
 
 
 def _send_in_parts(socket: zmq.Socket, message: bytes) -> None:

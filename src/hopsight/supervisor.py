@@ -16,7 +16,7 @@ import psutil
 
 from hopsight.config import load_config
 
-COMMANDS = {"store": ["store"], "api": ["api"], "analyzer": ["analyzer", "localizer"], "prober": ["prober"]}
+ROLES = "store", "api", "analyzer", "prober"
 STOP_GRACE_S = 3.0
 POLL_S = 0.005
 
@@ -105,6 +105,9 @@ class Supervisor:
             "prober": config.probers,
         }
         self.roles = {name: role for role, names in nodes.items() for name in names}
+        self._commands = {name: [role] for name, role in self.roles.items()}
+        for name, analyzer in config.analyzers.items():
+            self._commands[name] += ["localizer", *(f"localizer-{n}" for n in range(1, len(analyzer.localizers)))]
         self._config_path, self._log_dir, self._environment = config_path.absolute(), log_dir, environment
         self._groups: dict[tuple[str, str], ProcessGroup] = {}  # by node and command
         self._cpu_of_dead_s: dict[tuple[str, str], float] = defaultdict(float)
@@ -122,7 +125,7 @@ class Supervisor:
         """Starts what is not running of these nodes, or of all nodes."""
         with self._lock:
             for name in names or self.roles:
-                for command in COMMANDS[self.roles[name]]:
+                for command in self._commands[name]:
                     if (name, command) not in self._groups:
                         self._spawn(name, command)
 
@@ -174,11 +177,19 @@ class Supervisor:
 
     def cpu_seconds(self) -> dict[str, float]:
         """For each role since the start, killed processes included."""
+        return self._by_role(self._cpu_by_process())
+
+    def localizer_cpu_seconds(self) -> dict[str, float]:
+        """For each localizer process since the start, by the name of its log."""
+        used = self._cpu_by_process()
+        return {f"{name}-{command}": used[name, command] for name, command in used if command.startswith("localizer")}
+
+    def _cpu_by_process(self) -> dict[tuple[str, str], float]:
         with self._lock:
             used = defaultdict(float, self._cpu_of_dead_s)
             for key, members in self._members(self._groups).items():
                 used[key] += cpu_seconds(members)
-            return self._by_role(used)
+            return used
 
     def peak_rss_mb(self) -> dict[str, float]:
         """For each role, the sum of its processes' peaks; for a restarted process, its highest."""
@@ -187,7 +198,9 @@ class Supervisor:
             return self._by_role(self._peak_rss_mb)
 
     def _spawn(self, name: str, command: str) -> None:
-        arguments = [sys.executable, "-m", "hopsight", command, name, "--config", str(self._config_path)]
+        role, _, process = command.partition("-")
+        arguments = [sys.executable, "-m", "hopsight", role, name, "--config", str(self._config_path)]
+        arguments += ["--process", process or "0"] if role == "localizer" else []
         log = name if command == self.roles[name] else f"{name}-{command}"
         self._groups[name, command] = ProcessGroup(arguments, self._log_dir / f"{log}.log", self._environment)
 
@@ -217,7 +230,7 @@ class Supervisor:
             self._groups.pop(key).kill()
 
     def _by_role(self, amounts: Mapping[tuple[str, str], float]) -> dict[str, float]:
-        totals = dict.fromkeys(COMMANDS, 0.0)
+        totals = dict.fromkeys(ROLES, 0.0)
         for (name, _), amount in amounts.items():
             totals[self.roles[name]] += amount
         return totals

@@ -30,6 +30,14 @@ def test_a_latecomer_knows_the_others_but_they_do_not_know_it(tmp_path: Path) ->
     assert list(plan.write_config(tmp_path, "10.0.0.2").analyzers) == ["analyzer-0", "analyzer-1"]
 
 
+def test_the_scenarios_settings_reach_every_machine(tmp_path: Path) -> None:
+    scenario = grown_scenario(2, 1, 20, 30, 2, 15, 1) | {"classes": ["default", "storage"], "nic_cap": 700}
+    scenario["cluster"] |= {"localizers": 3}
+    config = plan_for(["10.0.0.1", "10.0.0.2"], scenario=scenario).write_config(tmp_path, "10.0.0.1")
+    assert (list(config.probing.classes), config.probing.nic_cap) == (["default", "storage"], 700)
+    assert len({service.reach for service in config.localizers.values()}) == 6
+
+
 def test_the_machines_must_fit_the_scenario() -> None:
     with pytest.raises(BadInput, match="edges: the scenario needs"):
         plan_for(["10.0.0.1"])

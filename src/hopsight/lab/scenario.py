@@ -32,6 +32,7 @@ from hopsight.lab.conditions import (
 from hopsight.lab.fabric_file import FabricFile
 
 CLASSES = {"default": TrafficClass(dscp=0, mark=1), "storage": TrafficClass(dscp=26, mark=27)}
+SWITCHES_PER_LOCALIZER = 1000  # as docs/sizing.md advises
 
 
 def _rising(pair: tuple[float, float]) -> tuple[float, float]:
@@ -155,9 +156,11 @@ class Machines(Strict):
     analyzers: int = Field(3, ge=1, le=200)
     stores: int = Field(3, ge=1)
     apis: int = Field(2, ge=1)
+    localizers: int | None = Field(None, ge=1, le=64, description="beside each analyzer; by default, as many as needed")
 
     def names(self) -> list[str]:
-        return [f"{role[:-1]}-{number}" for role, count in self.model_dump().items() for number in range(count)]
+        machines = self.model_dump(exclude={"localizers"})
+        return [f"{role[:-1]}-{number}" for role, count in machines.items() for number in range(count)]
 
 
 class Noise(Strict):
@@ -322,6 +325,13 @@ class Scenario(Strict):
         return self.probing.model_copy(
             update={"budget": self.probe_budget, "nic_cap": self.nic_cap, "classes": classes}
         )
+
+    @property
+    def localizers_each(self) -> int:
+        """The localizer processes beside each analyzer."""
+        switches, cell_size = len(self.fabric.switches()), self.probing.cell_size
+        needed = math.ceil(switches / SWITCHES_PER_LOCALIZER) if cell_size and switches > cell_size else 1
+        return self.cluster.localizers or math.ceil(needed / self.cluster.analyzers)
 
     @model_validator(mode="before")
     @classmethod

@@ -6,7 +6,18 @@ from typing import Any, get_type_hints
 
 from pydantic import TypeAdapter, ValidationError
 
-from hopsight.config import NODES, Analyzer, Api, Config, Prober, Service, Store, load_config, split_address
+from hopsight.config import (
+    NODES,
+    Analyzer,
+    Api,
+    Config,
+    Prober,
+    Service,
+    Store,
+    load_config,
+    services_of,
+    split_address,
+)
 from hopsight.inputs import BadInput, read_data
 from hopsight.mistakes import Mistake, Place, Source, did_you_mean, schema_mistakes
 from hopsight.topology.rules import mistakes_in
@@ -110,7 +121,7 @@ def _names_its_machine(http: Service, is_spread: bool) -> bool:
 
 def _ports_of(node: Prober | Analyzer | Store | Api) -> Iterator[tuple[str, str, str, str]]:
     """A machine is known by the address at which it is reached, since many may listen on 0.0.0.0 or an anycast one."""
-    services = {field: value for field, value in node if isinstance(value, Service)}
+    services = services_of(node)
     for field, service in services.items():
         yield field, "TCP", split_address(service.reach)[0], service.reach
     for field in ("replies", "capture", "health"):

@@ -9,7 +9,7 @@ from typing import Any, Generic, TypeVar
 
 import numpy as np
 import yaml
-from pydantic import BaseModel
+from pydantic import BaseModel, computed_field
 
 from hopsight.lab.drill.layout import Layout
 from hopsight.lab.scenario import Event, HostTrouble, MirrorTrouble, ProcessFailure, Scenario, SwitchFault
@@ -55,6 +55,12 @@ class Run(BaseModel):
     ready_after_s: float = 0
     crashes: list[str] = []  # the log of each process that ended by itself, and was started again
     lab: dict[str, float] = {}  # the lab's own counters, from its start to `ended_at`
+    localizer_cores: dict[str, float] = {}  # each localizer process's share of a core, from `started_at` to `ended_at`
+
+    @computed_field  # type: ignore[prop-decorator]
+    @property
+    def busiest_localizer_cores(self) -> float:
+        return max(self.localizer_cores.values(), default=0)
 
 
 @dataclass

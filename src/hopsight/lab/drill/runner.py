@@ -81,6 +81,7 @@ class _Drill:
         self._zero = 0.0  # on the monotonic clock
         self._abandoned = threading.Event()
         self._crashes: list[str] = []
+        self._localizer_cores: dict[str, float] = {}
 
     def run(self) -> None:
         cluster, sample, launched_at = self._cluster, self._scenario.record.sample, time.time()
@@ -109,19 +110,21 @@ class _Drill:
                 ready_after_s=ready_after_s,
                 crashes=self._crashes + [log.name for log in cluster.nodes.crashed()],
                 lab=asdict(lab_counters),
+                localizer_cores=self._localizer_cores,
             )
         (self._out / files.RUN).write_text(run.model_dump_json(indent=2))
 
     def _play(self, pool: ThreadPoolExecutor) -> dict[str, float]:
         """Second 0 to `duration`. Each event has a thread, so a slow one delays no other. Returns the CPU used."""
         lab, duration = self._cluster.lab, self._scenario.duration
-        before_s = self._cpu_seconds()
+        before_s, localizers_s = self._cpu_seconds(), self._cluster.nodes.localizer_cpu_seconds()
         started_at = lab.start_recording()
         self._zero = time.monotonic() - (time.time() - started_at)
         events = [pool.submit(self._carry_out, index) for index in range(len(self._scenario.events))]
         self._watch_until(duration, "running")
         lab.stop_recording()
         used_s = {role: total_s - before_s[role] for role, total_s in self._cpu_seconds().items()}
+        self._localizer_cores = cores_between(localizers_s, self._cluster.nodes.localizer_cpu_seconds(), duration)
         (self._out / files.EVENTS).write_text("".join(json.dumps(event.result()) + "\n" for event in events))
         return used_s
 
@@ -159,6 +162,11 @@ class _Drill:
 
     def _cpu_seconds(self) -> dict[str, float]:
         return self._cluster.nodes.cpu_seconds() | {"lab": cpu_seconds(self._cluster.lab.processes())}
+
+
+def cores_between(before_s: dict[str, float], after_s: dict[str, float], seconds: float) -> dict[str, float]:
+    """Each process's share of a core, from two readings of its CPU time."""
+    return {name: round((total_s - before_s.get(name, 0)) / seconds, 3) for name, total_s in after_s.items()}
 
 
 def copies_received(counters_file: Path, started_at: float, ended_at: float) -> int:

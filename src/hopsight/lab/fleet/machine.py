@@ -16,7 +16,7 @@ from pydantic import BaseModel
 
 from hopsight.lab.cluster import CONFIG, TOPOLOGY, NotReady
 from hopsight.lab.drill import files
-from hopsight.lab.drill.runner import TICK_S
+from hopsight.lab.drill.runner import TICK_S, cores_between
 from hopsight.lab.fleet.plan import KILL_ALL_S, START_ALL_S, DrillClock, FleetPlan
 from hopsight.lab.network.clos import topology_as_told
 from hopsight.lab.network.control import Lab, Recording
@@ -40,6 +40,7 @@ class Part(BaseModel):
     events: list[dict[str, Any]] = []
     recording: Recording | None = None
     lab: dict[str, float] = {}
+    localizer_cores: dict[str, float] = {}
 
     def summary(self, duration: float) -> str:
         rates = {name: total / duration for name, total in self.machine.items()}
@@ -64,6 +65,7 @@ class Machine:
         config.analyzers = {name: analyzer for name, analyzer in config.analyzers.items() if name in self._own}
         self._lab = Lab(plan.scenario, config, state) if config.probers else None
         self._killed_at: dict[int, float] = {}
+        self._localizers_s: dict[str, float] = {}  # their CPU time at second 0
 
     def run(self, linger_s: float) -> None:
         """`linger_s` is how long the nodes stay up for the second reading."""
@@ -118,6 +120,7 @@ class Machine:
     def _begin(self) -> None:
         if self._lab:
             self._lab.start_recording()
+        self._localizers_s = self._nodes.localizer_cpu_seconds()
         self._part.cpu_seconds, self._part.machine = self._cpu_seconds(), _machine_totals(self._part.address)
 
     def _finish(self) -> None:
@@ -126,6 +129,8 @@ class Machine:
             self._lab.stop_recording()
             part.lab = asdict(self._lab.counters())
         part.cpu_seconds = _since(part.cpu_seconds, self._cpu_seconds())
+        used_s = self._nodes.localizer_cpu_seconds()
+        part.localizer_cores = cores_between(self._localizers_s, used_s, self._plan.scenario.duration)
         part.machine = _since(part.machine, _machine_totals(part.address))
         part.peak_rss_mb = self._nodes.peak_rss_mb() | {"lab": peak_rss_mb(self._lab_processes())}
         if self._lab:

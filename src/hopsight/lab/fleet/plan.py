@@ -65,15 +65,17 @@ class FleetPlan(Strict):
 
     def write_config(self, folder: Path, address: str) -> Config:
         """The configuration as that machine knows it. It names a topology in the same folder."""
-        config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET}
+        config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET, **self.scenario.settings}
         config["security"] = {"tokens_file": TOKENS, "trusted_network": True}
-        config["probing"] = {"budget": self.scenario.probe_budget}
+        config["probing"] = self.scenario.system_probing.model_dump(exclude_defaults=True)
         ports = {machine: count(self.first_port) for machine in self.addresses().values()}
         for node, machine in self.addresses().items():
             if machine == address or not self.joins_late(machine):
                 section = node.partition("-")[0] + "s"
                 names = [name for kind in PORTS[section] for name in kind]
                 config.setdefault(section, {})[node] = {name: f"{machine}:{next(ports[machine])}" for name in names}
+                if section == "analyzers" and (more := range(self.scenario.localizers_each - 1)):
+                    config[section][node]["more_localizers"] = [f"{machine}:{next(ports[machine])}" for _ in more]
         folder.mkdir(parents=True, exist_ok=True)
         write_whole(folder / SECRET, self.secret.encode(), PRIVATE)
         (folder / TOKENS).unlink(missing_ok=True)  # a power loss may have left it empty
