@@ -7,10 +7,11 @@ import numpy as np
 
 from hopsight.holders import ByCell, Holding
 from hopsight.messages import DTYPES, MESSAGES, RECORDS
+from hopsight.shared import Referral, Shared, SharedFault
 
 MALFORMED = (ValueError, TypeError, LookupError)  # what `decode` raises
 
-_TUPLES = (tuple, *RECORDS, *MESSAGES, ByCell, Holding)
+_TUPLES = (tuple, *RECORDS, *MESSAGES, ByCell, Holding, Shared, SharedFault, Referral)
 _TUPLE, _ARRAY = "(", "["  # no counter has such a name
 
 

@@ -9,7 +9,7 @@ from hopsight.messages import COUNT, SORTS, cell_of
 from hopsight.plan import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, join, pick
 from hopsight.prober.tuning import BOOST_DROPS, BUSY_BOOST, FIRST_BOOST_LARGE, NIC_BOOST, SAVED_BOOSTS, TRIED_RATE
 from hopsight.site import Site
-from hopsight.topology.graph import DOWN, UP, WAYS
+from hopsight.topology.graph import DOWN, NONE, UP, WAYS
 
 
 class Boosts:
@@ -41,6 +41,7 @@ class Boosts:
             return
         to_nics = pick(lost, chosen)
         to_nics["every"], to_nics["stride"], to_nics["port"], to_nics["run"] = EVERY_MS, 1, 0, 1
+        to_nics["ordered_by"] = NONE
         to_racks, whole = to_nics.copy(), (BUSY_BOOST if rates.is_busy else 1 - NIC_BOOST) * self._size
         to_racks["kind"], to_racks["first"], to_nics["runs"] = RACKS, racks[chosen], NIC_BOOST * self._size
         is_mixed = is_first[chosen] & (to_racks["large"] > 0) & rates.is_busy

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from hopsight.topology.fabric import Fabric
+from hopsight.topology.folding import Folding
 
 
 @dataclass(frozen=True)
@@ -12,7 +13,8 @@ class Scope:
     owned: np.ndarray  # for each node: whether this cell may try it, name it and call it healthy
     switches: np.ndarray  # for each switch, its number in the fleet
     fleet_nodes: int
-    share: float  # of the fleet's switches, those that it owns
+    share: float  # that it may use of a budget that is the whole fleet's
+    folding: Folding | None = None  # unless it is the whole fleet
 
     @classmethod
     def whole(cls, fabric: Fabric) -> "Scope":

@@ -7,6 +7,8 @@ A variant takes part of a campaign's scenario away, which shows what a miss or a
     sound       no fault
     no-KIND     no event of that kind
     only-KIND   only faults, and events of that kind
+
+The variant `cells-SIZE` takes nothing away, but divides the fabric into cells of that size.
 """
 
 from pathlib import Path
@@ -69,7 +71,9 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
     others = [event for event in scenario.events if not isinstance(event, SwitchFault)]
     how, _, kind = variant.partition("-")
     kept: list[Event]
-    if variant == "alone":
+    if how == "cells" and kind.isdigit() and int(kind):
+        kept, scenario.probing = scenario.events, scenario.probing.model_copy(update={"cell_size": int(kind)})
+    elif variant == "alone":
         kept = [*_apart(random.sample(faults, len(faults)), scenario.duration), *others]
     elif variant == "sound":
         kept = [*others]
@@ -78,7 +82,7 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
     elif how == "no" and kind in EVENT_KINDS:
         kept = [event for event in scenario.events if event.kind != kind]
     else:
-        raise BadInput(f"no variant {variant}: there are alone, calm, sound, no-KIND and only-KIND")
+        raise BadInput(f"no variant {variant}: there are alone, calm, sound, no-KIND, only-KIND and cells-SIZE")
     scenario.events = [event for event in scenario.events if any(event is other for other in kept)]
 
 

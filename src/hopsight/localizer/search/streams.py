@@ -27,7 +27,6 @@ from hopsight.localizer.tuning import (
     FEW,
     FOCUS,
     FULL_RATE,
-    LARGE_FLEET,
     QUIET_S,
     TEST_RATE,
     WATCH_RATE,
@@ -139,7 +138,7 @@ class Streams:
 
     def _is_everyday(self, trial: Trial) -> bool:
         """A large fleet always has full queues, which need only enough probes to show a fault beside them."""
-        return trial.is_congested and len(self._site.fabric) > LARGE_FLEET
+        return trial.is_congested and self._trials.is_crowded
 
     def _rate(self, trial: Trial, now: float) -> float:
         if self._is_everyday(trial):

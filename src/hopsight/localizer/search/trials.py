@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -76,9 +76,10 @@ class Trials(dict[int, Trial]):
         self._was_late = self._is_short = False  # of work: in this pass so far, and in the one before
         self._work_left, self._passed_at = PASS_WORK, -math.inf
         self._behind_at = -math.inf
-        self.area_of, self.is_crowded = _areas(evidence), len(self._site.fabric) > LARGE_FLEET
+        self.area_of, self.is_crowded = _areas(evidence), self._site.scope.fleet_nodes > LARGE_FLEET
         self.changes = 0  # of what is known
         self.in_maintenance: Container[str] = ()
+        self.referred: dict[int, Aim] = {}  # other cells' switches that are to name a link
 
     def advance(self, now: float, is_review: bool) -> None:
         """Once a pass has run out of work, the next begins with those that have the best claim."""
@@ -128,7 +129,8 @@ class Trials(dict[int, Trial]):
 
     def leisure_rate(self, now: float) -> float:
         """The marked probes for each need that is in no hurry. In a large fleet background would take them all."""
-        return QUIET_RATE / FEW ** (self.is_crowded + self.is_starved(now))
+        for_fleet = QUIET_RATE / FEW ** (self.is_crowded + self.is_starved(now))
+        return max(for_fleet * self._site.scope.share, 2 * WATCH_RATE)
 
     def tally_of(self, trial: Trial) -> np.ndarray:
         """With the count that is under way, which may last a minute. Readers take differences, so it never falls."""
@@ -150,7 +152,31 @@ class Trials(dict[int, Trial]):
             self._evidence.known.set(node, None)
         self._evidence.places.is_tried[node], self._screen.tables.suspected[node] = False, 0
 
+    def note_foreign(self, node: int, fault: np.void | None, now: float) -> None:
+        """Another cell has proved that fault in one of its switches, or no longer sees it."""
+        before = self._evidence.known.faults["rate"][node]
+        if fault is not None and fault["rate"] > FEW * (SOUGHT[LOUDER] + before):
+            self._drop_bystanders(node)
+        self._evidence.known.set(node, fault)
+        if fault is not None and not before:
+            self._lift_doubts(node, now)
+            self._reopen_links_beside(node, now)
+        self.changes += fault is not None
+
+    def take_referral(self, node: int, aim: Aim, now: float) -> None:
+        """From the cell at the other end of that link."""
+        if not self._evidence.known.faults["rate"][node]:
+            self._suspect(node, aim, now)
+
     # Opening
+
+    def _own_suspects(self, tier: int, since: float) -> Iterator[tuple[int, int, int]]:
+        """Another cell's switch is tried there. Here what it seems to lose is taken for noise on its paths."""
+        for node, way, cell in self._screen.suspects(tier, since):
+            if self._site.scope.owned[node]:
+                yield node, way, cell
+            else:
+                self._screen.clear(node, tier)
 
     def _open_new(self, now: float) -> None:
         graph, rates, dead = self._site.graph, self._site.rates, self._evidence.links.having(State.dead)
@@ -167,7 +193,7 @@ class Trials(dict[int, Trial]):
         unsure = (trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising)
         fresh, most = Counter(self.area_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
         is_starved = self.is_starved(now)
-        for node, way, cell in self._screen.suspects(LOUDER, now - 1):
+        for node, way, cell in self._own_suspects(LOUDER, now - 1):
             is_quiet = node in self and self[node].stage is Stage.quiet and self[node].is_promising and not is_starved
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
@@ -179,7 +205,7 @@ class Trials(dict[int, Trial]):
         room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
         )
-        for node, way, cell in self._screen.suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
+        for node, way, cell in self._own_suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
             if room > 0 and node not in self and now - self._cleared_at[node, QUIETER] > ACTIVE_S:
                 self.count_afresh(Trial(node, Stage.quiet, Aim(way, cell), now), now)
                 room -= 1
@@ -194,6 +220,9 @@ class Trials(dict[int, Trial]):
 
     def _suspect(self, node: int, aim: Aim, now: float) -> bool:
         """Whether that is news. A long count would hide a loss that has just begun, so it is counted afresh."""
+        if not self._site.scope.owned[node]:
+            self.referred |= {node: aim} if aim.port != NONE else {}
+            return False
         trial = self.get(node) or Trial(node, Stage.suspect, aim, now)
         if node in self and trial.stage in (Stage.suspect, Stage.proved):
             return False

@@ -1,0 +1,190 @@
+"""Gives each cell its own evidence. The counts are in the numbers of its own small fabric (`topology/folding.py`).
+The losses keep the fleet's, since alerts list their paths.
+
+A cell of pods hears of the probes that were aimed at it, and of those that it ordered. The cells above the pods hear
+of all probes, as sums, and of the losses that may be theirs. Who hears of a probe never depends on what became of it,
+so each cell's counts and losses belong together.
+"""
+
+from collections import defaultdict
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from hopsight.analyzer.evidence import Summarizer
+from hopsight.jit import inner, kernel, signed
+from hopsight.messages import CROSSING, DEAD_FLOW, SORTS, TALLIES, UNMARKED, Evidence, MirrorHealth
+from hopsight.plan import REPEAT, SWITCHES, Plan, join
+from hopsight.site import Site
+from hopsight.topology.folding import Folding, foldings_of
+from hopsight.topology.graph import LOWER, NONE, Graph, port_towards, side_of
+
+# A run's audience is a cell's number, for that cell and all those above the pods; or one of these.
+ON_ITS_PATH = -1  # the repeat of a loopback, which may have visited several cells' pods
+ONLY = -2  # less a cell's number: the repeat of an unmarked probe that this cell ordered, which no other has counted
+
+
+class Tables(NamedTuple):
+    """What the compiled loops need of one cell. The last two are for each of its nodes."""
+
+    fleet: Graph
+    graph: Graph
+    node_of: np.ndarray
+    owned: np.ndarray
+    by_port: np.ndarray  # or else its probes are summed for each way through it
+
+
+class EvidenceByCell:
+    def __init__(self, site: Site, summarizer: Summarizer) -> None:
+        self._site, self._cells, self._summarizer = site, site.cells, summarizer
+        self._foldings = foldings_of(site.fabric, site.graph, site.cells)
+        self._tables = [_tables_of(folding, cell < site.cells.uppers) for cell, folding in enumerate(self._foldings)]
+
+    def evidence(self, plan: Plan, traces: np.ndarray, *look: Any) -> dict[int, Evidence]:
+        """For each cell that has news. The arguments are those of `Summarizer.evidence`."""
+        cells = self._cells
+        if len(cells) == 1:
+            found = {0: self._summarizer.evidence(plan, traces, *look)}
+        else:
+            audiences = _audiences(self._site.graph.level, cells.of_switch, cells.uppers, plan.segments, traces)
+            found = self._share_out(self._summarizer.by_audience(audiences, plan, traces, *look))
+        return {cell: evidence for cell, evidence in found.items() if len(evidence.losses) or len(evidence.tallies)}
+
+    def _share_out(self, by_audience: dict[int, Evidence]) -> dict[int, Evidence]:
+        uppers, parts = range(self._cells.uppers), defaultdict[int, list[Evidence]](list)
+        for audience, part in by_audience.items():
+            if audience == ON_ITS_PATH:
+                cells = self._cells.of_switch[part.losses["path"]]
+                for cell in np.unique(cells[cells >= len(uppers)]).tolist():
+                    parts[cell].append(part._replace(losses=part.losses.compress((cells == cell).any(axis=1))))
+            for cell in [ONLY - audience] if audience <= ONLY else {*uppers, max(audience, 0)}:
+                parts[cell].append(part)
+        return {cell: self._fold(cell, own) for cell, own in parts.items()}
+
+    def _fold(self, cell: int, parts: list[Evidence]) -> Evidence:
+        columns = zip(*(part[:4] for part in parts), strict=True)
+        losses, crossings, looped, tallies = (join([*each]) if len(each) > 1 else each[0] for each in columns)
+        if cell < self._cells.uppers:
+            losses = _may_be_above(self._site.graph.level, self._site.fabric.levels - 2, losses)
+        sorts = SORTS * self._site.classes
+        crossings, looped, tallies = _fold_counts(self._tables[cell], sorts, crossings, looped, tallies)
+        return Evidence(losses, crossings, looped, tallies, parts[0].age_s, parts[0].seconds)
+
+    def health(self, health: MirrorHealth) -> dict[int, MirrorHealth]:
+        """A NIC that has moved is told of to the cell that should have it. Its new ToR keeps the fleet's number."""
+        found, copies = {0: health}, health.copies.astype(float)
+        for cell, folding in enumerate(self._foldings):
+            sums = np.bincount(folding.node_of[: len(copies)], copies).astype(health.copies.dtype)
+            found[cell] = health._replace(copies=sums, moved=[])
+        for nic, tor in health.moved:
+            cell = int(self._cells.of_switch[self._site.fabric.nic_switch[nic]])
+            found[cell].moved.append((int(self._foldings[cell].nics.searchsorted(nic)), tor))
+        return found
+
+
+def _tables_of(folding: Folding, is_upper: bool) -> Tables:
+    graph, by_port = folding.graph, folding.owned | (not is_upper)
+    by_port[graph.peer[folding.owned[graph.owner] & (graph.far_port != NONE)]] = True
+    return Tables(folding.fleet_graph, graph, folding.node_of, folding.owned, by_port)
+
+
+@kernel
+def _audiences(level, cell_of, uppers, segments, traces):
+    found, filled, start = np.zeros(len(traces), np.int32), 0, 0
+    for row in segments:
+        ordered_by = signed(row["ordered_by"])
+        for _ in range(row["runs"] * row["marked"]):
+            trace, turn = traces[start], 0
+            while turn + 1 < trace["hops"] and level[trace["path"][turn + 1]] > level[trace["path"][turn]]:
+                turn += 1
+            target = trace["path"][turn if row["kind"] == SWITCHES else signed(trace["outward_hops"])]
+            if row["purpose"] == REPEAT and ordered_by != NONE:
+                found[filled] = ONLY - ordered_by
+            elif row["purpose"] == REPEAT and row["kind"] == SWITCHES:
+                found[filled] = ON_ITS_PATH
+            else:
+                found[filled] = ordered_by if ordered_by >= uppers else cell_of[target] * (cell_of[target] >= uppers)
+            filled, start = filled + 1, start + row["run"]
+    return found[:filled]
+
+
+@inner
+def _port_in_cell(tables, port):
+    fleet, graph = tables.fleet, tables.graph
+    owner, peer = signed(fleet.owner[port]), signed(fleet.peer[port])
+    node = signed(tables.node_of[owner])
+    if tables.owned[node]:
+        return graph.sides[2 * node] + port - fleet.sides[2 * owner]
+    if peer >= len(tables.node_of):
+        return signed(graph.sides[2 * node + LOWER])
+    return port_towards(graph, node, side_of(fleet, port), signed(tables.node_of[peer]))
+
+
+@inner
+def _crossing_in_cell(tables, sorts, key):
+    """See `messages.crossing_key`. NONE for the second of a hop's two keys, where one does for both."""
+    fleet, (rest, sort) = tables.fleet, divmod(key, sorts)
+    port, way = rest >> 2, rest & 3
+    node = signed(tables.node_of[fleet.owner[port] if port < len(fleet.peer) else port - len(fleet.peer)])
+    if port < len(fleet.peer):
+        if tables.by_port[node]:
+            return (4 * _port_in_cell(tables, port) + way) * sorts + sort
+        if way & 2:
+            return signed(NONE)
+        way += 2 * side_of(fleet, port)
+    return (4 * (len(tables.graph.peer) + node) + way) * sorts + sort
+
+
+@kernel
+def _summed(counts):
+    """One row for each key but NONE, in the order in which they first come."""
+    size, filled = 16, 0
+    while size < 2 * len(counts):
+        size *= 2
+    row_at = np.full(size, NONE, np.int32)
+    for count in counts:
+        if count["key"] == NONE:
+            continue
+        slot = signed(count["key"]) * 0x4F1BBCDD >> 20 & size - 1
+        while row_at[slot] != NONE and counts[row_at[slot]]["key"] != count["key"]:
+            slot = slot + 1 & size - 1
+        if row_at[slot] == NONE:
+            counts[filled], row_at[slot], filled = count, filled, filled + 1
+        else:
+            counts[row_at[slot]]["probes"] += count["probes"]
+            counts[row_at[slot]]["runs"] += count["runs"]
+    return counts[:filled]
+
+
+@kernel
+def _fold_counts(tables, sorts, crossings, looped, tallies):
+    crossings, ports, tallies = crossings.copy(), np.zeros(len(looped), CROSSING), tallies.copy()
+    for crossing in crossings:
+        crossing["key"] = _crossing_in_cell(tables, sorts, signed(crossing["key"]))
+    for number, port in enumerate(looped):
+        ports[number]["key"] = _port_in_cell(tables, signed(port))
+    for tally in tallies:
+        node, what = divmod(signed(tally["key"]), TALLIES)
+        tally["key"] = tables.node_of[node] * TALLIES + what
+    return _summed(crossings), _summed(ports)["key"].copy(), _summed(tallies)
+
+
+@inner
+def _is_within_pod(level, leaf_level, loss):
+    """Whether its last copy is from a pod, and so were the next two hops. Only if both missed their copies can it have
+    been lost above."""
+    hop, outward = signed(loss["last"]) >> 1, signed(loss["outward_hops"])
+    if hop < 0 or hop + 2 >= loss["hops"] or loss["flags"] & (UNMARKED | DEAD_FLOW) == UNMARKED:
+        return False
+    if loss["nic"] >= 0:
+        return leaf_level <= hop < outward
+    path = loss["path"]
+    return min(level[path[hop]], level[path[hop + 1]], level[path[hop + 2]]) >= leaf_level
+
+
+@kernel
+def _may_be_above(level, leaf_level, losses):
+    is_so = np.zeros(len(losses), np.bool_)
+    for number, loss in enumerate(losses):
+        is_so[number] = not _is_within_pod(level, leaf_level, loss)
+    return losses[is_so]

@@ -1,0 +1,141 @@
+"""What a cell tells the others of its switches above the racks, and what it makes of their word.
+
+None of it is needed for a right answer: a fault in another cell is a rival in every proof, known or not. Knowing it
+saves time, and lets the switches beside it read healthy.
+"""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, SIDE
+from hopsight.localizer.inference.elsewhere import is_narrow
+from hopsight.localizer.search.streams import SHORT_RUN
+from hopsight.localizer.search.trial import Aim
+from hopsight.localizer.watch import Watch
+from hopsight.plan import SEGMENT, SWITCHES, segment
+from hopsight.shared import Referral, Shared, SharedFault
+from hopsight.topology.folding import Folding
+from hopsight.topology.graph import NONE, UPPER, ports_of, side_of
+
+REPEAT_S, LIFE_S = 0.5, 2.0  # chosen: word is repeated so often, and outlasts a standby's taking over
+LINK_TEST_RUNS = 4  # chosen: a second, over a link that another cell has found blocked
+
+
+class Sharing:
+    def __init__(self, watch: Watch, folding: Folding) -> None:
+        self._watch, self._evidence, self._folding = watch, watch.evidence, folding
+        self._graph, self._first_tor = watch.evidence.site.graph, watch.evidence.site.fabric.first_tor
+        self._is_told = folding.owned & (self._graph.level < folding.fleet.levels - 1)
+        self._heard: dict[int, tuple[Shared, float]] = {}
+        self._nothing = self._told = Shared(folding.cell, [], [], [], [], [])
+        self._told_at, self._changes = -math.inf, 0
+
+    def news(self, far_ends: list[int], now: float) -> Shared | None:
+        """To be sent to all other cells. `far_ends` are those of its lossy links that no alert names."""
+        trials, nodes, graph = self._watch.trials, self._folding.nodes, self._graph
+        if now < self._told_at + REPEAT_S and self._changes == trials.changes:
+            return None
+        is_due, self._changes, faults = now >= self._told_at + REPEAT_S, trials.changes, self._evidence.known.faults
+        ports = self._evidence.links.having(State.blocked, State.shut, State.dead)
+        ends = np.sort([graph.owner[ports], graph.peer[ports]], axis=0)[::-1]
+        ends = ends[:, (ends[0] < self._first_tor) & self._is_told[ends].any(axis=0)]
+        shared = Shared(
+            self._folding.cell,
+            [self._in_fleet(faults[node]) for node in np.flatnonzero(self._is_told & (faults["rate"] > 0))],
+            sorted({(lower, upper) for lower, upper in nodes[ends].T.tolist()}),
+            [int(nodes[node]) for node in self._watch.dispatcher.avoided.spared if self._is_told[node]],
+            sorted({int(nodes[n]) for n in (*far_ends, *self._beside_unseen(now)) if not self._folding.owned[n]}),
+            [
+                Referral(int(nodes[node]), int(nodes[graph.peer[aim.port]]), aim.way, aim.cell)
+                for node, aim in trials.referred.items()
+            ],
+        )
+        trials.referred.clear()
+        is_news = shared != self._told or (is_due and shared != self._nothing)
+        self._told, self._told_at = shared, now if is_due or is_news else self._told_at
+        return shared if is_news else None
+
+    def _in_fleet(self, fault: np.void) -> SharedFault:
+        places, node, fields = self._evidence.places, int(fault["node"]), np.array([fault])
+        own = np.array(ports_of(self._graph, node))
+        ports = own[(places.of_port[own] == fault["place"] - (fault["slot"] & 1)).any(axis=1) & is_narrow(fault)]
+        fields["place"] -= places.first[node]
+        peers = self._folding.nodes[self._graph.peer[ports]].tolist()
+        return SharedFault(int(self._folding.nodes[node]), peers, list(fields[0].item()))
+
+    def _beside_unseen(self, now: float) -> Iterator[int]:
+        """What is lost at a switch that sends no copies may be lost on a link, by its other end."""
+        for node, trial in self._watch.trials.items():
+            is_losing = node < self._first_tor and (trial.fault is not None or trial.is_doubted)
+            if is_losing and not self._evidence.mirrors.is_heard(now, node) and not self._evidence.is_dead(now, node):
+                yield from self._graph.peer[ports_of(self._graph, node)].tolist()
+
+    def hear(self, shared: Shared, now: float) -> None:
+        before, trials = self._heard.get(shared.cell, (self._nothing,))[0], self._watch.trials
+        self._heard[shared.cell] = shared, now
+        for node in self._here({it.switch for it in before.faults} - {it.switch for it in shared.faults}):
+            trials.note_foreign(node, None, now)
+        for fault in shared.faults:
+            for node in self._here({fault.switch}) if fault not in before.faults else ():
+                trials.note_foreign(node, self._in_cell(node, fault), now)
+        for switch, peer, way, sort in shared.referrals:
+            if self._folding.owned[node := int(self._folding.node_of[switch])]:
+                trials.take_referral(node, Aim(way, sort, int(self._ports_to(node, [peer])[0])), now)
+
+    def forget_old(self, now: float) -> None:
+        for cell in [cell for cell, (_, at) in self._heard.items() if now - at > LIFE_S]:
+            self.hear(self._nothing._replace(cell=cell), now)
+            del self._heard[cell]
+
+    def _here(self, switches: set[int]) -> list[int]:
+        """The numbers of those that this cell has as themselves."""
+        nodes = self._folding.node_of[sorted(switches)]
+        return list(nodes[~self._folding.is_stand_in[nodes]].tolist())
+
+    def _ports_to(self, node: int, peers: list[int]) -> np.ndarray:
+        ports = np.array(ports_of(self._graph, node))
+        return np.asarray(ports[np.isin(self._graph.peer[ports], self._here({*peers}))])
+
+    def _in_cell(self, node: int, shared: SharedFault) -> np.void | None:
+        """None if it is on links that this cell does not have. Of a line chip it may have one port, or a whole side."""
+        places, fault = self._evidence.places, np.array([tuple(shared.fields)], FAULT)[0]
+        fault["node"], fault["place"] = node, fault["place"] + places.first[node]
+        if is_narrow(fault):
+            if not len(ports := self._ports_to(node, shared.peers)):
+                return None
+            port, stage = int(ports[0]), int(fault["slot"]) & 1
+            by_kind = dict(zip((BY_PORT, BY_CHIP, BY_WHOLE_CHIP), places.of_port[port].tolist(), strict=True))
+            by_kind[BY_SIDE] = places.first[node] + SIDE + stage + side_of(self._graph, port)
+            if by_kind[kind := int(fault["slot"]) - stage] == NONE:
+                kind = BY_PORT if len(ports) == 1 else BY_SIDE
+            fault["slot"], fault["place"] = kind + stage, by_kind[kind] + stage
+            fault["port"] = port if kind == BY_PORT else NONE
+        return fault
+
+    def link_tests(self) -> np.ndarray:
+        """Loopbacks go round a link once any cell has found it blocked. This one must then send its own to see that."""
+        graph, deaths, rows = self._graph, self._evidence.links.table["deaths"], []
+        node_of, is_stand_in = self._folding.node_of, self._folding.is_stand_in
+        for shared, _ in self._heard.values():
+            ends = node_of[np.array(shared.blocked, int).reshape(-1, 2)]
+            for lower, upper in ends[~is_stand_in[ends[:, 0]]].tolist():
+                ports = ports_of(graph, lower, UPPER)
+                port = ports.start + int(graph.peer[ports.start : ports.stop].searchsorted(upper))
+                if not deaths[port] + deaths[graph.far_port[port]]:
+                    rows.append(segment(SWITCHES, lower, LINK_TEST_RUNS, run=SHORT_RUN, visits=1, via=port))
+        return np.array(rows, SEGMENT)
+
+    def spared(self) -> list[int]:
+        return self._here({switch for shared, _ in self._heard.values() for switch in shared.spared})
+
+    def unsound(self) -> list[int]:
+        """Its own switches that are not healthy, for a link to another cell that nobody answers for yet."""
+        graph, owned, ports = self._graph, self._folding.owned, self._watch.surveyor.lossy_links.lossy
+        ends = np.array([graph.owner[ports], graph.peer[ports]])
+        is_open = (~owned[ends] & (self._evidence.known.faults["rate"][ends] == 0)).any(axis=0)
+        told = self._here({switch for shared, _ in self._heard.values() for switch in shared.unsound})
+        return [node for node in (*told, *ends[:, is_open].ravel().tolist()) if owned[node]]

@@ -1,0 +1,87 @@
+"""The latest orders of each cell, joined into one set that keeps within the fleet's allowance of marked probes."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from hopsight.messages import Orders
+from hopsight.plan import SEGMENT, Avoided, Plan, join
+from hopsight.site import Site
+
+ORDERS_LIFE_S = 1.5
+NO_SEGMENTS = np.zeros(0, SEGMENT)
+
+
+@dataclass
+class Standing:
+    orders: Orders
+    at: float
+    has_lapsed: bool = False
+
+
+class OrderBook:
+    def __init__(self, site: Site) -> None:
+        self._site, self._random = site, np.random.default_rng(0)
+        self._standing: dict[int, Standing] = {}
+        self._boosts: list[np.ndarray] = []
+        # Those that the first cell with fresh orders reaches, so that all probers go by one list; and its `running_s`.
+        self.probers: tuple[tuple[str, ...], float] = (), -np.inf
+        self._first = len(site.cells)
+
+    def take(self, cell: int, orders: Orders, now: float, running_s: float) -> bool:
+        """Whether they may change what this prober does. Orders that do not fit the fabric are ignored."""
+        before = self._standing.get(cell)
+        is_news = before is None or before.has_lapsed or _differ(before.orders, orders)
+        plans = Plan(0, orders.streams, avoided=orders.avoided), Plan(0, orders.boosts)
+        if is_news and not all(plan.fits(self._site.fabric, self._site.graph) for plan in plans):
+            return False
+        self._standing[cell] = Standing(orders, now)
+        if cell <= self._first or running_s - self.probers[1] > ORDERS_LIFE_S / 2:
+            self._first, self.probers = cell, (orders.probers, running_s)
+        self._boosts += [orders.boosts] * is_news
+        return is_news
+
+    def lapse(self, now: float) -> bool:
+        """Whether a cell has just been silent for too long. Its probes then stop, but its limits stay."""
+        old = [each for each in self._standing.values() if now - each.at > ORDERS_LIFE_S and not each.has_lapsed]
+        for each in old:
+            each.has_lapsed = True
+        return bool(old)
+
+    def joined(self) -> Orders:
+        """With the boosts that have come since the last call. The prober is blind only if every cell is."""
+        every = [each.orders for each in self._standing.values()]
+        fresh = [each.orders for each in self._standing.values() if not each.has_lapsed]
+        most = _fair_share([orders.total for orders in fresh], self._site.rates.marked)
+        boosts, self._boosts = join([NO_SEGMENTS, *self._boosts]), []
+        lists = zip(*(orders.avoided for orders in every), strict=True)
+        return Orders(
+            join([NO_SEGMENTS, *(self._cut_to(most, orders) for orders in fresh)]),
+            Avoided(*(tuple(sorted(set().union(*numbers))) for numbers in lists)),
+            tuple(limit for orders in every for limit in orders.limited_racks),
+            deaf=bool(fresh) and all(orders.deaf for orders in fresh),
+            boosts=boosts,
+            few_repeats=any(orders.few_repeats for orders in fresh),
+        )
+
+    def _cut_to(self, most: float, orders: Orders) -> np.ndarray:
+        if orders.total <= most:
+            return orders.streams
+        streams = orders.streams.copy()
+        streams["runs"] = streams["runs"] * (most / orders.total) + self._random.random(len(streams))
+        return streams
+
+
+def _differ(old: Orders, new: Orders) -> bool:
+    """Most cells' orders have no probes for this prober, and only repeat what to avoid."""
+    rules = [(orders.avoided, orders.limited_racks, orders.deaf, orders.few_repeats) for orders in (old, new)]
+    return bool(len(old.streams) or len(new.streams) or len(new.boosts)) or rules[0] != rules[1]
+
+
+def _fair_share(totals: list[float], allowance: float) -> float:
+    """The most that any one cell may have. What a cell does not use goes to the others in equal parts."""
+    for served, total in enumerate(sorted(totals)):
+        if total * (len(totals) - served) > allowance:
+            return allowance / (len(totals) - served)
+        allowance -= total
+    return np.inf
