@@ -35,7 +35,7 @@ class Receiver:
     def __init__(self, port: int, stack: ExitStack) -> None:
         self.url, self.status = f"http://127.0.0.1:{port}", 204
         self.rejects: bytes | None = None
-        self.rejects_with = 422
+        self.rejects_with = 422  # or 0, to hang up
         self.requests: list[Request] = []
         self.answering = threading.Event()
         self.answering.set()
@@ -47,6 +47,8 @@ class Receiver:
                 status = receiver.rejects_with if receiver.rejects and receiver.rejects in body else status
                 receiver.requests.append(Request(self.path, dict(self.headers), body, status, time.monotonic()))
                 receiver.answering.wait()
+                if not status:
+                    return
                 with suppress(OSError):  # its sender may have been killed meanwhile
                     self.send_response(status)
                     self.end_headers()

@@ -14,7 +14,6 @@ import numpy as np
 import pytest
 
 from hopsight.console.client import Client, Refused
-from hopsight.console.notify.webhooks import RECOVERED_TRIED_S
 from hopsight.lab.cluster import Cluster
 from hopsight.lab.scenario import Scenario
 from hopsight.ledger import keys
@@ -206,7 +205,7 @@ def test_a_loss_that_no_node_saw_is_told_too_and_an_outage_is_not(site):
     assert site.heard()[-4:-2] == [("alert.firing", "tor-0-1"), ("ledger.recovered", ["tor-0-0"])]
 
 
-@pytest.mark.parametrize("status", [404, 500])
+@pytest.mark.parametrize("status", [404, 500, pytest.param(0, id="it hangs up")])
 def test_a_receiver_that_knows_only_alerts_gets_them_after_an_outage(site, until, status):
     site.receiver.rejects, site.receiver.rejects_with = b'"type": "ledger.', status
     site.cluster.nodes.kill(*site.config.stores)
@@ -216,13 +215,18 @@ def test_a_receiver_that_knows_only_alerts_gets_them_after_an_outage(site, until
     until(lambda: ("alert.firing", "tor-0-0") in site.heard(), 25)
 
 
+def has_failed_to_send(address: str) -> bool:
+    lines = httpx.get(f"http://{address}/metrics", timeout=20).text.splitlines()
+    return any('receiver="hook"' in line and '"failed"' in line and float(line.split()[-1]) for line in lines)
+
+
 def test_such_a_receiver_is_not_said_to_be_failing_afterwards(site, until):
     site.receiver.rejects, site.receiver.rejects_with = b'"type": "ledger.', 404
     site.cluster.nodes.kill(*site.config.stores)
     site.start()
     site.until(lambda: ("ledger.recovered", []) in site.heard())
-    time.sleep(2 * RECOVERED_TRIED_S)
     for address in site.cluster.addresses:
+        site.until(lambda address=address: has_failed_to_send(address))
         with Client([address]) as client:
             until(lambda client=client: "webhook" not in " ".join(client.status().troubles), 25)
 

@@ -15,6 +15,7 @@ from hopsight.console.notify.courier import Undelivered
 from hopsight.ledger.deliveries import Progress
 from hopsight.records import AlertEvent
 
+NO_ANSWER = "it took the request, and gave no answer"  # None is for one that cannot be reached
 ONE_ALERT = [(0, "a", "firing"), (5, "b", "firing"), (6, "b", "acknowledged"), (20, "b", "resolved")]
 UPDATED = [*ONE_ALERT[:2], (6, "b", "updated"), (20, "b", "resolved")]
 
@@ -34,19 +35,19 @@ class Run:
             for seq, (at, switch, state) in enumerate(events, 1)
         ]
         self.monotonic = self.time = lambda: self.now
+        self.sleep = self.wait
         self.accepted: dict[str, float] = {}  # first, in that order
         self.last_accepted: str | None = None
         self.history: list[str] = []  # those that it accepted as that, and so not as their switch's present state
         self.asked_at = -1.0
         self.courier = courier(self)
-        self.courier._stopped, self.courier._post = self, self._post
+        self.courier._post = self._post
         self.courier._run()
 
     def wait(self, seconds: float) -> None:
         self.now += seconds
-
-    def is_set(self) -> bool:
-        return self.now > self._until
+        if self.now > self._until:
+            self.courier.stop()
 
     def lineage(self) -> SimpleNamespace:
         return SimpleNamespace(writer_of=lambda *_: SimpleNamespace(id=0), after=lambda told: self._generations[told:])
@@ -67,7 +68,11 @@ class Run:
         data = json.loads(body)["data"]
         event = "{switch} {state}".format(**{"switch": "ledger", "state": "news"} | data.get("event", data))
         if (status := self._answer(self, event)) != 204:
-            raise Undelivered(f"it answers {status}", status)
+            raise (
+                Undelivered(status, was_sent=True)
+                if status == NO_ANSWER
+                else Undelivered(f"it answers {status}", status)
+            )
         if "event" in data:
             assert json.loads(body)["type"] == f"history.{data['event']['state']}" and "state" not in data
             later = [each for each in self._events[data["event"]["seq"] :] if each.switch == data["event"]["switch"]]
@@ -81,13 +86,12 @@ class Run:
 
 
 @pytest.fixture
-def run(tmp_path, monkeypatch):
+def run(tmp_path):
     (tmp_path / "secret").write_bytes(b"whsec_" + base64.b64encode(bytes(32)))
     hook = Webhook.model_validate({"url": "http://127.0.0.1:1", "secret_file": tmp_path / "secret"})
 
     def courier(world: Run) -> webhooks.WebhookCourier:
-        monkeypatch.setattr(webhooks, "time", world)
-        return webhooks.WebhookCourier("hook", hook, world, world)
+        return webhooks.WebhookCourier("hook", hook, world, world, clock=world)
 
     def start(events: list[tuple], answer: Callable, until: float = 200, lost=False, recovered=False) -> Run:
         return Run(courier, events, answer, until, [lost] * (lost or recovered))
@@ -402,3 +406,46 @@ def test_a_node_that_cannot_reach_the_receiver_seldom_takes_the_claim_for_a_reje
 
     run(ONE_ALERT[:3], answer, until=330)
     assert 3 <= len(asked_at) <= 6
+
+
+WAYS_TO_FAIL = {"hangs up": (NO_ANSWER, 0), "hangs": (NO_ANSWER, 5), "504": (504, 4)}
+WAYS_TO_FAIL |= {str(status): (status, 0) for status in (302, 403, 404, 410, 501, 502, 520)}
+
+
+def failing_on(unwanted: str, status: object, took_s: float) -> Callable[[Run, str], object]:
+    def answer(world: Run, event: str) -> object:
+        world.wait(took_s * (event == unwanted))
+        return status if event == unwanted else 204
+
+    return answer
+
+
+@pytest.mark.parametrize(("lost", "by_s"), [(False, 6), (True, 40)])
+@pytest.mark.parametrize("way", [*WAYS_TO_FAIL, 401, 429, 503])
+def test_however_it_fails_on_news_of_the_ledger_it_gets_every_alert(run, way, lost, by_s):
+    answer = failing_on("ledger news", *WAYS_TO_FAIL.get(way, (way, 0)))
+    world = run([*ONE_ALERT, (150, "c", "firing")], answer, lost=lost, recovered=True)
+    assert list(world.accepted) == [*names(ONE_ALERT), "c firing"] and not world.courier.trouble
+    assert world.accepted["a firing"] < by_s and world.accepted["c firing"] < 156
+
+
+@pytest.mark.parametrize("way", WAYS_TO_FAIL)
+@pytest.mark.parametrize("unwanted", names(ONE_ALERT))
+def test_however_it_fails_on_one_event_it_gets_every_other(run, way, unwanted):
+    events = [*ONE_ALERT, (100, "c", "firing"), (300, "d", "firing")]
+    world = run(events, failing_on(unwanted, *WAYS_TO_FAIL[way]), until=400)
+    assert world.accepted.keys() == set(names(events)) - {unwanted} and not world.courier.trouble
+    assert world.accepted["c firing"] < 115 and world.accepted["d firing"] < 306
+    assert len(world.progress.rejected) == 1, "it is kept"
+
+
+@pytest.mark.parametrize("way", WAYS_TO_FAIL)
+def test_however_it_fails_while_it_is_down_it_gets_every_event_in_order(run, way):
+    status, took_s = WAYS_TO_FAIL[way]
+    for back_at in range(30, 900, 29):
+
+        def answer(world: Run, _: str, back_at: int = back_at) -> object:
+            world.wait(took_s * (is_down := 4 < world.now < back_at))
+            return status if is_down else 204
+
+        assert list(run(UPDATED, answer, until=1000).accepted) == names(UPDATED)

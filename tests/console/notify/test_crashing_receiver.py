@@ -18,14 +18,13 @@ from hopsight.records import AlertEvent
 
 
 @pytest.fixture
-def set_aside_after_s(tmp_path, monkeypatch):
+def set_aside_after_s(tmp_path):
     """Tries one event at the slowest pace of retries, and gets those answers. If an event was `accepted` before it,
     that one's repeats get `repeats`."""
     (tmp_path / "secret").write_bytes(b"whsec_" + base64.b64encode(bytes(32)))
     hook = Webhook.model_validate({"url": "http://127.0.0.1:1", "secret_file": tmp_path / "secret"})
     events = [AlertEvent(switch=name, seq=1, state="firing", kind="loss", at=time.time()) for name in ("leaf", "tor")]
-    clock = SimpleNamespace(now=0.0, time=time.time, monotonic=lambda: clock.now)
-    monkeypatch.setattr(webhooks, "time", clock)
+    clock = SimpleNamespace(now=0.0, time=time.time, monotonic=lambda: clock.now, sleep=lambda _: None)
 
     def run(statuses: Iterable[int], accepted: int = 0, repeats: int = 204) -> float | None:
         answers, changed = deque(statuses), {}
@@ -42,8 +41,8 @@ def set_aside_after_s(tmp_path, monkeypatch):
             if (status := repeats if b'"leaf"' in body else answers.popleft()) != 204:
                 raise Undelivered("no", status)
 
-        courier = webhooks.WebhookCourier("hook", hook, ledger, ledger)
-        courier._post, courier._stopped = answer, SimpleNamespace(wait=lambda _: None)
+        courier = webhooks.WebhookCourier("hook", hook, ledger, ledger, clock=clock)
+        courier._post = answer
         while answers:
             with suppress(Undelivered):
                 courier._step()

@@ -12,9 +12,7 @@ from hopsight.ledger.lineage import Generation, Lineage
 
 
 @pytest.mark.parametrize(("paused_s", "told"), [(0, ["ledger.recovered"]), (webhooks.CLAIM_S + 1, [])])
-def test_a_node_that_was_paused_until_its_claim_could_be_taken_over_sends_no_news(
-    tmp_path, monkeypatch, paused_s, told
-):
+def test_a_node_that_was_paused_until_its_claim_could_be_taken_over_sends_no_news(tmp_path, paused_s, told):
     (tmp_path / "key").write_bytes(b"whsec_" + base64.b64encode(bytes(32)))
     (tmp_path / "key").chmod(0o600)
     now, sent, lineage = [0.0], [], Lineage((Generation(), Generation(id=1)))
@@ -28,8 +26,8 @@ def test_a_node_that_was_paused_until_its_claim_could_be_taken_over_sends_no_new
         Webhook(url="http://127.0.0.1:1/", secret_file=tmp_path / "key"),
         SimpleNamespace(lineage=lambda: lineage, alerts=lambda _: SimpleNamespace(events=[])),
         SimpleNamespace(read=lambda _: Progress(position=0), claim=claim, release=lambda *_: None),
+        clock=SimpleNamespace(monotonic=lambda: now[0]),
     )
-    monkeypatch.setattr(webhooks, "time", SimpleNamespace(monotonic=lambda: now[0]))
-    monkeypatch.setattr(courier, "_send", lambda message: sent.append(message.type))
+    courier._send = lambda message: sent.append(message.type)
     courier._step()
     assert sent == told

@@ -25,17 +25,19 @@ log = structlog.get_logger()
 class Undelivered(Exception):
     """The receiver did not take it. The message has no URL, since a URL may hold a secret."""
 
-    def __init__(self, why: str, status: int | None = None) -> None:
+    def __init__(self, why: str, status: int | None = None, was_sent: bool = False) -> None:
         super().__init__(why)
         self.status = status  # of its answer, if it gave one
+        self.has_arrived = was_sent or status is not None  # or else no connection could be made
 
 
 class _Deadline(ExitStack):
     """Hangs up REQUEST_S after connecting. The client's own timeout is for each read, so it never ends a trickle."""
 
-    has_passed = False
+    has_passed = has_sent = False
 
     def trace(self, event: str, details: dict[str, Any]) -> None:
+        self.has_sent |= event.endswith("send_request_headers.complete")
         if event.endswith("connect_tcp.complete"):
             line = details["return_value"].get_extra_info("socket").dup()  # TLS will take the original over
             timer = threading.Timer(REQUEST_S, self._hang_up, [self.enter_context(line)])
@@ -81,6 +83,9 @@ class Courier(ABC):
     def _step(self) -> None:
         """Waits for something to deliver, though not for ever, and tries once."""
 
+    def _pause(self, seconds: float) -> None:
+        self._stopped.wait(seconds)
+
     def _call(self, method: str, url: str, headers: dict[str, str], body: bytes | None) -> httpx.Response:
         """Only the answer to a GET is read to its end."""
         with _Deadline() as deadline:
@@ -92,7 +97,8 @@ class Courier(ABC):
                     if method == "GET":
                         reply.read()
             except httpx.HTTPError as error:
-                raise Undelivered(TOO_SLOW if deadline.has_passed else str(error) or type(error).__name__) from error
+                why = TOO_SLOW if deadline.has_passed else str(error) or type(error).__name__
+                raise Undelivered(why, was_sent=deadline.has_sent) from error
         if method == "GET" and deadline.has_passed:  # a body of no stated length seems to end where we hung up
             raise Undelivered(TOO_SLOW)
         return reply
@@ -126,9 +132,9 @@ class Courier(ABC):
                 self._has_ledger, retry_s = True, retry_s if self.trouble else FIRST_RETRY_S
             except LedgerUnavailable:  # the tracker reports that
                 self._has_ledger = False
-                self._stopped.wait(FIRST_RETRY_S)
+                self._pause(FIRST_RETRY_S)
             except Exception as error:  # whatever it was, deliveries must go on
                 self._note_trouble(error)
-                self._stopped.wait(retry_s)
+                self._pause(retry_s)
                 retry_s = min(2 * retry_s, self.longest_retry_s)
         self._http.close()
