@@ -30,6 +30,12 @@ ALERT_COUNTER = b"hopsight/alerts"
 ALERT = b"hopsight/alert/"  # position -> AlertEvent, kept for ever
 LATEST_ALERT = b"hopsight/latest/"  # switch -> its last AlertEvent; put once for each `seq`
 DELIVERY = b"hopsight/delivery/"  # webhook -> Progress through the alerts
+ALERTS_OPEN = b"hopsight/alerts-open/"  # a page's last position -> the alerts open then: see alert_summaries.py
+ALERTS_INDEX = b"hopsight/alerts-index/"  # the same -> its events, by switch and by probe
+CURVE = b"hopsight/curve/"  # switch -> its last alert's loss over time
+
+TOPOLOGY = b"hopsight/topology/"  # fingerprint -> the keys of its parts: see topologies.py
+TOPOLOGY_PART = b"hopsight/topology-part/"  # fingerprint/checksum/offset -> bytes
 
 MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON; it stays after its expiry
 MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # switch -> nothing; put at each start and end
