@@ -258,15 +258,11 @@ class Coverage:
     clean_s: dict[str, float] = field(default_factory=dict)  # for each open alert, how long it has been seen clean
     suspects: list[Suspect] = field(default_factory=list)
     untested: list[str] = field(default_factory=list)  # what `healthy` says nothing about, in sentences
-    # For the next localizer: whether each switch's mirror worked for as long as it was seen to pass probes.
+    # Whether each switch's mirror worked for as long as it was seen to pass probes.
     mirrored: np.ndarray = field(default_factory=lambda: np.zeros(0, bool))
-    # Those of them that one with another topology may need, by name and address: the silent, or all if a change is due.
-    mirrored_names: list[str] = field(default_factory=list)
     standing: list[str] = field(default_factory=list)  # the open alerts that are not in doubt: see `Alerting.standing`
     gaps: dict[str, tuple[float, float]] = field(default_factory=dict)  # in those of `clean_s`: see `Trial.gaps`
-    off_for_work: list[str] = field(default_factory=list)  # out of service, which their reason `maintenance` hides
-    # Every switch, as in `mirrored_names`. They are stored apart and seldom, and a view that is read back has none.
-    names: list[str] = field(default_factory=list)
+    memory: bytes = b""  # see ledger/remembered.py. It is stored apart, so a view that is read back has none
 
 
 class Publication(NamedTuple):

@@ -128,27 +128,6 @@ def test_a_view_keeps_which_mirrors_were_working(stores):
     assert stores.ledger.read_coverage()[0].view.mirrored.tolist() == [False, True]
 
 
-def test_a_localizer_with_another_topology_is_told_by_name_which_mirrors_were_working(stores):
-    """Though the last one was stopped with no change in sight, and so listed none."""
-
-    def publish(ledger, topology, mirrored, after_revision):
-        names = [f"{switch} of {topology}" for switch in "ab"]
-        said = {"topology": topology, "mirrored": np.array(mirrored), "names": names, "after_revision": after_revision}
-        return ledger.publish_coverage(Coverage(np.zeros(2), np.ones(2), **said))
-
-    old, new = stores.ledger, stores.connect()
-    seen = publish(old, 1, [False, False], 0).revision
-    seen = publish(old, 1, [False, True], seen).revision
-    refusal = publish(new, 2, [False, False], 0)
-    assert refusal.view.mirrored_names == ["b of 1"]
-    assert publish(new, 2, [True, False], refusal.revision).view is None
-    refusal = publish(old, 1, [True, True], seen)
-    assert refusal.view.mirrored_names == ["a of 2"]
-    assert publish(old, 1, [True, True], refusal.revision).view is None
-    assert publish(stores.connect(), 2, [False, False], 0).view.mirrored_names == ["a of 1", "b of 1"]
-    assert old.read_coverage()[0].view.mirrored_names == []
-
-
 def test_a_view_that_was_held_up_replaces_no_later_one(stores):
     def view(reason, after_revision):
         return Coverage(np.array([reason], np.uint8), np.ones(1), after_revision=after_revision, after_s=0.5)

@@ -1,24 +1,40 @@
 """What a localizer takes over from one that had another topology, in which every switch has another number."""
 
+from dataclasses import replace
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from hopsight.config import Promise
-from hopsight.ledger.codec import decode_coverage, encode_coverage, encode_names, with_mirrors_named
+from hopsight.ledger.remembered import Fact, Memory
 from hopsight.localizer.events import SIGNED, Events
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, SIDE
+from hopsight.localizer.keeper import Keeper
 from hopsight.localizer.search.trial import Aim
 from hopsight.messages import LARGE, SORTS
-from hopsight.plan import Avoided
 from hopsight.records import AlertEvent
 from hopsight.site import Site
 from hopsight.topology.graph import DOWN, LOWER, NONE, ports_of
 
 GROWN = {"borders": 3}
+
+
+def remembered_by(bench, *stored: Memory) -> Memory:
+    """What its localizer hands out once it has read those records."""
+    keeper = Keeper(bench.site, SimpleNamespace(ask=lambda _, then: then([*stored])))
+    keeper.begin(bench.evidence, bench.now - 1)
+    assert not keeper.hand_out()
+    for at in (bench.now - 1, bench.now):
+        keeper.tick(at)
+    return Memory.decode(keeper.hand_out())
+
+
+def hand_over(old, new) -> None:
+    remembered_by(new, remembered_by(old))
 
 
 @pytest.mark.parametrize(
@@ -116,9 +132,7 @@ def test_a_dead_switch_can_still_be_named_and_one_that_was_never_heard_cannot(ne
     if dies == "long before":
         old.missing["tor-1-1"] = 1
         old.probe(old.loopbacks("tor-0-*"), seconds=5)
-    old.watch.surveyor.is_leaving = dies == "during the change"
-    view = decode_coverage(encode_coverage(old.watch.surveyor.report([], [], {}, Avoided(), old.now)))
-    new.watch.surveyor.take_over(view, new.now)
+    hand_over(old, new)
     new.missing = {"tor-1-1": 1, "tor-1-3": 1}
     new.probe(new.loopbacks("tor-0-*"), seconds=4)
     could_be_named = new.evidence.would_show_death()[np.array([new.number["tor-1-1"], new.number["tor-1-3"]])]
@@ -129,12 +143,33 @@ def test_so_can_one_that_dies_while_all_nodes_are_stopped_for_the_change(new_ben
     old, new = new_bench(), new_bench(hosts_per_tor=5)
     old.missing["tor-1-3"] = 1
     old.probe(old.loopbacks(), seconds=1)
-    last = old.watch.surveyor.report([], [], {}, Avoided(), old.now)
-    view, names = decode_coverage(encode_coverage(last)), encode_names(last)
-    for useless in (names[:-1], encode_names(new.watch.surveyor.report([], [], {}, Avoided(), new.now))):
-        assert with_mirrors_named(view, useless) is view
-    new.watch.surveyor.take_over(with_mirrors_named(view, names), new.now)
+    hand_over(old, new)
     new.missing = {"tor-1-1": 1, "tor-1-3": 1}
     new.probe(new.loopbacks("tor-0-*"), seconds=4)
     could_be_named = new.evidence.would_show_death()[np.array([new.number["tor-1-1"], new.number["tor-1-3"]])]
     assert could_be_named.tolist() == [True, False]
+
+
+def test_a_rack_stays_reached_until_its_hosts_have_other_addresses(new_bench):
+    old, new, renumbered = new_bench(), new_bench(hosts_per_tor=5, **GROWN), new_bench()
+    old.evidence.links.reached_at[old.number["tor-1-1"]] = old.now
+    remembered_by(new, memory := remembered_by(old))
+    assert np.flatnonzero(new.evidence.starved.were_reached).tolist() == [new.number["tor-1-1"]]
+    remembered_by(renumbered, replace(memory, racks=memory.racks + (1 << 24)))
+    assert not renumbered.evidence.starved.were_reached.any()
+
+
+def test_a_switch_with_another_address_has_another_mirror_session(new_bench):
+    old, new = new_bench(), new_bench()
+    old.probe(old.loopbacks(), seconds=1)
+    memory = remembered_by(old)
+    assert memory.facts[old.number["tor-1-1"]] & Fact.mirrored
+    assert not (remembered_by(new, replace(memory, addresses=memory.addresses + 1)).facts & Fact.mirrored).any()
+
+
+@pytest.mark.parametrize("is_outdated", [False, True])
+def test_a_backup_does_not_say_that_a_switch_is_still_off(bench, is_outdated):
+    memory = remembered_by(bench)
+    facts = Fact.off * (np.array(memory.names) == "leaf-1-0").astype(np.uint8)
+    remembered_by(bench, replace(memory, facts=facts, is_outdated=is_outdated))
+    assert bench.evidence.links.were_off == [bench.number["leaf-1-0"]] * (not is_outdated)

@@ -31,6 +31,7 @@ from hopsight.ledger.etcd import (
     written_less_than,
 )
 from hopsight.ledger.lineage import Generation, Lineage
+from hopsight.ledger.remembered import Memory, MemoryWrites, read_memories
 from hopsight.ledger.rollback import Rollbacks, in_generation
 from hopsight.ledger.room import Room, measure_room
 from hopsight.ledger.transport import credentials
@@ -73,7 +74,7 @@ class Ledger:
         self._latest = _Latest()  # replaced whole, so any thread's is good
         self._last_alert_position = 0  # only a guess: a wrong one costs a retry
         self._seals_seen = 0  # likewise
-        self._named_topology: int | None = None  # that of its last view, unless that was refused
+        self._memory_writes = MemoryWrites()
 
     def close(self) -> None:
         self.etcd.close()
@@ -254,17 +255,16 @@ class Ledger:
         return {keys.name_in(keys.MEMBER, member.key): member.value.decode() for member in members}
 
     def publish_coverage(self, view: Coverage) -> Publication:
-        """Refused if a view has come since `view.after_revision`. The answer then has that one, and if that is of
-        another topology, the names of its working mirrors. So a writer's first view in a row comes with its `names`."""
+        """Refused if a view has come since `view.after_revision`. The answer then has that one."""
         fence, value = unchanged_since(keys.COVERAGE, view.after_revision), codec.encode_coverage(view)
-        writes = [put(keys.COVERAGE, value)]
-        if view.names and view.topology != self._named_topology:
-            writes.append(put(keys.COVERAGE_NAMES, codec.encode_names(view)))
-        reply = self.etcd.txn([fence], writes, [get(keys.COVERAGE), get(keys.COVERAGE_NAMES)])
-        self._named_topology, answer = view.topology if reply.succeeded else None, _publication(reply)
-        if answer.view and answer.view.topology != view.topology and (names := found(reply)[1]):
-            return answer._replace(view=codec.with_mirrors_named(answer.view, names[0].value))
-        return answer
+        writes = [put(keys.COVERAGE, value), *self._memory_writes.puts("", view.memory)]
+        reply = self.etcd.txn([fence], writes, [get(keys.COVERAGE)])
+        if reply.succeeded:
+            self._memory_writes.confirm("")
+        return _publication(reply)
+
+    def read_memories(self) -> list[Memory]:
+        return read_memories(self.etcd)
 
     def read_coverage(self) -> tuple[Publication, int]:
         """Also the position of the last alert event at that moment."""

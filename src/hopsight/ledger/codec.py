@@ -1,7 +1,5 @@
 """Records as the bytes that etcd holds: MessagePack or JSON, compressed. Equal records give equal bytes."""
 
-from dataclasses import replace
-from itertools import compress
 from typing import Any
 
 import msgpack
@@ -12,6 +10,7 @@ from hopsight.ledger.etcd import LedgerUnavailable
 from hopsight.records import AlertEvent, Coverage, Intent, Notice, Outcome, Seal, Suspect, Tally
 
 _ZSTD_LEVEL = 1
+_OFF_AT = 16  # a field of a view that is now left empty
 
 
 def _compress(data: bytes) -> bytes:
@@ -34,21 +33,21 @@ def is_intact(record: bytes) -> bool:
     return True
 
 
-def _pack(*fields: object) -> bytes:
+def pack(*fields: object) -> bytes:
     # NumPy's scalars are the only values here that MessagePack does not know.
     return _compress(msgpack.packb(fields, default=lambda scalar: scalar.item()))
 
 
-def _unpack(data: bytes) -> list[Any]:
+def unpack(data: bytes) -> list[Any]:
     return msgpack.unpackb(_decompress(data))
 
 
 def encode_intent(intent: Intent) -> bytes:
-    return _pack(intent.batch, intent.count, intent.plan)
+    return pack(intent.batch, intent.count, intent.plan)
 
 
 def decode_intent(data: bytes) -> Intent:
-    return Intent(*_unpack(data))
+    return Intent(*unpack(data))
 
 
 def encode_seal(seal: Seal) -> bytes:
@@ -56,11 +55,11 @@ def encode_seal(seal: Seal) -> bytes:
     gaps = np.diff(seal.exceptions.astype("<u4"), prepend=np.uint32(0))
     planes = gaps.view(np.uint8).reshape(-1, 4).T.tobytes()
     intent, outcomes = seal.intent, seal.outcomes.astype(np.uint8).tobytes()
-    return _pack(intent.batch, intent.count, intent.plan, int(seal.usual), planes, outcomes, seal.paths)
+    return pack(intent.batch, intent.count, intent.plan, int(seal.usual), planes, outcomes, seal.paths)
 
 
 def decode_seal(data: bytes) -> Seal:
-    batch, count, plan, usual, planes, outcomes, paths = _unpack(data)
+    batch, count, plan, usual, planes, outcomes, paths = unpack(data)
     gaps = np.frombuffer(planes, np.uint8).reshape(4, -1).T.copy().view("<u4")
     exceptions = np.cumsum(gaps, dtype=np.uint32)
     return Seal(Intent(batch, count, plan), Outcome(usual), exceptions, np.frombuffer(outcomes, np.uint8), paths)
@@ -79,27 +78,20 @@ def encode_coverage(coverage: Coverage) -> bytes:
     notices = [notice.model_dump() for notice in coverage.notices]
     tallies, date = (coverage.rechecks, coverage.peers), (coverage.after_revision, coverage.after_s)
     doubts = [suspect.model_dump() for suspect in coverage.suspects], coverage.untested
-    rest = coverage.topology, *date, coverage.clean_s, *doubts, coverage.mirrored.tobytes(), coverage.mirrored_names
-    newest = coverage.standing, coverage.gaps, coverage.off_for_work
-    return _pack(reasons, floors, notices, coverage.nodes, *tallies, *rest, *newest)
+    rest = coverage.topology, *date, coverage.clean_s, *doubts, coverage.mirrored.tobytes(), ()
+    newest = coverage.standing, coverage.gaps, ()
+    return pack(reasons, floors, notices, coverage.nodes, *tallies, *rest, *newest)
 
 
-def encode_names(coverage: Coverage) -> bytes:
-    return _pack(coverage.topology, coverage.names)
-
-
-def with_mirrors_named(coverage: Coverage, data: bytes) -> Coverage:
-    """Unchanged if those names are damaged, or another topology's."""
-    topology, names = _unpack(data) if is_intact(data) else (None, [])
-    if topology != coverage.topology or len(names) != len(coverage.mirrored):
-        return coverage
-    return replace(coverage, mirrored_names=list(compress(names, coverage.mirrored)))
+def off_in_old_view(data: bytes) -> list[str]:
+    """The switches that were off in maintenance, by a view from before `remembered.py`."""
+    return next(iter(unpack(data)[_OFF_AT:]), [])
 
 
 def decode_coverage(data: bytes) -> Coverage:
-    reasons, floors, notices, nodes, rechecks, peers, topology, revision, after_s, *rest = _unpack(data)
+    reasons, floors, notices, nodes, rechecks, peers, topology, revision, after_s, *rest = unpack(data)
     clean_s, suspects, untested, *newer = rest  # an older version's view lacks the last
-    mirrored, mirrored_names, standing, gaps, off_for_work = newer + [b"", [], list(clean_s), {}, []][len(newer) :]
+    mirrored, _, standing, gaps, _ = newer + [b"", [], list(clean_s), {}, []][len(newer) :]
     return Coverage(
         np.frombuffer(reasons, np.uint8),
         np.frombuffer(floors, "<f4"),
@@ -114,8 +106,6 @@ def decode_coverage(data: bytes) -> Coverage:
         [Suspect(**suspect) for suspect in suspects],
         untested,
         np.frombuffer(mirrored, bool),
-        mirrored_names,
         standing,
         {switch: tuple(seconds) for switch, seconds in gaps.items()},
-        off_for_work,
     )

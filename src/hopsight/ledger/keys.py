@@ -42,7 +42,8 @@ MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # switch -> nothing; put
 
 MEMBER = b"hopsight/member/"  # name -> mailbox address
 COVERAGE = b"hopsight/coverage"  # the newest Coverage
-COVERAGE_NAMES = COVERAGE + b"-names"  # a topology, and the `names` of its views
+COVERAGE_NAMES = COVERAGE + b"-names"  # only read: a topology and its switches, from before MEMORY
+MEMORY = b"hopsight/memory/"  # cell -> Memory: see remembered.py
 DISK_FULL = b"hopsight/disk-full"  # a sentence, while a store is short of disk
 DISK_CHECKED = b"hopsight/disk-checked"  # put whenever DISK_FULL is set or cleared
 COMPARED = b"hopsight/compared"  # its revision is the one at which the stores compare their contents

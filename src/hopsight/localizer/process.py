@@ -45,7 +45,6 @@ def _serve(node: Node, clerks: tuple[ThreadClerk, ThreadClerk], errors: int) -> 
 
     def tick(letters: list[tuple[str, tuple]]) -> float:
         """One that is astray would take itself to be in charge, and replace the others' views with its blind ones."""
-        localizer.is_leaving = node.topology.outdated
         return math.inf if node.stands_aside() else localizer.tick(letters, time.monotonic())
 
     node.serve(tick, localizer.counters, localizer.is_active)

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from hopsight.lab.sim.agenda import Agenda
+from hopsight.ledger.remembered import Memory
 from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, OpenBatch, Publication, Seal, epoch_of
 
 
@@ -19,6 +20,7 @@ class MemoryLedger:
         self._latest: dict[str, AlertEvent] = {}
         self.alerts: list[tuple[float, AlertEvent]] = []  # each with the moment at which it became durable
         self._newest = Publication(0, None)  # only views count as revisions
+        self._memory = b""
 
     def new_epoch(self, prober: str, used_up: int = 0) -> int:
         for previous in self._epochs.get(prober, ()):
@@ -74,7 +76,13 @@ class MemoryLedger:
         if view.after_revision < self._newest.revision:
             return self._newest
         self._newest = Publication(self._newest.revision + 1, view)
+        self._memory = view.memory or self._memory
         return Publication(self._newest.revision, None)
+
+    def read_memories(self) -> list[Memory]:
+        """Only a loss of writes leaves a record without a view."""
+        memory = self._memory and Memory.decode(self._memory, is_outdated=self._newest.view is None)
+        return [memory] if memory else []
 
     def read_coverage(self) -> tuple[Publication, int]:
         return self._newest, len(self.alerts)

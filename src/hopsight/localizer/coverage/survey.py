@@ -45,8 +45,6 @@ class Surveyor:
         self.restart_s = 0.0  # taken for such a gap, if this process is new and no other has been in charge meanwhile
         self.far_ends: list[int] = []  # of lossy links that no alert names
         self.notices, self.lossy_links = Notices(evidence, trials), LossyLinks(evidence, now)
-        self._all_names = self._names(range(len(self._site.fabric)))
-        self.is_leaving = False  # for another topology
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
 
     def hear(self, analyzer: str, health: MirrorHealth, now: float) -> None:
@@ -65,10 +63,8 @@ class Surveyor:
 
     def take_over(self, view: Coverage, now: float) -> None:
         """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
-        that had not been located keeps its notice until there has been time to see it again. A switch that died
-        meanwhile will never show this localizer that its mirror worked."""
+        that had not been located keeps its notice until there has been time to see it again."""
         number, is_new = self._site.fabric.number, now - self._started_at < SILENT_S
-        self.note_off(view)
         for name, seconds in view.clean_s.items():
             if (trial := self._trials.get(number.get(name, -1))) and not trial.is_promising:
                 # A standby knows only of the time since it began, and in that it must not have seen the fault.
@@ -79,28 +75,8 @@ class Surveyor:
                         gaps = trial.clean_s - own_s * (not is_new), unseen_s
                     trial.gaps = gaps if gaps[1] else trial.gaps
         self.restart_s = 0.0
-        if view.topology != self._site.fabric.fingerprint:
-            names, ours = set(view.mirrored_names), self._all_names
-            self._evidence.mirrors.take_over(np.array([name in names for name in ours]), self._started_at)
-            return
-        self._evidence.mirrors.take_over(view.mirrored, self._started_at)
-        if is_new:
+        if is_new and view.topology == self._site.fabric.fingerprint:
             self._inherited = [(n.kind, number[n.switch], n.text) for n in view.notices if n.kind in DOUBTS]
-
-    def note_off(self, view: Coverage) -> None:
-        """The switches above the racks that another localizer knew to be out of service."""
-        fabric = self._site.fabric
-        if view.topology == fabric.fingerprint:
-            off = np.flatnonzero(view.reasons == Reason.out_of_service).tolist()
-        else:
-            names = {notice.switch for notice in view.notices if notice.kind == Reason.out_of_service.name}
-            off = [fabric.number[name] for name in names & fabric.number.keys()]
-        off += [fabric.number[name] for name in view.off_for_work if name in fabric.number]
-        self._evidence.links.take_over([node for node in off if node < fabric.first_tor])
-
-    def _names(self, switches: Iterable[int]) -> list[str]:
-        """With another address it is another mirror session."""
-        return [f"{self._site.name_of(switch)} {self._site.fabric.address[switch]}" for switch in switches]
 
     def blindness(self, now: float) -> str | None:
         baselines = self._evidence.baselines.fresh(now).values()
@@ -131,10 +107,6 @@ class Surveyor:
         of_tors, was_mute = reasons[site.fabric.first_tor :], now - self._evidence.baselines.muted_at < WINDOW_S
         of_tors[was_mute & (of_tors == Reason.watched)] = Reason.hosts_not_answering
         floors = site.promise.loss * HEALTHY_ODDS / (1e-9 - clean.sum(axis=0).max(axis=(1, 2)))
-        mirrors, mirrored = self._evidence.mirrors, self._evidence.would_show_death()[: len(site.fabric)]
-        is_silent = mirrors.working_at[: len(site.fabric)] < max(mirrors.copied_at.max(), self._started_at) - SILENT_S
-        is_silent |= np.isinf(mirrors.copied_at[: len(site.fabric)])
-        off_for_work = {*maintenance}.intersection(self._off(now) if maintenance else ())
         return Coverage(
             reasons,
             np.where(UNOBSERVED[reasons] | (reasons == Reason.loss_not_located), 1, floors.clip(max=1)).astype(
@@ -150,10 +122,7 @@ class Surveyor:
                 Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()
             ],
             untested=self._untested(),
-            off_for_work=[site.name_of(n) for n in sorted(off_for_work) if reasons[n] == Reason.maintenance],
-            mirrored=mirrored,
-            mirrored_names=self._names(np.flatnonzero(mirrored & (is_silent | self.is_leaving)).tolist()),
-            names=self._all_names,
+            mirrored=self._evidence.would_show_death()[: len(site.fabric)],
         )
 
     def _with_chips_beside(self, switches: Iterable[int]) -> list[int]:

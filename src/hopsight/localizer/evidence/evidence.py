@@ -54,7 +54,7 @@ class Evidence:
         self._short_since = np.full(site.nodes, -np.inf)  # each ToR's first such probe since its last copy
         self.starved = StarvedRacks(self.mirrors, self.links.reached_at)
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
-        self._gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
+        self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
         self.unplaced = Unplaced(self.places, now)
         self.twins = Twins(site, self.links, self.places, now)
         self.pods = Pods(site, self.known, self.mirrors)
@@ -69,7 +69,7 @@ class Evidence:
         self.mirrors.add(look.tallies, sent_at)
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         shares, sent_by = self.mirrors.shares, sent_at + look.seconds
-        losses = self._gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
+        losses = self.gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
         rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by)
         if now - sent_by > SPAN_S and (losses["nic"] >= 0).any():
             nodes = np.unique(rows["path"]["node"])
@@ -169,7 +169,7 @@ class Evidence:
         return bool(self.can_loop[fault["node"]] and (not is_on_link or self.can_loop[graph.peer[port]]))
 
     def may_eat_runs(self, node: int, going_up: bool) -> bool:
-        return node < self.site.fabric.first_tor and self._gaps.may_take_runs(node, self.can_loop, going_up)
+        return node < self.site.fabric.first_tor and self.gaps.may_take_runs(node, self.can_loop, going_up)
 
     def lost_below(self, fault: np.void, rows: np.ndarray, now: float) -> np.ndarray:
         """For each row: whether it may be of a reply on its way up to it, whose next hop no copy showed. The last copy
@@ -261,8 +261,8 @@ class Evidence:
             self.can_loop = open_ports(self.site.graph, np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))[1]
         self.is_missed = self._has_vanished & ~self.can_loop & self._has_stayed_away(now)
         self.starved.review(now)
-        self._gaps.review(self.can_loop, now)
-        self.is_missed[[*self.starved.tors, *self._gaps.dead]] = True
+        self.gaps.review(self.can_loop, now)
+        self.is_missed[[*self.starved.tors, *self.gaps.dead]] = True
 
     def _find_lifeless(self) -> list[int]:
         """Each is dead or off, or else nothing gets to it. Where loopbacks died long before, they do not say when."""

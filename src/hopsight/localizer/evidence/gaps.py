@@ -23,6 +23,7 @@ class Gaps:
         self._lost = np.zeros(2 * len(places.graph.level))  # for each side of each node: such runs, fading
         self._calm_at = np.full(len(self._lost), -np.inf)  # when it last lost far less than one link's share
         self.dead: set[int] = set()
+        self.were_dead: set[int] = set()  # before this evidence began, so that it could not see them stop
 
     def name(self, losses: np.ndarray, can_loop: np.ndarray, now: float) -> np.ndarray:
         """The same losses, with such a switch as their next hop."""
@@ -55,6 +56,8 @@ class Gaps:
         is_between = (graph.level > 0) & (graph.level < graph.level.max())
         passed_at = self._mirrors.passed_at  # a copy may come seconds late, so this goes by when its probe was sent
         is_silent = np.isfinite(passed_at) & (passed_at < now - SILENT_S)
+        self.were_dead = {node for node in self.were_dead if np.isinf(passed_at[node])}
+        is_silent[[*self.were_dead]] = True
         self.dead = {
             node
             for node in np.flatnonzero(is_silent & is_between).tolist()
@@ -91,4 +94,5 @@ class Gaps:
                 return False
         twins = np.setdiff1d(graph.peer[ports_of(graph, above[0] // 2, LOWER)], node)
         is_at_once = abs(np.median(self._calm_at[above]) - self._mirrors.passed_at[node]) < SILENT_S / FEW
+        is_at_once |= node in self.were_dead
         return not is_new or bool(is_at_once and (self._mirrors.passed_at[twins] > now - SILENT_S / 2).all())

@@ -100,7 +100,9 @@ class Links:
         # such have got to it without a break.
         self._replied_at, self.reached_at, self._reached_since = np.full((3, site.nodes), -np.inf)
         self._routed_at = np.full(site.nodes, -np.inf)  # and when any was last sent to its hosts
+        self._began_at, self._stopped_tors = now, np.zeros(0, np.int64)  # see `_stopped_with_replies`
         self._stops: dict[int, list[float]] = {}  # when its loopbacks and replies lately stopped together
+        self.had_forwarded = np.zeros(site.nodes, bool)  # see `note_forwarding`
         self.were_off: list[int] = []  # by another localizer's word, and no loopback has got to them since
         self._inherited: set[int] = set()  # the links to them that have been taken for shut
         self._retried_until: dict[int, float] = {}  # of those, the ones that may yet show that they came back dead
@@ -114,6 +116,20 @@ class Links:
         since = np.minimum(copied_at, self.reached_at) - SILENT_S / 2
         is_tor = self._site.graph.level[: self._site.nodes] == self._site.fabric.levels - 1
         return ~is_tor | (self._replied_at > since)
+
+    def note_forwarding(self, can_loop: np.ndarray) -> None:
+        """Finds the ToRs that have returned loopbacks and replies, and have not lost one without the other. If a new
+        localizer sees neither from such a ToR, they stopped together for all that anyone can tell."""
+        graph, tors = self._site.graph, slice(self._site.fabric.first_tor, len(self._site.fabric))
+        starts, widths = graph.sides[:-1:2][tors], np.diff(graph.sides)[::2][tors]
+        ports = starts[:, None] + np.minimum(np.arange(widths.max()), widths[:, None] - 1)
+        looped_at, replied_at = self.table["passed_at"][ports].max(axis=1), self._replied_at[tors]
+        lost_one = np.minimum(looped_at, self.reached_at[tors]) > np.maximum(replied_at, 0) + 2 * SHUT_S
+        lost_one |= ~can_loop[tors] & (replied_at > looped_at + 2 * SHUT_S)
+        lost_one |= self._routed_at[tors] > np.maximum(self.reached_at[tors], self._began_at + ACTIVE_S) + SILENT_S
+        self.had_forwarded[tors] |= (looped_at > 0) & np.isfinite(replied_at)
+        self.had_forwarded[tors] &= ~lost_one
+        self.had_forwarded[self._stopped_tors] = True
 
     def add(self, looped: np.ndarray, rows: np.ndarray, sent_at: float, has_vanished: np.ndarray) -> None:
         """`has_vanished` is for each node: see `Evidence._vanished`."""
@@ -175,12 +191,6 @@ class Links:
         self._lost_by_port *= fade
         self._fresh.clear()
         tallies[:, [ROUTED, REPLIED]] = 0
-
-    def has_unreached_switch(self) -> bool:
-        """Above the racks: one that loopbacks have died on every way down to, ever since this localizer began."""
-        nodes = np.unique(self._site.graph.peer[self.troubled[self.table["passed_at"][self.troubled] == 0]])
-        down = (self.table[self._links_down_to(node)] for node in nodes[nodes < self._site.fabric.first_tor].tolist())
-        return any(links["deaths"].all() and not links["passed_at"].any() for links in down)
 
     def take_over(self, were_off: list[int]) -> None:
         """Beside a dead link, one is known to be shut only because it stopped first. To a new localizer both stopped
@@ -274,6 +284,7 @@ class Links:
         tors = graph.owner[upward]
         is_so = is_blocked & (abs(self._replied_at[tors] - died_at) < 2 * SHUT_S)
         is_so &= self._reached_since[tors] < died_at - SILENT_S
+        is_so |= is_blocked & self.had_forwarded[tors] & np.isinf(self._replied_at[tors]) & (links["passed_at"] == 0)
         stopped_at = np.maximum(died_at, self._replied_at[tors])
         is_so &= self.reached_at[tors] > np.maximum(stopped_at + ACTIVE_S, now - SILENT_S)
         for tor in {*tors[is_so].tolist()}:
@@ -281,6 +292,7 @@ class Links:
             is_so[tors == tor] &= np.isin(ports_of(graph, tor, UPPER), upward[is_blocked]).all()
             # A death is dated by its round's end and a reply by its round's start, so this order is certain.
             is_so[tors == tor] &= self._replied_at[tor] <= died_at[is_blocked & (tors == tor)].max()
+        self._stopped_tors = tors[is_so]
         return is_so
 
     def _stop_again_with_replies(

@@ -16,21 +16,17 @@ class StarvedRacks:
         """`reached_at` is for each ToR, when the last routed probe was sent that it copied. It is kept up to date."""
         self._mirrors, self._reached_at = mirrors, reached_at
         self._since, self._until, self._runs = np.full((3, len(reached_at)), -np.inf)  # of those that did not get to it
-        self._were_reached = np.zeros(len(reached_at), bool)  # before this localizer last started afresh
+        self.were_reached = np.zeros(len(reached_at), bool)  # before this evidence began: see keeper.py
         self._watched: set[int] = set()
         self.tors: set[int] = set()
         self.untested: list[int] = []  # those that may be, but that too few loopbacks visit to tell
-
-    def take_over(self, before: "StarvedRacks") -> None:
-        """That a rack has once been reached stays true through a gap."""
-        self._were_reached = before._were_reached | np.isfinite(before._reached_at)
 
     def add(self, rows: np.ndarray, sent_at: float) -> None:
         """`rows` are of probes for silent hosts that were last seen just above their ToR."""
         hops = rows["path"][np.arange(len(rows)), rows["loss"]["outward_hops"]]
         # A rack that was never reached may be one to which no route leads yet.
         reached_at = self._reached_at[hops["node"]]
-        was_reached = np.isfinite(reached_at) | self._were_reached[hops["node"]]
+        was_reached = np.isfinite(reached_at) | self.were_reached[hops["node"]]
         is_so = (hops["weights"][:, EATEN] == 1) & was_reached & (reached_at < sent_at)
         for tor, runs in zip(hops["node"][is_so].tolist(), rows["loss"]["runs"][is_so].tolist(), strict=True):
             if tor not in self._watched:
