@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 from enum import IntEnum
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from pydantic import BaseModel, computed_field
@@ -76,6 +76,8 @@ class Evidence(BaseModel):
     next: str | None
     path: list[str | None] = []  # the switches on its flow's way out and back; null where none was seen
     last_point: int = -1  # where it was last seen well: 2h entering hop h of `path`, 2h + 1 leaving it, -1 nowhere
+    host: str | None = None  # that it was sent to; null for a loopback
+    link: list[str] = []  # if the alert names a link: its two ends, in the order in which this packet was to cross it
 
 
 class Loss(BaseModel):
@@ -98,34 +100,86 @@ class Loss(BaseModel):
 
 Kind = Literal["loss", "blackhole", "corruption", "down", "congestion"]
 Severity = Literal["critical", "warning"]
+Growth = Literal["scope", "severity", "kind", "loss"]
 
 
-class AlertEvent(BaseModel):
-    switch: str
-    seq: int
-    state: Literal["firing", "updated", "acknowledged", "resolved"]
+class Part(BaseModel):
+    """What is wrong with one part of a switch: a link, a line chip or, with neither, the whole switch."""
+
     kind: Kind
     severity: Severity = "critical"
-    at: float  # the writer's wall clock: for people, never for ordering
     peer: str | None = None
     chip: int | None = None
-    interface: str | None = None  # the switch's port that faces `peer`
+    interface: str | None = None  # the switch's port that faces `peer`; null for a bundle
+    bundle: list[str] = []  # its ports that face `peer`, if there are several. Nothing shows which is at fault
+    peer_interfaces: list[str] = []  # the far end's port, or those of the bundle, if that is a switch
     servers_affected: int | None = None  # those whose traffic can cross the named part
     traffic_class: str | None = None  # if the loss is in one class alone
     large_packets: bool = False  # the loss falls mainly on large packets
     congestion_ruled_out: bool = False  # the probes that got through beside the lost ones met no queue
     direction: Literal["down", "up", "across", "any"] = "any"
     loss: Loss | None = None
+    paged_loss: float | None = None  # the lowest estimate since this part last paged, from which growth is measured
     evidence: list[Evidence] = []
     ruled_out: list[str] = []
     signature: list[int] = []  # where in the switch the loss is, for whichever localizer has to follow it
+
+    @property
+    def place(self) -> tuple[str | None, str | None, int | None]:
+        """A host may have two ports on one switch, so the peer alone does not name a link."""
+        return (self.peer, self.interface, None) if self.peer else (None, None, self.chip)
+
+    @property
+    def width(self) -> int:
+        """0 for a link, 1 for a chip and 2 for the whole switch."""
+        return 0 if self.peer else 1 if self.chip is not None else 2
+
+    @property
+    def share_lost(self) -> float:
+        return 1.0 if self.kind == "down" else self.loss.estimate if self.loss else 0.0
+
+    def part_fields(self) -> dict[str, Any]:
+        return {name: getattr(self, name) for name in Part.model_fields}
+
+
+class _Heading(BaseModel):
+    switch: str
+    seq: int
+    state: Literal["firing", "updated", "acknowledged", "resolved"]
+    at: float  # the writer's wall clock: for people, never for ordering
+
+
+class AlertEvent(Part, _Heading):
+    """With several `parts` its own fields are the gravest one's, but `servers_affected` counts those of all."""
+
+    parts: list[Part] = []  # each faulty part, the gravest first, if there are several
+    page: int = 0  # 1 as it fires, and one more each time it grows; 0 in events from before pages were counted
+    grew: Growth | None = None  # how, in an update that pages anew: see localizer/growth.py
     by: str | None = None  # who acknowledged
     note: str | None = None
 
+    @property
+    def all_parts(self) -> list[Part]:
+        return self.parts or [self]
+
+    def calls_anew(self, before: "AlertEvent") -> bool:
+        """Whether this update calls for a person again. Stored events with no `page` did so only by their severity."""
+        is_rise = (before.severity, self.severity) == ("warning", "critical")
+        return self.state == "updated" and (self.grew is not None or is_rise)
+
+    def acknowledged(self, seq: int, at: float, by: str, note: str | None = None) -> "AlertEvent":
+        taken = {"seq": seq, "state": "acknowledged", "at": at, "by": by, "note": note}
+        return self.without_evidence().model_copy(update=taken)
+
+    def without_evidence(self) -> "AlertEvent":
+        """For an event that repeats this claim and is no news of the fault."""
+        parts = [part.model_copy(update={"evidence": []}) for part in self.parts]
+        return self.model_copy(update={"evidence": [], "parts": parts, "grew": None})
+
     def names_link_of(self, other: "AlertEvent") -> bool:
         """Whether this alert stands for the other, from the link's far end. One that does not page cannot."""
-        is_same = (self.switch, self.peer) == (other.peer, other.switch)
-        return is_same and self.state != "resolved" and self.severity in ("critical", other.severity)
+        peers = [part.peer for part in self.all_parts if part.severity in ("critical", other.severity)]
+        return self.switch == other.peer and self.state != "resolved" and other.switch in peers
 
 
 MAINTENANCE_S, LONGEST_MAINTENANCE_S = 4 * 3600, 7 * 86_400

@@ -12,9 +12,17 @@ from rich.text import Text
 
 from hopsight.cli.tables import printable
 from hopsight.console.schema import CoverageReport, Hop, ProbeReport, Status, SwitchReport
-from hopsight.console.wording import STALE, describe_congestion, describe_event, describe_servers
+from hopsight.console.wording import (
+    STALE,
+    describe_congestion,
+    describe_event,
+    describe_harm,
+    describe_part,
+    describe_place,
+    describe_servers,
+)
 from hopsight.ledger.alert_state import CLAIMS, Alert, AlertState
-from hopsight.records import AlertEvent, Maintenance, Notice
+from hopsight.records import AlertEvent, Maintenance, Notice, Part
 
 if TYPE_CHECKING:
     from hopsight.analyzer.decode import Copy, HopPath
@@ -36,6 +44,7 @@ _STYLES = {
     "notice": "cyan",
     "notice over": "green",
     "suspect": "yellow",
+    "at its worst": "red",
     "in the lab": "bold",
     "went back": "bold red",
     "ready": "green",
@@ -83,6 +92,12 @@ def show_open_alerts(events: list[AlertEvent]) -> None:
     for alert in AlertState().followed_by(events).worst_first():
         for event in sorted(filter(None, (alert.claim, alert.acknowledgement)), key=lambda event: event.seq):
             show_event(event)
+        _show_worst(alert)
+
+
+def _show_worst(alert: Alert) -> None:
+    if (worst := alert.worst) is not alert.claim:
+        say(_clock(worst.at), _state("at its worst", 14), describe_harm(worst))
 
 
 def show_notice(notice: Notice, word: str = "notice") -> None:
@@ -118,11 +133,18 @@ class NoticeChanges:
 
 
 def show_evidence(event: AlertEvent) -> None:
+    for part in event.all_parts:
+        if event.parts:
+            servers = "" if part.servers_affected is None else f"; {describe_servers(part.servers_affected)}"
+            say(f"It {describe_part(part)}{servers}:")
+        _show_probes(part)
+
+
+def _show_probes(event: Part) -> None:
     if loss := event.loss:
         say(f"  {loss.lost} of {loss.of} marked probes; the true rate is from {loss.low:.3%} to {loss.high:.3%}")
     for probe in event.evidence[:EVIDENCE_SHOWN]:
-        inside = probe.next == probe.last_seen
-        place = f"inside {probe.next}" if inside else f"between {probe.last_seen or '?'} and {probe.next or '?'}"
+        place = describe_place(probe)
         say(f"  probe {probe.probe_id}: {place}, on the way {'out' if probe.leg == 'probe' else 'back'}")
     if len(event.evidence) > EVIDENCE_SHOWN:
         say(f"  and {len(event.evidence) - EVIDENCE_SHOWN} more probes")
@@ -159,10 +181,13 @@ def show_switch(report: SwitchReport) -> None:
         say(f"  not tested: {sentence}")
     for notice in report.notices:
         show_notice(notice)
-    for event in report.alerts:
+    alert = Alert(tuple(report.alerts))
+    for event in alert.events:
         show_event(event)
-        if event is Alert(tuple(report.alerts)).evidenced:
+        if event is alert.evidenced:
             show_evidence(event)
+    if alert.events:
+        _show_worst(alert)
 
 
 def show_probe(report: ProbeReport) -> None:

@@ -230,7 +230,7 @@ def open_alerts(node: Node) -> AlertPage:
 
 @router.post("/alerts/{switch:path}/ack", responses=problems(404, 409, 503))
 async def acknowledge(node: Node, request: Request, switch: str, ack: Acknowledgement, caller: Caller) -> AlertEvent:
-    """Answers once the acknowledgement is durable. A repeat returns the first, unless the severity has risen."""
+    """Answers once the acknowledgement is durable. A repeat returns the first, unless the alert has grown since."""
     if switch not in node.fabric.number and switch not in (await run_sync(node.tracker.confirmed_alerts)).open:
         number_of(switch, node.fabric)  # but an alert may outlast its switch's place in the topology
     by = caller.name if caller else ack.by

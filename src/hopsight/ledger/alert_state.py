@@ -4,13 +4,21 @@ An alert is its events, from a `firing` on. `updated` events change what it clai
 """
 
 from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import Literal
 
 from hopsight.ledger.lineage import Lineage
-from hopsight.records import AlertEvent
+from hopsight.records import AlertEvent, Kind
 
 EARLIER_ALERTS = 10  # for each switch; older ones are only in the feed
 CLAIMS = ("firing", "updated")
+MILDEST_FIRST: tuple[Kind, ...] = ("congestion", "loss", "blackhole", "corruption", "down")
+
+
+def _gravity(claim: AlertEvent) -> tuple:
+    servers, kind = claim.servers_affected or 0, MILDEST_FIRST.index(claim.kind)
+    extent = servers, claim.width, len(claim.all_parts)
+    return claim.severity == "critical", claim.kind == "down", *extent, kind, claim.share_lost, claim.seq
 
 
 @dataclass(frozen=True)
@@ -37,14 +45,26 @@ class Alert:
 
     @property
     def raised(self) -> AlertEvent:
-        """The event that last called for a person: the firing, or a later rise from warning to critical."""
+        """The event that last called for a person: the firing, or a later update by which it grew."""
         raised = previous = self.fired
         for event in self.events:
             if event.state == "updated":
-                if (previous.severity, event.severity) == ("warning", "critical"):
+                if event.calls_anew(previous):
                     raised = event
                 previous = event
         return raised
+
+    @property
+    def worst(self) -> AlertEvent:
+        """Its gravest claim, but for one that was only vague: the next put as much loss on a part not named before."""
+        claims = [event for event in self.events if event.state in CLAIMS] or [self.fired]
+        stood, named = claims[-1:], set[tuple]()
+        for claim, after in pairwise(claims):
+            named.update(part.place for part in claim.all_parts)
+            is_narrowed = after.width < claim.width and after.place not in named and claim.kind != "down"
+            if not (is_narrowed and after.share_lost >= claim.share_lost / 2):
+                stood.append(claim)
+        return max(stood, key=_gravity)
 
     @property
     def acknowledgement(self) -> AlertEvent | None:
@@ -116,7 +136,6 @@ class AlertState:
 
         def rank(alert: Alert) -> tuple[bool, float, str]:
             claim = alert.claim
-            loss = 1 if claim.kind == "down" else claim.loss.estimate if claim.loss else 0
-            return claim.severity != "critical", -loss, claim.switch
+            return claim.severity != "critical", -claim.share_lost, claim.switch
 
         return sorted((self.last[switch] for switch in self.open), key=rank)

@@ -128,7 +128,7 @@ class History:
         known: AlertState = NO_ALERTS,
         at: float | None = None,
     ) -> AlertEvent:
-        """The durable `acknowledged` event. A repeat returns the first, unless the alert has since become critical.
+        """The durable `acknowledged` event. A repeat returns the first, unless the alert has since grown.
 
         `seq` is that of an event that the caller has seen. With it, nobody takes a newer or graver alert unseen.
         `at` is that event's too, which tells it from one that got its `seq` after the ledger went back.
@@ -143,11 +143,11 @@ class History:
             if at is not None and all((event.seq, event.at) != (seq, at) for event in alert.events):
                 raise NotOpen(f"the ledger went back, and event {seq} of {switch} is now another")
             if seq is not None and seq < alert.raised.seq:
-                raise NotOpen(f"the alert on {switch} has become critical since event {seq}")
+                how = "become critical" if alert.raised.grew in (None, "severity") else "grown worse"
+                raise NotOpen(f"the alert on {switch} has {how} since event {seq}")
             if alert.acknowledgement:
                 return alert.acknowledgement
-            changes = {"seq": alert.last.seq + 1, "state": "acknowledged", "at": time.time(), "by": by, "note": note}
-            event = alert.claim.model_copy(update=changes | {"evidence": []})
+            event = alert.claim.acknowledged(alert.last.seq + 1, time.time(), by, note)
             if self._ledger.append_alert(event, known.lineage.current.id):
                 return event
 

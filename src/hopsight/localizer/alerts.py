@@ -73,7 +73,7 @@ class AlertWriter:
         last, self._now = self.latest.get(event.switch), now
         event = event.model_copy(update={"seq": last.seq + 1 if last else 1})
         self._writing.add(event.switch)
-        is_rise = bool(last and (last.severity, event.severity) == ("warning", "critical"))
+        is_rise = bool(last and event.calls_anew(last))
         self._clerk.ask(
             "append_alert", event, None, is_rise, then=partial(self._written, event), by=now + SEND_WITHIN_S
         )

@@ -81,7 +81,7 @@ class Events:
             loss=interval.model_copy(
                 update={"lost": round(worst["rate"] * worst["probed"]), "of": round(worst["probed"])}
             ),
-            evidence=[self._lost_probe(row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
+            evidence=[self._lost_probe(fault, row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
             ruled_out=self._ruled_out(proof.fault, listed),
             signature=self._signature(fault, aim),
         )
@@ -93,7 +93,9 @@ class Events:
                 site.name_of(peer),
                 self._servers_below(peer if side_of(graph, port) else node),
             )
-            event.interface = self._interface(node, port)
+            members, far_port = self._interfaces(port), int(graph.far_port[port])
+            event.interface, event.bundle = (None, members) if len(members) > 1 else (members[0], [])
+            event.peer_interfaces = self._interfaces(far_port) if peer < len(site.fabric) else []
         return event
 
     def _signature(self, fault: np.void, aim: Aim) -> list[int]:
@@ -107,9 +109,12 @@ class Events:
             self._site.fabric.fingerprint,
         ]
 
-    def _interface(self, node: int, port: int) -> str:
-        fabric, number = self._site.fabric, int(self._site.listed[port])
-        return fabric.port_name[number] or f"port {number - fabric.port_start[node]}"
+    def _interfaces(self, port: int) -> list[str]:
+        """Several for a bundle, which the graph has as one port."""
+        fabric, row = self._site.fabric, int(self._site.listed[port])
+        own = fabric.ports(int(self._site.graph.owner[port]))
+        is_member = (fabric.port_kind[own] == fabric.port_kind[row]) & (fabric.port_peer[own] == fabric.port_peer[row])
+        return [fabric.port_name[own.start + at] or f"port {at}" for at in np.flatnonzero(is_member).tolist()]
 
     def read_signature(self, node: int, event: AlertEvent) -> tuple[np.void, Aim]:
         """The fault that an alert stands for. If its part cannot be found, the whole switch is followed."""
@@ -176,8 +181,9 @@ class Events:
         """Those to its peer, the likeliest first; or, if that has been renamed, the one with its interface."""
         site, ports = self._site, ports_of(self._site.graph, node)
         to_peer = [at for at in ports if site.name_of(site.graph.peer[at]) == event.peer]
-        to_peer.sort(key=lambda at: self._interface(node, at) != event.interface)  # a host may have two NICs there
-        return to_peer or [at for at in ports if site.fabric.port_name[int(site.listed[at])] == event.interface]
+        to_peer.sort(key=lambda at: event.interface not in self._interfaces(at))  # a host may have two NICs there
+        named = {event.interface, *event.bundle}
+        return to_peer or [at for at in ports if site.fabric.port_name[int(site.listed[at])] in named]
 
     def why_unproved(self, node: int, event: AlertEvent) -> str | None:
         """For an alert that ends though its link, or its class of traffic, was not probed."""
@@ -349,18 +355,26 @@ class Events:
         # One that goes with size reads high or low by the sizes that were last sent, and its kind must not follow.
         return "blackhole" if is_black_hole and (evidence.flows.loudest(node) > 0.5 or not is_unlike) else "loss"
 
-    def _lost_probe(self, row: np.void, at: int) -> LostProbe:
-        """`at` counts the prober as 0."""
+    def _lost_probe(self, fault: np.void, row: np.void, at: int) -> LostProbe:
+        """`at` counts the prober as 0. A port that drops what it has just copied never passes it to the next hop."""
         loss, path, seen_at = row["loss"], row["path"]["node"][: row["hops"]].tolist(), int(row["seen_at"])
         names = [self._site.name_of(each) if 0 <= each < len(self._site.fabric) else None for each in path]
         is_routed = loss["nic"] >= 0
+        host = self._site.fabric.nic_host[loss["nic"]] if is_routed else None
+        link, stage = [], int(fault["slot"]) & 1
+        if NONE != fault["port"] == row["path"][at]["ports"][stage]:
+            ends = [self._site.name_of(int(end)) for end in (self._site.graph.peer[fault["port"]], fault["node"])]
+            link = ends if stage == ENTERING else ends[::-1]
+        ends_here = at != seen_at or (link and stage == ENTERING)
         return LostProbe(
             probe_id=str(loss["probe_id"]),
             leg="reply" if is_routed and at > loss["outward_hops"] else "probe",
             last_seen=names[seen_at],
-            next=names[at] if at != seen_at else None if is_routed and at == loss["outward_hops"] else names[at + 1],
+            next=names[at] if ends_here else None if is_routed and at == loss["outward_hops"] else names[at + 1],
             path=names[1:-1],
             last_point=loss["last"],
+            host=host,
+            link=link,
         )
 
     def _count_servers(self, node: int) -> int:

@@ -7,6 +7,10 @@ loss of one delays nothing.
 The peer believes whichever post reaches it last. So a fault that it already holds is not posted again, and a node with
 a slow path to it leaves changes of wording to the others, if they make them.
 
+Each time an alert grows it is posted under a new `page` label, so the peer pages again, even past a silence of the page
+before. The earlier pages stay open there, in today's words, until the alert resolves: their end would read as an
+all-clear. A peer that restarts forgets what it held, so it is then told the recent resolutions again.
+
 After a restore the ledger holds alerts as open that may have ended long ago. One of those that the peer lacks is posted
 only once the localizer stands by it. The ledger also lacks alerts whose faults may go on. The peer keeps each of those
 until it has fired again, or hopsight has watched its switch for as long as an all-clear takes.
@@ -25,12 +29,13 @@ from urllib.parse import quote
 from hopsight.config import Alertmanager, Notify, read_secret
 from hopsight.console.notify.courier import FIRST_RETRY_S, REQUEST_S, Courier
 from hopsight.console.tracker import Tracker
-from hopsight.console.wording import describe_congestion, describe_event, describe_fault
-from hopsight.ledger.alert_state import Alert, AlertState
+from hopsight.console.wording import describe_congestion, describe_event, describe_fault, describe_growth
+from hopsight.ledger.alert_state import CLAIMS, Alert, AlertState
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd import GIVE_UP_S
 from hopsight.ledger.history import History
 from hopsight.ledger.lineage import Generation
+from hopsight.records import AlertEvent
 
 REPEAT_S = 5.0  # so also how long a restarted Alertmanager may be without the open alerts
 FIRING_LIFE_S = 86_400.0  # long, or our being down would read as every switch being clean again
@@ -42,6 +47,7 @@ BLIND_REPEAT_S = 1.0
 REQUESTS_FOR_A_BEAT = 4  # at a slow peer, from the reading that dates one heartbeat until the next has landed
 BEAT_OVERDUE_S = BLIND_FOR_S - REQUEST_S - 2 * FIRST_RETRY_S  # one that is sent then still lands in time
 KEPT_S = 30.0  # as long as an alert stays open without its loss
+RESOLVED_AGAIN_S = 300.0  # given: as long as Alertmanager asks its clients to repeat a resolution
 SAME_MOMENT_S = 0.1
 PROBES_LISTED = 10
 FAULT, BLIND, HEARTBEAT, LOST = "SwitchFault", "HopsightBlind", "HopsightHeartbeat", "HopsightLostWrites"
@@ -65,9 +71,10 @@ class AlertmanagerCourier(Courier):
         self._rounded_off_s = 0.0  # of the peer's clock, at the last reading
         self._request_s = 0.0  # how long the peer took to answer, at the last reading
         self._beat_due_at, self._peer_ahead_s = math.inf, 0.0  # the next heartbeat at the latest; the peer's clock
-        self._left: set[str] = set()  # the switches whose rewording it has just left to the other nodes
+        self._left: set[str] = set()  # the alerts whose rewording it has just left to the other nodes
         self._borne_out: set[tuple[int, str]] = set()  # restored alerts, each with the ledger's generation
         self._watched_s: dict[str, float] = {}  # for how long each lost alert's switch has been in view
+        self._told: tuple[str | None, float] = None, time.time()  # the peer's `_start_of`, and when, at the last post
         self._stepped = 0, 0.0  # that loss, and the time, at the last step
 
     def start(self) -> None:
@@ -97,9 +104,12 @@ class AlertmanagerCourier(Courier):
         kept = self._kept(alerts, held)
         doubted = kept | self._doubted(alerts, held, kept)
         faults = self._faults(alerts, held, peer_now, self._request_s > SLOW_S)
+        if _start_of(held) != self._told[0]:
+            faults += self._resolved_again(alerts, held, peer_now)
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
         faults += _renewed([alert for alert in _named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
         self._send([*faults, *self._own_health(held, peer_now), *self._loss(peer_now)])
+        self._told = _start_of(held), time.time()
         next_at = asked_at + (BLIND_REPEAT_S if self._left or doubted or self._tracker.picture().blind else REPEAT_S)
         self._history.alerts(alerts.cursor, max(0.0, min(next_at, self._pages_at) - time.monotonic()), limit=1)
 
@@ -130,7 +140,7 @@ class AlertmanagerCourier(Courier):
 
     def _is_ours(self, labels: dict[str, str]) -> bool:
         """Another hopsight, with other `notify.labels`, may share the peer."""
-        own = {name: labels[name] for name in ("severity", "switch", "after_lost_writes") if name in labels}
+        own = {name: labels[name] for name in ("severity", "switch", "page", "after_lost_writes") if name in labels}
         return labels == self._labels(labels.get("alertname", ""), **own)
 
     def _kept(self, alerts: AlertState, held: list[Posted]) -> set[str]:
@@ -156,7 +166,7 @@ class AlertmanagerCourier(Courier):
             return False
         ahead = int(held["annotations"].get("seq", 0)) - alerts.last[switch].last.seq
         if switch in alerts.open:
-            return ahead > 0 or held["labels"] != self._fault_labels(alerts, switch)
+            return ahead > 0 or not self._is_open(alerts, held["labels"])
         return ahead >= 0
 
     def _doubted(self, alerts: AlertState, held: list[Posted], kept: set[str]) -> set[str]:
@@ -171,34 +181,55 @@ class AlertmanagerCourier(Courier):
         return {switch for switch in restored if (generation, switch) not in self._borne_out}
 
     def _faults(self, alerts: AlertState, held: list[Posted], peer_now: float, is_slow: bool) -> list[Posted]:
-        firing = {switch: self._fault(alerts, switch, peer_now) for switch in alerts.open}
-        over = [
-            alert
-            for alert in _named(FAULT, held)
-            if alert["labels"] != firing.get(alert["labels"].get("switch"), {}).get("labels")
-        ]
+        over = [alert for alert in _named(FAULT, held) if not self._is_open(alerts, alert["labels"])]
+        there = {_key(alert["labels"]): alert["labels"] for alert in _named(FAULT, held)}
+        wanted = {key: labels for key, labels in there.items() if self._is_open(alerts, labels)}
+        wanted |= {_key(labels): labels for labels in (self._fault_labels(alerts, switch) for switch in alerts.open)}
+        firing = {key: self._fault(alerts.last[labels["switch"]], labels, peer_now) for key, labels in wanted.items()}
         known = {_content(alert) for alert in _lasting(held, peer_now)}
-        news = {switch: alert for switch, alert in firing.items() if _content(alert) not in known}
-        labels = [alert["labels"] for alert in held]
-        self._left = {switch for switch, alert in news.items() if is_slow and alert["labels"] in labels} - self._left
-        return [*(news[switch] for switch in news.keys() - self._left), *(_resolved(old, peer_now) for old in over)]
+        news = {key: alert for key, alert in firing.items() if _content(alert) not in known}
+        self._left = (news.keys() & there.keys() if is_slow else set()) - self._left
+        return [*(news[key] for key in news.keys() - self._left), *(_resolved(old, peer_now) for old in over)]
 
-    def _fault_labels(self, alerts: AlertState, switch: str) -> dict[str, str]:
-        """Other labels make it a new alert to the peer, which is routed and paged afresh: a warning that has become
-        critical, and an alert that takes the place of a lost one."""
-        severity, loss = alerts.last[switch].claim.severity, alerts.loss_before(switch)
-        return self._labels(FAULT, severity=severity, switch=switch, after_lost_writes=str(loss or ""))
+    def _resolved_again(self, alerts: AlertState, held: list[Posted], peer_now: float) -> list[Posted]:
+        """Each page of the alerts that ended while the peer was away, or too soon before for it to have told the pager.
+        Only once: a repeat that came just after the same switch had fired again would be a false all-clear."""
+        since, there = self._told[1] - RESOLVED_AGAIN_S, {_key(alert["labels"]) for alert in held}
+        recent = (switch for switch, alert in alerts.last.items() if alert.last.at > since)
+        ended = (each for switch in recent for each in alerts.alerts_of(switch) if each.state == "resolved")
+        pages = {
+            _key(labels): _resolved(self._fault(alert, labels, peer_now), peer_now)
+            for alert in ended
+            if alert.last.at > since
+            for labels in (self._fault_labels(alerts, e.switch, e) for e in alert.events if e.state in CLAIMS)
+            if not self._is_open(alerts, labels)
+        }
+        return [page for key, page in pages.items() if key not in there]
 
-    def _fault(self, alerts: AlertState, switch: str, peer_now: float) -> Posted:
-        alert = alerts.last[switch]
+    def _fault_labels(self, alerts: AlertState, switch: str, claim: AlertEvent | None = None) -> dict[str, str]:
+        """Other labels make it a new alert to the peer, which is routed and paged afresh: an alert that has grown or
+        changed its severity, and one that takes the place of a lost one."""
+        claim, loss = claim or alerts.last[switch].claim, str(alerts.loss_before(switch) or "")
+        page = str(claim.page or "")
+        return self._labels(FAULT, severity=claim.severity, switch=switch, page=page, after_lost_writes=loss)
+
+    def _is_open(self, alerts: AlertState, labels: dict[str, str]) -> bool:
+        """Whether they are of an open alert's last page, or of an earlier page with the same severity."""
+        if (switch := labels.get("switch")) not in alerts.open:
+            return False
+        last, any_page = self._fault_labels(alerts, switch), {"page": ""}
+        pages = ["", *map(str, range(1, alerts.last[switch].claim.page + 1))]
+        return labels | any_page == last | any_page and labels.get("page", "") in pages
+
+    def _fault(self, alert: Alert, labels: dict[str, str], peer_now: float) -> Posted:
         posted = {
-            "labels": self._fault_labels(alerts, switch),
+            "labels": labels,
             "annotations": _annotations(alert),
             "startsAt": _timestamp(min(alert.raised.at, peer_now)),
             "endsAt": _timestamp(peer_now + FIRING_LIFE_S),
         }
         if console := self._settings.console_url:
-            page = f"alert/{quote(switch, safe='')}/{alert.fired.seq}"
+            page = f"alert/{quote(alert.fired.switch, safe='')}/{alert.fired.seq}"
             posted["generatorURL"] = f"{str(console).rstrip('/')}/#/{page}"
         return posted
 
@@ -258,6 +289,15 @@ def _named(alertname: str, alerts: list[Posted]) -> list[Posted]:
     return [alert for alert in alerts if alert["labels"]["alertname"] == alertname]
 
 
+def _key(labels: dict[str, str]) -> str:
+    return json.dumps(labels, sort_keys=True)
+
+
+def _start_of(held: list[Posted]) -> str:
+    """Changes when the peer restarts, since for as long as it holds the heartbeat it keeps the first one's start."""
+    return min((alert["startsAt"] for alert in _named(HEARTBEAT, held)), default="")
+
+
 def _lasting(alerts: list[Posted], peer_now: float) -> list[Posted]:
     return [alert for alert in alerts if _unix_s(alert["endsAt"]) > peer_now + FIRING_LIFE_S - RENEWED_S]
 
@@ -284,6 +324,7 @@ def _annotations(alert: Alert) -> dict[str, str]:
         **claim.model_dump(
             include={"kind", "direction", "chip", "peer", "interface", "servers_affected", "traffic_class"}
         ),
+        "grew": describe_growth(alert.raised),
         "congestion": describe_congestion(claim),
         "seq": alert.last.seq,
         "probes": " ".join(evidence.probe_id for evidence in alert.evidenced.evidence[:PROBES_LISTED]),

@@ -18,9 +18,10 @@ class OnCall:
         self._agenda.at(self._agenda.now + LOOKS_EVERY_S, self.look)
         if self._agenda.now < self._quorum.answers_at:
             return
-        fired = dict.fromkeys(event.switch for _, event in self._ledger.alerts[self._seen :] if event.state == "firing")
+        news = self._ledger.alerts[self._seen :]
+        fired = dict.fromkeys(event.switch for _, event in news if event.state == "firing" or event.grew)
         self._seen = len(self._ledger.alerts)
         for last in (self._ledger.latest_alerts()[switch] for switch in fired):
-            change = {"seq": last.seq + 1, "state": "acknowledged", "evidence": [], "by": "on-call"}
-            if last.state != "resolved" and self._ledger.append_alert(last.model_copy(update=change)):
+            taken = last.acknowledged(last.seq + 1, last.at, "on-call")
+            if last.state != "resolved" and self._ledger.append_alert(taken):
                 self.acks.append((last.switch, last.seq + 1))

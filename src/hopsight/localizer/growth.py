@@ -1,0 +1,105 @@
+"""Whether an update makes an alert graver than what it has paged for. This is the only place that decides it.
+
+An alert *grows* when one of its parts is not covered by anything that the alert says, or said in the last 30 s:
+
+- `scope`: another link, another chip, the whole switch after a part of it, or traffic that was said to be spared;
+- `severity`: a warning becomes critical;
+- `kind`: it becomes a black hole, corruption or a dead switch, or a fault after congestion;
+- `loss`: it loses ten times the lowest estimate since it last paged.
+
+The update then says so in `grew`, and has the next `page`. Every reader goes by those two fields.
+journal/growing-alerts.md has the reasons.
+"""
+
+import math
+from typing import get_args
+
+from hopsight.localizer.tuning import QUIET_S
+from hopsight.records import AlertEvent, Growth, Part
+
+LOSS_GROWTH = 10  # chosen: an estimate may be out by a factor of 4, so a smaller rise may be only a correction
+NARROWING_GROWTH = 100  # chosen: the same losses are a far larger share of one link's packets than of its switch's
+SETTLING_S = 10.0  # given: the time that a page has to become precise
+GRAVEST_FIRST: tuple[Growth | None, ...] = (*get_args(Growth), None)
+
+
+class Pages:
+    """Remembers what each alert has lately stopped saying, so that a fault which comes and goes pages once."""
+
+    def __init__(self) -> None:
+        self._said: dict[str, AlertEvent] = {}
+        self._paged_at: dict[str, float] = {}
+        self._former: dict[str, list[tuple[Part, float]]] = {}  # each with the time at which it was last said
+
+    def note(self, latest: AlertEvent, now: float) -> None:
+        """Takes a switch's last event, whoever wrote it. An acknowledgement is of what the alert then says, no more."""
+        switch, before = latest.switch, self._said.get(latest.switch)
+        if latest is before:
+            return
+        former = self._former.pop(switch, [])
+        if before and latest.state == "updated" and latest.seq > before.seq:
+            former = [(part, at) for part, at in former if now - at < QUIET_S]
+            self._former[switch] = former + [(part, now) for part in before.all_parts]
+        if latest.state == "firing" or latest.grew or (before and latest.page > before.page):
+            self._paged_at[switch] = now if before or switch in self._paged_at else -math.inf
+        self._said[switch] = latest
+
+    def note_closed(self, switch: str) -> None:
+        """It has no open alert, so the next to be seen is new, and not one that this localizer has just learnt of."""
+        self.forget(switch)
+        self._paged_at[switch] = -math.inf
+
+    def forget(self, switch: str) -> None:
+        for table in (self._said, self._paged_at, self._former):
+            table.pop(switch, None)
+
+    def numbered(self, event: AlertEvent, said: AlertEvent | None, now: float, is_belied: bool = False) -> AlertEvent:
+        """The event with its `page`, `grew` and `paged_loss`.
+
+        Just after a page, its kind and the traffic that it hits are still being worked out, so a change in
+        those alone is no growth. A direction, class or size is left out whenever it is not shown, so that counts only
+        if `said` `is_belied`: probes were lost that it says are spared.
+        """
+        known = [part for part, at in self._former.get(event.switch, ()) if now - at < QUIET_S] if said else []
+        known += said.all_parts if said else []
+        is_new = now - self._paged_at.get(event.switch, -math.inf) < SETTLING_S
+        is_second = said is not None and len(event.all_parts) > len(said.all_parts)
+        parts, found = [], list[Growth | None]()
+        for part in event.all_parts:
+            rivals = [old for old in known if old.place == part.place or (old.width > part.width and not is_second)]
+            growths = [_growth(old, part, is_new, is_belied) for old in rivals]
+            found.append(max(growths, key=GRAVEST_FIRST.index, default="scope"))
+            covering = [old for old, growth in zip(rivals, growths, strict=True) if not growth]
+            lowest = max((_paged_loss(old) for old in covering if old.place == part.place), default=1.0)
+            parts.append(part.model_copy(update={"paged_loss": min(lowest, part.share_lost)}))
+        if said and (said.severity, event.severity) == ("warning", "critical"):
+            found.append("severity")
+        grew = min(found, key=GRAVEST_FIRST.index) if said else None
+        page = 1 if not said else max(said.page, 1) + 1 if grew else said.page
+        numbers = {"page": page, "grew": grew, "paged_loss": parts[0].paged_loss, "parts": parts if event.parts else []}
+        return event.model_copy(update=numbers)
+
+
+def _paged_loss(part: Part) -> float:
+    return part.paged_loss or part.share_lost
+
+
+def _growth(old: Part, new: Part, is_new: bool, is_belied: bool) -> Growth | None:
+    """How `new` is graver than `old`, whose place is the same or holds it."""
+    if is_belied and not is_new and _hits_more(old, new):
+        return "scope"
+    if (old.severity, new.severity) == ("warning", "critical"):
+        return "severity"
+    is_graver_kind = new.kind not in (old.kind, "loss", "congestion") and old.kind != "down" and not is_new
+    if is_graver_kind or old.kind == "congestion" != new.kind:
+        return "kind"
+    factor = LOSS_GROWTH if old.place == new.place else NARROWING_GROWTH
+    return "loss" if new.share_lost >= factor * _paged_loss(old) > 0 else None
+
+
+def _hits_more(old: Part, new: Part) -> bool:
+    return (
+        old.direction not in ("any", new.direction)
+        or old.traffic_class not in (None, new.traffic_class)
+        or old.large_packets > new.large_packets
+    )
