@@ -16,6 +16,7 @@ import pyarrow as pa
 from duckdb.func import PythonUDFType
 
 from hopsight.config import Config
+from hopsight.console.alert_rows import feed_table
 from hopsight.console.targets import SQL_TYPE, Targets
 from hopsight.inputs import BadInput
 from hopsight.ledger.archive import Hole
@@ -35,7 +36,7 @@ class Query:
     def __init__(self, config: Config, sql: str, alert_feed: Iterable[AlertEvent]) -> None:
         """The feed is read only if the query names it, so outcomes can be read while the cluster is down."""
         self._config, self._sql = config, sql
-        self._events = [event.model_dump_json() for event in alert_feed] if _NAMES_ALERTS.search(sql) else []
+        self._events = list(alert_feed) if _NAMES_ALERTS.search(sql) else []
         self._scan: Scan | None = None
 
     def rows(self) -> Generator[dict[str, object], None, None]:
@@ -80,7 +81,7 @@ def _told_apart(names: list[str]) -> list[str]:
     return distinct
 
 
-def _open(config: Config, events: list[str], scan: Scan | None) -> duckdb.DuckDBPyConnection:
+def _open(config: Config, events: list[AlertEvent], scan: Scan | None) -> duckdb.DuckDBPyConnection:
     targets = functools.cache(lambda: Targets(config.topology))  # a large topology takes seconds to load
 
     def target(plans: pa.ChunkedArray, indexes: pa.ChunkedArray) -> pa.Array:
@@ -88,7 +89,7 @@ def _open(config: Config, events: list[str], scan: Scan | None) -> duckdb.DuckDB
 
     database = duckdb.connect(config={"autoinstall_known_extensions": False})
     database.register("_seals", scan.table if scan else SCHEMA.empty_table())
-    database.register("_feed", pa.table({"event": pa.array(events, pa.string())}))
+    database.register("_feed", feed_table(events))
     database.create_function("_target", target, ["BLOB", "BIGINT"], SQL_TYPE, type=PythonUDFType.ARROW)
     database.execute(files(__package__).joinpath("views.sql").read_text())
     return database

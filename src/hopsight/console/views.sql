@@ -42,7 +42,7 @@ CREATE VIEW outcomes AS FROM _probes(0);
 -- The filter is on the stored code, so the answered probes are never spelt out.
 CREATE VIEW unanswered AS FROM _probes(1);
 
-CREATE VIEW alert_events AS
+CREATE VIEW _events AS
 SELECT to_timestamp((event ->> 'at')::DOUBLE) AS "time", event ->> 'switch' AS switch, (event ->> 'seq')::INT AS seq,
     event ->> 'state' AS state, event ->> 'kind' AS kind, event ->> 'direction' AS direction,
     (event ->> 'chip')::INT AS chip, event ->> 'peer' AS peer, (event ->> '$.loss.estimate')::DOUBLE AS loss,
@@ -50,18 +50,28 @@ SELECT to_timestamp((event ->> 'at')::DOUBLE) AS "time", event ->> 'switch' AS s
     (event ->> 'servers_affected')::INT AS servers_affected, event ->> 'traffic_class' AS traffic_class,
     (event ->> 'large_packets')::BOOLEAN AS large_packets,
     (event ->> 'congestion_ruled_out')::BOOLEAN AS congestion_ruled_out,
-    event ->> 'by' AS acknowledged_by, event ->> 'note' AS note
+    event ->> 'by' AS acknowledged_by, event ->> 'note' AS note,
+    (event ->> 'page')::INT AS page, event ->> 'grew' AS grew, (event -> 'bundle')::VARCHAR[] AS bundle,
+    (event -> 'peer_interfaces')::VARCHAR[] AS peer_interfaces,
+    list_transform(
+        CASE WHEN json_array_length(event -> 'parts') > 0 THEN (event -> '$.parts[*]') ELSE [event::JSON] END,
+        lambda part: {
+            kind: part ->> 'kind', peer: part ->> 'peer', interface: part ->> 'interface', chip: (part ->> 'chip')::INT,
+            loss: (part ->> '$.loss.estimate')::DOUBLE, servers_affected: (part ->> 'servers_affected')::INT
+        }
+    ) AS parts,
+    summary, is_raised, is_worst
 FROM _feed;
 
--- `alert_seq` is the alert's firing event. `raises` marks that, and each rise from warning to critical.
+CREATE VIEW alert_events AS SELECT * EXCLUDE (is_raised, is_worst) FROM _events;
+
+-- `alert_seq` is the alert's firing event.
 CREATE VIEW _steps AS
 SELECT *, state IN ('firing', 'updated') AS claims,
-    max(seq) FILTER (state = 'firing') OVER in_order AS alert_seq,
-    state = 'firing' OR (state = 'updated' AND severity = 'critical' AND lag(severity) OVER in_order = 'warning') AS raises
-FROM alert_events
-WINDOW in_order AS (PARTITION BY switch ORDER BY seq);
+    max(seq) FILTER (state = 'firing') OVER (PARTITION BY switch ORDER BY seq) AS alert_seq
+FROM _events;
 
--- An alert is what it last claimed. An acknowledgement stands until the severity rises.
+-- An alert is what it last claimed, and then what it claimed at its worst. An acknowledgement stands until it grows.
 CREATE VIEW alerts AS
 SELECT switch, alert_seq AS seq,
     CASE WHEN bool_or(state = 'resolved') THEN 'resolved' WHEN bool_or(stands) THEN 'acknowledged' ELSE 'firing' END AS state,
@@ -75,9 +85,12 @@ SELECT switch, alert_seq AS seq,
     max("time") FILTER (state = 'firing') AS fired_at,
     max("time") FILTER (stands) AS acknowledged_at,
     max("time") FILTER (state = 'resolved') AS resolved_at,
-    max(acknowledged_by) FILTER (stands) AS acknowledged_by, max(note) FILTER (stands) AS note
+    max(acknowledged_by) FILTER (stands) AS acknowledged_by, max(note) FILTER (stands) AS note,
+    last(COLUMNS(['page', 'bundle', 'peer_interfaces', 'parts']) ORDER BY step.seq) FILTER (claims),
+    max(kind) FILTER (is_worst) AS worst_kind, max(servers_affected) FILTER (is_worst) AS worst_servers_affected,
+    max(summary) FILTER (is_worst) AS worst, max("time") FILTER (is_worst) AS worst_at
 FROM (
-    SELECT *, state = 'acknowledged' AND seq > max(seq) FILTER (raises) OVER (PARTITION BY switch, alert_seq) AS stands
+    SELECT *, state = 'acknowledged' AND seq > max(seq) FILTER (is_raised) OVER (PARTITION BY switch, alert_seq) AS stands
     FROM _steps
 ) AS step
 GROUP BY switch, alert_seq;
@@ -85,9 +98,11 @@ GROUP BY switch, alert_seq;
 -- `seq` is the alert's, as in `alerts`. `event_seq` is the first of its events to list the probe.
 CREATE VIEW evidence AS
 SELECT switch, alert_seq AS seq, min(listed.seq) AS event_seq, (probe ->> 'probe_id')::UBIGINT AS probe_id,
-    probe ->> 'leg' AS leg, probe ->> 'last_seen' AS last_seen, probe ->> 'next' AS next
+    probe ->> 'leg' AS leg, probe ->> 'last_seen' AS last_seen, probe ->> 'next' AS next,
+    (probe -> 'link')::VARCHAR[] AS link
 FROM (
-    SELECT event ->> 'switch' AS switch, (event ->> 'seq')::INT AS seq, unnest(event -> '$.evidence[*]') AS probe
+    SELECT event ->> 'switch' AS switch, (event ->> 'seq')::INT AS seq,
+        unnest(list_concat((event -> '$.evidence[*]'), (event -> '$.parts[*].evidence[*]'))) AS probe
     FROM _feed
 ) AS listed
 JOIN _steps USING (switch, seq)

@@ -83,7 +83,7 @@ def describe_servers(servers: int) -> str:
     return f"{servers:,} server{'s' * (servers != 1)} affected"
 
 
-def describe_congestion(event: AlertEvent) -> str | None:
+def describe_congestion(event: Part) -> str | None:
     """Only for loss: no other kind could be a full queue's doing."""
     if event.kind != "loss":
         return None

@@ -56,9 +56,8 @@ class Pages:
     def numbered(self, event: AlertEvent, said: AlertEvent | None, now: float, is_belied: bool = False) -> AlertEvent:
         """The event with its `page`, `grew` and `paged_loss`.
 
-        Just after a page, its kind and the traffic that it hits are still being worked out, so a change in
-        those alone is no growth. A direction, class or size is left out whenever it is not shown, so that counts only
-        if `said` `is_belied`: probes were lost that it says are spared.
+        A direction, class or size is left out whenever it is not shown. So that is growth only if `said` `is_belied`,
+        by lost probes that it says are spared, and not just after a page, while those are still being worked out.
         """
         known = [part for part, at in self._former.get(event.switch, ()) if now - at < QUIET_S] if said else []
         known += said.all_parts if said else []
@@ -90,7 +89,9 @@ def _growth(old: Part, new: Part, is_new: bool, is_belied: bool) -> Growth | Non
         return "scope"
     if (old.severity, new.severity) == ("warning", "critical"):
         return "severity"
-    is_graver_kind = new.kind not in (old.kind, "loss", "congestion") and old.kind != "down" and not is_new
+    # It takes seconds of repeats to show that loss is a black hole, and of silence that total loss is a dead switch.
+    is_renamed = is_new and (new.kind == "blackhole" or (new.kind == "down" and old.share_lost > 1 / 2))
+    is_graver_kind = new.kind not in (old.kind, "loss", "congestion") and old.kind != "down" and not is_renamed
     if is_graver_kind or old.kind == "congestion" != new.kind:
         return "kind"
     factor = LOSS_GROWTH if old.place == new.place else NARROWING_GROWTH

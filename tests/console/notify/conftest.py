@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import threading
 import time
 from collections.abc import Iterator
@@ -88,6 +89,15 @@ class Server:
     def kill(self) -> None:
         self.process.kill()
         self.process = None
+
+    def stop(self) -> None:
+        """As a service manager does, which lets an Alertmanager save its log of the notifications that it has sent."""
+        self.process.send(signal.SIGTERM)
+        for _ in range(600):
+            if self._log.with_name("nflog").exists():
+                break
+            time.sleep(0.05)
+        self.kill()
 
     def alerts(self, alertname: str = "SwitchFault") -> dict[str | None, dict]:
         """An Alertmanager's open alerts, by switch."""

@@ -74,7 +74,7 @@ class AlertmanagerCourier(Courier):
         self._left: set[str] = set()  # the alerts whose rewording it has just left to the other nodes
         self._borne_out: set[tuple[int, str]] = set()  # restored alerts, each with the ledger's generation
         self._watched_s: dict[str, float] = {}  # for how long each lost alert's switch has been in view
-        self._told: tuple[str | None, float] = None, time.time()  # the peer's `_start_of`, and when, at the last post
+        self._told: tuple[str | None, float] = None, math.inf  # the peer's `_start_of`, and when, at the last post
         self._stepped = 0, 0.0  # that loss, and the time, at the last step
 
     def start(self) -> None:
@@ -109,7 +109,7 @@ class AlertmanagerCourier(Courier):
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
         faults += _renewed([alert for alert in _named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
         self._send([*faults, *self._own_health(held, peer_now), *self._loss(peer_now)])
-        self._told = _start_of(held), time.time()
+        self._told = _start_of(held), peer_now
         next_at = asked_at + (BLIND_REPEAT_S if self._left or doubted or self._tracker.picture().blind else REPEAT_S)
         self._history.alerts(alerts.cursor, max(0.0, min(next_at, self._pages_at) - time.monotonic()), limit=1)
 
@@ -194,7 +194,7 @@ class AlertmanagerCourier(Courier):
     def _resolved_again(self, alerts: AlertState, held: list[Posted], peer_now: float) -> list[Posted]:
         """Each page of the alerts that ended while the peer was away, or too soon before for it to have told the pager.
         Only once: a repeat that came just after the same switch had fired again would be a false all-clear."""
-        since, there = self._told[1] - RESOLVED_AGAIN_S, {_key(alert["labels"]) for alert in held}
+        since, there = min(self._told[1], peer_now) - RESOLVED_AGAIN_S, {_key(each["labels"]) for each in held}
         recent = (switch for switch, alert in alerts.last.items() if alert.last.at > since)
         ended = (each for switch in recent for each in alerts.alerts_of(switch) if each.state == "resolved")
         pages = {

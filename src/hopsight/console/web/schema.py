@@ -48,6 +48,8 @@ class AlertLine(BaseModel):
     fired_at: float
     open_s: int
     affected: str
+    grew: str | None = Field(description="why it last paged again, while nobody has acknowledged that")
+    worst: str | None = Field(description="what it said at its worst, if that is not `fault`")
     by: str | None
     note: str | None
 
@@ -80,7 +82,19 @@ class Ladder(BaseModel):
     last_point: int = Field(description="2h if last seen well entering hop h of both legs together, 2h + 1 if leaving")
     last_seen: str | None
     next: str | None
+    host: str | None
+    link: list[str] = Field(description="the ends of the alert's link, in the order in which they were to cross it")
+    after_hop: int = Field(description="the hop after which they were harmed; -1 for the prober")
     probe_ids: list[str]
+
+
+class PartLine(BaseModel):
+    fault: str
+    severity: Severity
+    peer: str | None
+    peer_is_switch: bool
+    loss: Loss | None
+    servers_affected: int | None
 
 
 class Happening(BaseModel):
@@ -100,6 +114,9 @@ class AlertView(BaseModel):
     peer: str | None
     peer_is_switch: bool
     interface: str | None
+    bundle: list[str]
+    peer_interfaces: list[str]
+    parts: list[PartLine] = Field(description="each faulty part, if there are several")
     traffic_class: str | None
     large_packets: bool
     congestion: str | None = Field(description="whether that was ruled out")

@@ -1,6 +1,7 @@
 """What each of the console's pages says, from one moment's coverage and alerts. No I/O."""
 
 from dataclasses import dataclass
+from itertools import zip_longest
 
 from hopsight.console.coverage import Picture
 from hopsight.console.curves import Curves
@@ -15,9 +16,18 @@ from hopsight.console.web.schema import (
     Ladder,
     Meaning,
     Overview,
+    PartLine,
     SwitchView,
 )
-from hopsight.console.wording import describe_congestion, describe_event, describe_fault, describe_servers
+from hopsight.console.wording import (
+    describe_congestion,
+    describe_event,
+    describe_fault,
+    describe_growth,
+    describe_harm,
+    describe_part,
+    describe_servers,
+)
 from hopsight.ledger.alert_state import CLAIMS, Alert, AlertState
 from hopsight.records import AlertEvent, Evidence, Loss, Reason
 
@@ -58,11 +68,22 @@ class Views:
 
     def alert(self, alert: Alert, curves: Curves) -> AlertView:
         fired, claim = alert.fired, alert.claim
+        by_part = [ladders_of(part.evidence) for part in alert.evidenced.all_parts]
         return AlertView(
             stale=self.picture.stale,
             line=self._line(alert),
             **claim.model_dump(include=CLAIMED),
             peer_is_switch=claim.peer in self.atlas.fabric.number,
+            bundle=claim.bundle,
+            peer_interfaces=claim.peer_interfaces,
+            parts=[
+                PartLine(
+                    fault=describe_part(part),
+                    peer_is_switch=part.peer in self.atlas.fabric.number,
+                    **part.model_dump(include={"severity", "peer", "loss", "servers_affected"}),
+                )
+                for part in claim.parts
+            ],
             congestion=describe_congestion(claim),
             curve=[
                 CurvePoint(
@@ -73,7 +94,7 @@ class Views:
                 )
                 for point in curves.points(fired.switch, fired.seq)
             ],
-            ladders=ladders_of(alert.evidenced.evidence),
+            ladders=[ladder for turn in zip_longest(*by_part) for ladder in turn if ladder],
             history=[_happening(event) for event in alert.events],
             others=[self._line(other) for other in self.alerts.alerts_of(fired.switch) if other is not alert],
         )
@@ -100,7 +121,7 @@ class Views:
         over = self.atlas.switches_over(tors)
         above = [self.alerts.last[names[switch]] for switch in over if names[switch] in self.alerts.open]
         # A fault on another server's port is not this one's.
-        alerts = [alert for alert in above if alert.claim.peer in (None, host) or alert.claim.peer in numbers]
+        alerts = [a for a in above if any(p.peer in (None, host) or p.peer in numbers for p in a.claim.all_parts)]
         notices = [notice for notice in self.picture.notices if notice.switch in tors]
         gaps = [switch for switch in over if self.picture.reasons[switch] not in (Reason.watched, Reason.alert_open)]
         applies = {
@@ -129,6 +150,8 @@ class Views:
             fired_at=fired.at,
             open_s=max(0, int((alert.last.at if alert.state == "resolved" else self.now) - fired.at)),
             affected=self._affected(claim),
+            grew=describe_growth(alert.raised) if alert.state == "firing" else None,
+            worst=None if (worst := alert.worst) is claim else describe_harm(worst),
             by=taken.by if taken else None,
             note=taken.note if taken else None,
         )
@@ -150,12 +173,23 @@ def _happening(event: AlertEvent) -> Happening:
     return Happening(at=event.at, state=event.state, severity=event.severity, text=describe_event(event), loss=loss)
 
 
+def _hop_before_harm(probe: Evidence) -> int:
+    """That of its last copy, or the near end of the alert's link. A port may copy a packet as it comes in and then drop
+    it; or drop one that was to go out, together with the copy that was made as it entered the switch."""
+    last = probe.last_point // 2
+    if not probe.link or probe.link[0] == probe.last_seen:
+        return last
+    return last - 1 if probe.next == probe.last_seen else last + 1
+
+
 def ladders_of(evidence: list[Evidence]) -> list[Ladder]:
     """One for each path and boundary, the one with most probes first."""
     ladders: dict[tuple, Ladder] = {}
     for probe in evidence:
         path, turn = probe.path, outward_hops(probe)
         boundary = probe.model_dump(include={"leg", "last_point", "last_seen", "next"})
-        ladder = Ladder(forward=path[:turn], back=path[turn:], probe_ids=[], **boundary)
-        ladders.setdefault((*path, *boundary.values()), ladder).probe_ids.append(probe.probe_id)
+        host, after_hop = probe.host if probe.host in probe.link else None, _hop_before_harm(probe)
+        place = boundary | {"host": host, "after_hop": after_hop}
+        ladder = Ladder(forward=path[:turn], back=path[turn:], link=probe.link, probe_ids=[], **place)
+        ladders.setdefault((*path, *place.values()), ladder).probe_ids.append(probe.probe_id)
     return sorted(ladders.values(), key=lambda ladder: -len(ladder.probe_ids))

@@ -27,10 +27,11 @@ export function acknowledger(name) {
     try {
       const body = { by: by.value, note: note.value, seq, at };
       await request(`alerts/${encodeURIComponent(name)}/ack`, { method: "POST", body });
+      note.value = "";
     } catch (error) {
       fill(problem, `Not confirmed: ${explain(error)}.`);
     }
-    button.disabled = false; // the form returns if the severity rises
+    button.disabled = false; // the form returns if the alert grows
   }
 
   function draw(line) {

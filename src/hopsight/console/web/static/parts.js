@@ -28,8 +28,13 @@ export const severityTag = ({ severity }) => h(`span.tag.${severity}`, capital(s
 
 export const alertLink = (line) => h("a.sentence", { href: href("alert", line.switch, line.seq) }, sentence(line));
 
+/** Why an alert needs acknowledging again, and what it said at its worst. */
+export const alertNotes = ({ grew, worst }) => [
+  grew && h("p", h("strong", "Paged again: "), `${grew}.`),
+  worst && h("p", h("strong", "At its worst: "), worst)];
+
 export const alertRows = (lines) =>
-  h("ul.rows", lines.map((line) => h("li", stateTag(line), h("div", alertLink(line), quiet(`${capital(line.severity)} · ${moment(line.fired_at)}`)))));
+  h("ul.rows", lines.map((line) => h("li", stateTag(line), h("div", alertLink(line), alertNotes(line), quiet(`${capital(line.severity)} · ${moment(line.fired_at)}`)))));
 
 const subject = ({ kind, switch: name }) => name && (kind === "prober_loss" ? h("span.name", name) : link("switch", name));
 

@@ -5,7 +5,7 @@ import { explain, request, withQuery } from "../api.js";
 import { lossChart } from "../chart.js";
 import { fill, h } from "../dom.js";
 import { boundaryWords, evidenceLadder } from "../ladder.js";
-import { alertRows, card, facts, link, links, quiet, severityTag, stateTag } from "../parts.js";
+import { alertNotes, alertRows, card, facts, link, links, quiet, severityTag, stateTag } from "../parts.js";
 import { capital, count, moment, percent, sentence } from "../words.js";
 
 const DIRECTIONS = { down: "Down, towards the servers", up: "Up, away from the servers", across: "East-west", any: "Not narrowed down" };
@@ -19,7 +19,8 @@ function summary({ line, loss, kind, chip, peer, direction, ...alert }) {
       peer && [chip === null ? "Link" : "", " to ", link(alert.peer_is_switch ? "switch" : "host", peer)],
       chip === null && !peer && "Not narrowed down",
     ],
-    Interface: alert.interface,
+    Interface: alert.bundle.length ? `One of these, or several: ${alert.bundle.join(", ")}` : alert.interface,
+    "At the far end": alert.peer_interfaces.join(", ") || null,
     Direction: DIRECTIONS[direction],
     Class: alert.traffic_class,
     Packets: alert.large_packets && "Mainly large",
@@ -28,6 +29,15 @@ function summary({ line, loss, kind, chip, peer, direction, ...alert }) {
     "95% interval": loss && `${percent(loss.low)} to ${percent(loss.high)}`,
   });
 }
+
+const partRows = ({ line, parts }) => [
+  h("h2", `${parts.length} faults on `, link("switch", line.switch)),
+  h("ul.rows", parts.map(({ loss, peer, ...part }) => h("li", severityTag(part), h("div", h("p", capital(part.fault)),
+    quiet(
+      loss && `${loss.lost} of ${count(loss.of, "probe")}; 95% interval ${percent(loss.low)} to ${percent(loss.high)} · `,
+      `${count(part.servers_affected, "server")} affected`,
+      peer && [" · ", link(part.peer_is_switch ? "switch" : "host", peer)]))))),
+];
 
 function lossCard(alert) {
   return card("Loss over time",
@@ -79,8 +89,8 @@ export function alertView(name, seq) {
   const [hand, by] = [acknowledger(name), nameField()];
 
   function draw(_, alert) {
-    fill(title, h("p.tags", stateTag(alert.line), severityTag(alert.line)), h("h1", sentence(alert.line)));
-    fill(about, summary(alert));
+    fill(title, h("p.tags", stateTag(alert.line), severityTag(alert.line)), h("h1", sentence(alert.line)), alertNotes(alert.line));
+    fill(about, alert.parts.length ? partRows(alert) : summary(alert));
     hand.draw(alert.line);
     by.hidden = alert.line.state !== "firing";
     fill(left, lossCard(alert), laddersCard(alert));

@@ -3,7 +3,7 @@
 import { acknowledger, nameField } from "../acknowledge.js";
 import { fill, h } from "../dom.js";
 import { fabricGrid } from "../grid.js";
-import { alertLink, card, isAboutHosts, link, links, mark, noticeRows, quiet, severityTag, untestedRows } from "../parts.js";
+import { alertLink, alertNotes, card, isAboutHosts, link, links, mark, noticeRows, quiet, severityTag, untestedRows } from "../parts.js";
 import { count } from "../words.js";
 
 const STATES = ["faulty", "unobserved", "partial", "healthy"];
@@ -35,12 +35,12 @@ function alertList() {
     for (const [key, row] of rows) if (!keys.includes(key) && rows.delete(key)) row.element.remove();
     lines.forEach((line, at) => {
       if (!rows.has(keys[at])) {
-        const [words, hand] = [h("p"), acknowledger(line.switch)];
+        const [words, hand] = [h("div"), acknowledger(line.switch)];
         rows.set(keys[at], { words, hand, element: h("li", mark("faulty"), h("div", words, hand.element)) });
       }
       const row = rows.get(keys[at]);
       row.element.className = line.state;
-      fill(row.words, severityTag(line), " ", alertLink(line));
+      fill(row.words, h("p", severityTag(line), " ", alertLink(line)), alertNotes(line));
       row.hand.draw(line);
       // A row that is moved loses the keyboard, so the others are moved round it.
       const isInUse = row.element.contains(document.activeElement);

@@ -1,0 +1,91 @@
+"""Which updates page anew. Each case is a timeline of what one switch's alert says."""
+
+import pytest
+
+from hopsight.ledger.alert_state import Alert
+from hopsight.localizer.growth import Pages
+from hopsight.records import AlertEvent, Loss, Part
+
+ACK = "acknowledged"
+
+
+def part(rate: float, peer: str | None = None, **fields: object) -> Part:
+    said = {"kind": "loss", "peer": peer, "loss": Loss.measured(20, 20 / rate), "servers_affected": 1 if peer else 64}
+    return Part.model_validate(said | fields)
+
+
+CABLE, OTHER, WHOLE, DOWN = part(0.005, "gpu1"), part(0.002, "gpu2"), part(0.002), part(1, kind="down")
+
+
+def alert_of(timeline: dict[float, Part | list[Part] | str], is_belied: bool = False) -> Alert:
+    pages, events = Pages(), list[AlertEvent]()
+    pages.note_closed("tor")
+    for now, says in timeline.items():
+        if says == ACK:
+            events.append(events[-1].acknowledged(len(events) + 1, now, "ada"))
+        else:
+            first, parts = (says[0], says) if isinstance(says, list) else (says, [])
+            heading = {"switch": "tor", "seq": len(events) + 1, "state": "updated" if events else "firing", "at": now}
+            event = AlertEvent(**heading, **first.part_fields(), parts=parts)
+            events.append(pages.numbered(event, events[-1] if events else None, now, is_belied))
+        pages.note(events[-1], now)
+    return Alert(tuple(events))
+
+
+@pytest.mark.parametrize(
+    ("timeline", "grew"),
+    [
+        ({0: CABLE, 1: ACK, 2: DOWN}, "scope"),
+        ({0: CABLE, 1: ACK, 2: [CABLE, OTHER]}, "scope"),
+        ({0: CABLE, 1: ACK, 20: OTHER}, "scope"),
+        ({0: WHOLE, 1: ACK, 20: [WHOLE, CABLE]}, "scope"),
+        ({0: part(0.01, chip=1), 1: ACK, 20: WHOLE}, "scope"),
+        ({0: WHOLE, 1: ACK, 2: CABLE, 3600: WHOLE}, "scope"),
+        ({0: CABLE, 1: DOWN, 2: ACK, 20: CABLE, 3600: DOWN}, "scope"),
+        ({0: CABLE, 1: DOWN, 20: CABLE, 21: ACK, 22: DOWN}, "scope"),
+        ({0: part(0.0005, severity="warning"), 1: ACK, 2: WHOLE}, "severity"),
+        ({0: part(0.3), 1: ACK, 2: DOWN}, "kind"),
+        ({0: WHOLE, 1: ACK, 2: part(0.002, kind="corruption")}, "kind"),
+        ({0: WHOLE, 1: ACK, 60: part(0.004, kind="blackhole")}, "kind"),
+        ({0: WHOLE, 1: ACK, 100: part(0.006), 200: part(0.015), 300: part(0.04)}, "loss"),
+        ({0: part(0.3), 1: ACK, 100: WHOLE, 200: part(0.3)}, "loss"),
+        ({0: WHOLE, 1: ACK, 60: part(1, "leaf")}, "loss"),
+    ],
+)
+def test_growth_pages_and_needs_a_new_acknowledgement(timeline, grew):
+    alert = alert_of(timeline)
+    assert (alert.last.grew, alert.last.page, alert.state) == (grew, alert.events[-2].page + 1, "firing")
+
+
+@pytest.mark.parametrize(
+    "timeline",
+    [
+        {0: WHOLE, 1: ACK, 2: part(0.01, chip=1), 3: part(0.06, "leaf")},
+        {0: WHOLE, 1: ACK, 50: part(0.006), 100: part(0.001), 150: part(0.007), 200: part(0.0015)},
+        {0: WHOLE, 1: ACK, 3: part(0.003, kind="blackhole")},
+        {0: part(0.9), 1: ACK, 2: DOWN, 60: part(0.2)},
+        {0: [CABLE, OTHER], 1: ACK, 60: OTHER, 70: [CABLE, OTHER]},
+        {0: DOWN, 1: ACK, 20: CABLE, 40: DOWN, 60: CABLE, 80: DOWN},
+    ],
+)
+def test_narrowing_wobbling_and_flapping_page_once(timeline):
+    alert = alert_of(timeline)
+    assert (alert.last.page, alert.state) == (1, "acknowledged")
+
+
+def test_another_class_is_growth_only_once_it_has_lost_probes():
+    timeline = {0: part(0.002, traffic_class="storage"), 60: WHOLE}
+    assert [alert_of(timeline, is_belied).last.grew for is_belied in (False, True)] == [None, "scope"]
+
+
+@pytest.mark.parametrize(
+    ("timeline", "worst"),
+    [
+        ({0: CABLE, 1: ACK, 2: part(0.9), 3: DOWN, 30: CABLE}, DOWN),
+        ({0: CABLE, 10: WHOLE, 30: CABLE}, WHOLE),
+        ({0: WHOLE, 2: CABLE}, CABLE),
+    ],
+)
+def test_the_worst_is_what_happened_and_not_a_first_guess(timeline, worst):
+    found = alert_of(timeline).worst
+    assert (found.kind, found.peer, found.loss) == (worst.kind, worst.peer, worst.loss)
