@@ -47,9 +47,10 @@ def test_only_the_mirrors_on_the_lost_probes_paths_are_looked_up(new_bench):
     mirrors, looked_up = bench.evidence.mirrors, []
     shares_when = mirrors.shares_when
 
-    def noted(*arguments):
-        shares = shares_when(*arguments)
-        looked_up.append((shares != mirrors.shares).any(axis=(1, 2)))
+    def noted(sent_at, sent_by, nodes):
+        shares_when(sent_at, sent_by, nodes[:0])[:] = np.nan  # it hands out one array again and again
+        shares = shares_when(sent_at, sent_by, nodes)
+        looked_up.append(~np.isnan(shares).all(axis=(1, 2)))
         return shares
 
     mirrors.shares_when = noted

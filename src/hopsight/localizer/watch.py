@@ -33,7 +33,7 @@ class Watch:
                 self.surveyor.notices.add(rows)
                 self.surveyor.lossy_links.add(rows)
             case messages.Boosted(crossings):
-                self.screen.add_boosts(*evidence.baselines.note_boosts(crossings))
+                evidence.baselines.note_boosts(crossings, self.screen.tables.probes)
             case messages.MirrorHealth() if len(message.copies) == len(fabric):
                 evidence.hear_mirrors(sender, message.copies, now)
                 self.surveyor.hear(sender, message, now)

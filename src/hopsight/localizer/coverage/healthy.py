@@ -10,7 +10,7 @@ import math
 
 import numpy as np
 
-from hopsight.jit import hot
+from hopsight.jit import hot, kernel, signed
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
 from hopsight.localizer.evidence.losses import HOST, is_placed, take, weight_of
@@ -38,9 +38,7 @@ PERIODS, REVISED = round(WINDOW_S / RECENT_S), round(SILENT_S / RECENT_S)
 SHARPNESS = 1.2
 MOST_REVISED = 4000 * REVISED  # rows; a switch that dies loses most of these in the second before it is known
 # The ways that each test adds up. A ToR's are those of its own hosts' traffic, and large packets towards the probers.
-TESTS, TOR_TESTS = np.zeros((2, WAYS, 3), np.float32)
-TESTS[[BOUNCE, DOWN], 0] = TESTS[[BOUNCE, UP], 1] = TESTS[ACROSS, 2] = 1
-TOR_TESTS[DOWN, 0] = TOR_TESTS[UP, 1] = TOR_TESTS[BOUNCE, 2] = 1
+TESTS, TOR_TESTS = ((BOUNCE, DOWN), (BOUNCE, UP), (ACROSS,)), (DOWN, UP, BOUNCE)
 
 
 class LossBounds:
@@ -67,17 +65,13 @@ class LossBounds:
     def _allow_for_copies(self, rows: np.ndarray) -> np.ndarray:
         """A probe that was last seen far above its rack reached the ToR only if the copies between went missing; and
         only so did one that was last seen at its rack get home, to be lost by a prober that is known to lose some."""
-        rows, mirrors, graph = take(rows, np.arange(len(rows))), self._evidence.mirrors, self._evidence.site.graph
-        outward, path = rows["loss"]["outward_hops"].astype(int), rows["path"]
-        far = np.flatnonzero((rows["loss"]["nic"] >= 0) & (rows["seen_at"] < outward - 1))
-        known, is_at_rack = self._evidence.known, (rows["seen_at"] == outward) | (rows["seen_at"] == outward + 1)
-        is_probers = known.faults["rate"][path["node"][:, 0]] > 0
-        back = np.flatnonzero((rows["loss"]["nic"] >= 0) & is_at_rack & is_probers)
+        known, mirrors, graph = self._evidence.known, self._evidence.mirrors, self._evidence.site.graph
+        rows, (far, back) = take(rows, np.arange(len(rows))), _with_copies_missing(known.faults, rows)
         if not len(far) + len(back):
             return rows
-        shares = np.where(mirrors.is_heard(rows["at"][0]), mirrors.shares[..., ANY_COPY].max(axis=1), 1)
-        worst = np.zeros(graph.level.max() + 1)  # the lossiest mirror of each level
-        np.maximum.at(worst, graph.level[graph.level >= 0], shares[graph.level >= 0])
+        outward, path = rows["loss"]["outward_hops"].astype(int), rows["path"]
+        above_racks = slice(self._evidence.site.fabric.first_tor)
+        worst = _lossiest_by_level(graph.level, mirrors.is_heard(rows["at"][0], above_racks), mirrors.shares)
         missing_at = np.minimum(COPY_MARGIN * worst + 1 / COPIES_KEPT, 1)
         for above in (1, 2):
             far = far[(rows["seen_at"][far] < outward[far] - above) & (path["node"][far, outward[far] - above] == NONE)]
@@ -93,6 +87,10 @@ class LossBounds:
         explain(known, replies)
         rows["explained"][back] = replies["explained"]
         return rows
+
+    def rehearse(self) -> None:
+        """Compiles the loop that only some losses need."""
+        _lossiest_by_level(self._evidence.site.graph.level, np.zeros(0, bool), self._evidence.mirrors.shares)
 
     def _allow_for_dead(self, rows: np.ndarray) -> None:
         """A reply that a dead switch took seems lost at its ToR, as often as all the copies between go missing."""
@@ -190,8 +188,12 @@ class LossBounds:
     def _by_test(self, odds: np.ndarray) -> np.ndarray:
         """Its last three axes are node, way and class."""
         fabric, by_way = self._evidence.site.fabric, np.float32(SHARPNESS) * odds.swapaxes(-1, -2)
-        upper, tors = by_way[..., : fabric.first_tor, :, :], by_way[..., fabric.first_tor : len(fabric), :, :]
-        return np.concatenate([upper @ TESTS, tors @ TOR_TESTS], axis=-3)
+        tests = np.empty((*by_way.shape[:-3], len(fabric), by_way.shape[-2], 3), by_way.dtype)
+        upper, tors = slice(fabric.first_tor), slice(fabric.first_tor, len(fabric))
+        for test, (ways, tors_way) in enumerate(zip(TESTS, TOR_TESTS, strict=True)):
+            tests[..., upper, :, test] = sum(by_way[..., upper, :, way] for way in ways)
+            tests[..., tors, :, test] = by_way[..., tors, :, tors_way]
+        return tests
 
 
 def _unsettled(rows: np.ndarray) -> np.ndarray:
@@ -215,6 +217,28 @@ def is_disputed(odds: np.ndarray, clean: np.ndarray) -> np.ndarray:
     search is slow to prove takes the test again and again. Such a dispute takes twice the odds to settle."""
     bar = np.minimum((1 - 1 / (FEW - 1)) * -clean[1], 2 * HEALTHY_ODDS)
     return ((odds[0] > HEALTHY_ODDS / 2) & (odds[1] > -bar)).any(axis=(1, 2))
+
+
+@kernel
+def _with_copies_missing(faults, rows):
+    """The routed probes that no copy showed just above their ToR; and those last seen at it, from a lossy prober."""
+    is_far, is_back = np.zeros(len(rows), np.bool_), np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        if row["loss"]["nic"] >= 0:
+            tor = signed(row["loss"]["outward_hops"])
+            is_far[number] = row["seen_at"] < tor - 1 and row["path"][tor - 1]["node"] == NONE
+            is_back[number] = tor <= row["seen_at"] <= tor + 1 and faults[row["path"][0]["node"]]["rate"] > 0
+    return np.flatnonzero(is_far), np.flatnonzero(is_back)
+
+
+@kernel
+def _lossiest_by_level(levels, is_heard, shares):
+    """The largest share of copies that a mirror misses, for each level. `is_heard` is for those above the racks."""
+    worst = np.zeros(levels[len(is_heard)] + 1)
+    for node in range(len(is_heard)):
+        share = max(shares[node, 0, ANY_COPY], shares[node, LARGE, ANY_COPY]) if is_heard[node] else 1.0
+        worst[levels[node]] = max(worst[levels[node]], share)
+    return worst
 
 
 @hot

@@ -5,8 +5,9 @@ from collections import defaultdict, deque
 
 import numpy as np
 
+from hopsight.jit import hot, signed
 from hopsight.localizer.tuning import ENOUGH, RECENT_S, SILENT_S
-from hopsight.messages import SORTS, Baseline
+from hopsight.messages import LARGE, SORTS, Baseline
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import UNHEARD_S
@@ -131,12 +132,9 @@ class Baselines:
         if is_probing:
             reported_at[:] = now
 
-    def note_boosts(self, crossings: np.ndarray) -> tuple[tuple[np.ndarray, ...], np.ndarray]:
-        """Returns where each is, as an index of `counts`, and how many of its probes can have been answered."""
-        node, way, cell = np.unravel_index(crossings["key"], (self._site.nodes, WAYS, SORTS * self._site.classes))
-        hosts, where = self.hosts[node - self._tors.start], (node, way, cell // SORTS, cell % 2)
-        np.add.at(self.counts, where, probes := crossings["probes"] * hosts[:, ANSWERED] / (hosts[:, SENT] + 1))
-        return where, probes
+    def note_boosts(self, crossings: np.ndarray, screened: np.ndarray) -> None:
+        """Adds the probes that can have been answered to `counts`, and to the screen's counts of the same shape."""
+        _add_boosts(crossings, self.hosts, self._tors.start, self.counts, screened)
 
     def fresh(self, now: float) -> dict[str, Baseline]:
         return {name: baseline for name, (at, baseline) in self._latest.items() if now - at < SILENT_S / 2}
@@ -219,3 +217,14 @@ class Baselines:
         """For silent NICs. One that is seldom probed may have missed only one run."""
         least_s = self._least_s[nics]
         return (least_s < LONGEST_STALL_S + UNHEARD_S) | (self._listed_s[nics] > least_s)
+
+
+@hot
+def _add_boosts(crossings, hosts, first_tor, counts, screened):
+    for crossing in crossings:
+        rest, cell = divmod(signed(crossing["key"]), SORTS * counts.shape[2])
+        node, way = divmod(rest, WAYS)
+        if 0 <= node - first_tor < len(hosts):
+            probes = crossing["probes"] * hosts[node - first_tor, ANSWERED] / (hosts[node - first_tor, SENT] + 1)
+            counts[node, way, cell // SORTS, cell & LARGE] += probes
+            screened[node, way, cell // SORTS, cell & LARGE] += probes

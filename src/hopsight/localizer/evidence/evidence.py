@@ -10,7 +10,7 @@ from hopsight.localizer.evidence.gaps import Gaps
 from hopsight.localizer.evidence.history import History
 from hopsight.localizer.evidence.known import ANY, Known, explain
 from hopsight.localizer.evidence.links import Links, State, worst_link
-from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, observe, take, weight_of
+from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, observe, weight_of
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
 from hopsight.localizer.evidence.places import ALL, ENTERING, LEAVING, SIDE, WAY, add_crossings, build_places
 from hopsight.localizer.evidence.pods import Pods
@@ -20,12 +20,12 @@ from hopsight.localizer.evidence.starved import StarvedRacks
 from hopsight.localizer.evidence.twins import Twins
 from hopsight.localizer.evidence.unplaced import Unplaced
 from hopsight.localizer.evidence.uplinks import IdleUplinks
+from hopsight.localizer.evidence.ways_home import WaysHome
 from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, SILENT_S, TEST_RATE
 from hopsight.messages import LARGE, SILENT_HOST, SLOW_HOST, UNMARKED
 from hopsight.site import Site
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
-from hopsight.topology.routes import open_ports
 
 ROWS_KEPT = 1 << 15
 
@@ -44,6 +44,7 @@ class Evidence:
         self.news = np.zeros(site.nodes)  # the logged losses that each node may have had, since it was last cleared
         self._background = np.zeros(2)  # unmarked losses that no known fault explains, and their probes' crossings
         self.can_loop = np.ones(site.nodes, bool)  # whether loopbacks can get to each node and back
+        self._ways_home = WaysHome(site.graph)
         self.dying = np.zeros(site.fabric.levels)  # for each level, the share of routed probes that dead switches take
         self.unreachable: list[int] = []  # switches whose links from above are all shut
         self.refusing: list[int] = []  # switches that loopbacks reach, and never leave upwards
@@ -65,36 +66,35 @@ class Evidence:
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
         """Returns its rows. Those that may be evidence against a switch are also logged."""
         site, sent_at = self.site, now - look.age_s
-        passed, midway = self.pods.count_passed(now), sent_at + look.seconds / 2
+        came_up, midway = self.pods.came_up(now), sent_at + look.seconds / 2
         self.mirrors.add(look.tallies, sent_at)
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         shares, sent_by = self.mirrors.shares, sent_at + look.seconds
         losses = self.gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
         rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by)
         if now - sent_by > SPAN_S and (losses["nic"] >= 0).any():
-            nodes = np.unique(rows["path"]["node"])
+            nodes = rows["path"]["node"]
             then = self.mirrors.shares_when(sent_at, sent_by, nodes)
             since = self.mirrors.shares_with_gaps(sent_at, nodes)  # a slow host's reply may have passed at any time
             rows = observe(site.graph, site.fabric.egress, since, then, losses, now, sent_by)
         self.links.note_racks(look.tallies, sent_at)
         self.links.add(look.looped, rows, sent_at, self._has_vanished)
-        self.pods.add(rows, passed, midway, now)
+        self.pods.add(rows, look.tallies, came_up, midway, now)
         if len(rows):
             self.policers.add(rows)
             self.unplaced.allow_for(rows, now)
             explain(self.known, rows)
             self.flows.add(rows)
-            self._background[0] += np.count_nonzero((rows["loss"]["flags"] == UNMARKED) & (rows["explained"] == 0))
-            kept = take(rows, _may_be_evidence(self.links.table, self.is_missed, rows))
-            note_probing(self.places, self.links.table, kept, now)
-            self.log.add(kept)
-            is_silent = rows["loss"]["flags"] & (SILENT_HOST | UNMARKED) == SILENT_HOST
-            is_short = is_silent & (rows["seen_at"] + 1 == rows["loss"]["outward_hops"])
-            self.short_of_tor.add(short := take(rows, np.flatnonzero(is_short)))
-            tors = short["path"]["node"][np.arange(len(short)), short["loss"]["outward_hops"]]
-            self._short_since[tors[self._short_since[tors] < self.mirrors.working_at[tors]]] = now
-            self.starved.add(short, sent_at)
-            _count_news(kept, self.news)
+            self._background[0] += _count_background(rows)
+            if len(kept := rows.take(_may_be_evidence(self.links.table, self.is_missed, rows))):
+                note_probing(self.places, self.links.table, kept, now)
+                self.log.add(kept)
+                _count_news(kept, self.news)
+            if len(short := rows.take(_short_of_silent_hosts(rows))):
+                self.short_of_tor.add(short)
+                tors = short["path"]["node"][np.arange(len(short)), short["loss"]["outward_hops"]]
+                self._short_since[tors[self._short_since[tors] < self.mirrors.working_at[tors]]] = now
+                self.starved.add(short, sent_at)
         return rows
 
     def hear_mirrors(self, analyzer: str, copies: np.ndarray, now: float) -> None:
@@ -258,7 +258,7 @@ class Evidence:
         self.can_loop[:] = self.policers.limits[LOOPBACKS] > TEST_RATE
         self.can_loop[self.unreachable + self.refusing] = False
         if not self.can_loop[: self.site.fabric.first_tor].all():
-            self.can_loop = open_ports(self.site.graph, np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))[1]
+            self.can_loop = self._ways_home.left(np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))
         self.is_missed = self._has_vanished & ~self.can_loop & self._has_stayed_away(now)
         self.starved.review(now)
         self.gaps.review(self.can_loop, now)
@@ -266,12 +266,10 @@ class Evidence:
 
     def _find_lifeless(self) -> list[int]:
         """Each is dead or off, or else nothing gets to it. Where loopbacks died long before, they do not say when."""
-        graph, found = self.site.graph, []
-        for node in np.unique(graph.peer[self.links.troubled]).tolist():
-            into = self.links.table[graph.far_port[ports_of(graph, node, UPPER)]]
-            if node < len(self.site.fabric) and into["deaths"].all():
-                found += [node] * bool(self.mirrors.passed_at[node] < into["died_at"].max() or self._has_vanished[node])
-        return found
+        nodes = np.unique(self.site.graph.peer[self.links.troubled])
+        nodes = nodes[nodes < len(self.site.fabric)]
+        is_so = _are_lifeless(self.site.graph, self.links.table, self.mirrors.passed_at, self._has_vanished, nodes)
+        return list(nodes[is_so].tolist())
 
     def _taken_on_way_down(self) -> np.ndarray:
         """For each switch above the racks: about what share of all the probes on their way down it is known to drop."""
@@ -287,6 +285,20 @@ class Evidence:
         working_at = self.mirrors.working_at
         is_at_once = (working_at <= self._short_since) & (self._short_since < working_at + SILENT_S)
         return is_at_once & (working_at < now - 2 * SILENT_S) & (self.baselines.late_reply_at < now - SILENT_S)
+
+
+@kernel
+def _are_lifeless(graph, links, passed_at, has_vanished, nodes):
+    is_so = np.zeros(len(nodes), np.bool_)
+    for number, node in enumerate(nodes):
+        died_at = -np.inf
+        for port in range(graph.sides[2 * node + UPPER], graph.sides[2 * node + UPPER + 1]):
+            if not links[graph.far_port[port]]["deaths"]:
+                break
+            died_at = max(died_at, links[graph.far_port[port]]["died_at"])
+        else:
+            is_so[number] = passed_at[node] < died_at or has_vanished[node]
+    return is_so
 
 
 @inner
@@ -319,3 +331,22 @@ def _count_news(rows, news):
         for at in near_hops(row):
             if row["path"][at]["node"] != NONE:
                 news[row["path"][at]["node"]] += weight_of(row["path"][at]) == 1
+
+
+@hot
+def _count_background(rows):
+    """The unmarked losses that no known fault explains."""
+    count = 0
+    for row in rows:
+        count += row["loss"]["flags"] == UNMARKED and row["explained"] == 0
+    return count
+
+
+@kernel
+def _short_of_silent_hosts(rows):
+    """The marked probes for silent hosts that were last seen just above their ToR."""
+    is_short = np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        is_silent = row["loss"]["flags"] & (SILENT_HOST | UNMARKED) == SILENT_HOST
+        is_short[number] = is_silent and row["seen_at"] + 1 == row["loss"]["outward_hops"]
+    return np.flatnonzero(is_short)

@@ -9,6 +9,7 @@ import math
 
 import numpy as np
 
+from hopsight.jit import kernel
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
 from hopsight.localizer.evidence.uplinks import count_at
@@ -29,10 +30,9 @@ class Gaps:
         """The same losses, with such a switch as their next hop."""
         if not len(losses) or can_loop.all():
             return losses
+        if not len(which := _find_unnamed(losses)):
+            return losses
         graph, hop = self._places.graph, losses["last"].astype(int) >> 1
-        is_whole = (losses["flags"] & (UNMARKED | CORRUPTED) == 0) & (losses["together"] == losses["arrived"])
-        which = np.flatnonzero(is_whole & (losses["nic"] >= 0) & (hop >= 0) & (hop + 1 < losses["hops"]))
-        which = which[(losses["path"][which, hop[which] + 1] == NONE) & (losses["path"][which, hop[which]] != NONE)]
         outward = losses["outward_hops"][which].astype(int)
         sides = 2 * losses["path"][which, hop[which]] + np.where(hop[which] < outward, LOWER, UPPER)
         np.add.at(self._lost, sides, losses["runs"][which])
@@ -96,3 +96,14 @@ class Gaps:
         is_at_once = abs(np.median(self._calm_at[above]) - self._mirrors.passed_at[node]) < SILENT_S / FEW
         is_at_once |= node in self.were_dead
         return not is_new or bool(is_at_once and (self._mirrors.passed_at[twins] > now - SILENT_S / 2).all())
+
+
+@kernel
+def _find_unnamed(losses):
+    """The marked, routed runs that were lost whole, and whose next hop no copy showed."""
+    is_found = np.zeros(len(losses), np.bool_)
+    for number, loss in enumerate(losses):
+        hop, is_whole = loss["last"] >> 1, loss["together"] == loss["arrived"]
+        if is_whole and not loss["flags"] & (UNMARKED | CORRUPTED) and loss["nic"] >= 0 and 0 < hop + 1 < loss["hops"]:
+            is_found[number] = loss["path"][hop + 1] == NONE != loss["path"][hop]
+    return np.flatnonzero(is_found)

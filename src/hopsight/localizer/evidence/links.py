@@ -16,6 +16,7 @@ from hopsight.jit import hot, inner, kernel, signed
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.places import AHEAD, LEAVING, RUNS, SIDE, WAY, Places
+from hopsight.localizer.evidence.ways_home import WaysHome
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     COPY_MARGIN,
@@ -47,7 +48,6 @@ from hopsight.site import Site
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, ancestry, is_above, ports_of, side_of, width
 from hopsight.topology.multipath import Multipath
-from hopsight.topology.routes import open_ports
 
 
 class State(IntEnum):
@@ -92,7 +92,7 @@ class Links:
         self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
         self._fresh: set[int] = set()
         self.tries = np.zeros(len(self.table), np.int32)  # the reviews that found new deaths, since one last passed
-        self._ways = site.ways
+        self._ways, self._ways_home = site.ways, WaysHome(site.graph)
         # The share of the routed probes for each switch that get past the dead ones above it.
         self._dead, self._arriving = np.zeros(site.fabric.first_tor), np.ones(len(site.fabric))
         self.is_bypassed = np.zeros(site.nodes, bool)  # routing goes round it: every way down to it is shut
@@ -134,14 +134,14 @@ class Links:
     def add(self, looped: np.ndarray, rows: np.ndarray, sent_at: float, has_vanished: np.ndarray) -> None:
         """`has_vanished` is for each node: see `Evidence._vanished`."""
         _note_passed(self.table, looped, sent_at)
+        if not len(rows):
+            return
         hits = np.zeros(len(rows) * rows["path"].shape[1] + 1, np.int32)
         graph = self._site.graph
         _note_eaten(self.table, self._missing, rows)
         found = _note_deaths(graph, self.table, self._lost, self.ancestors, has_vanished, rows, sent_at, hits)
         _note_routed(graph, self.table, self.ancestors, self._site.fabric.egress, self._missing, rows)
-        is_looped = (rows["loss"]["nic"] < 0) & (rows["loss"]["flags"] & UNMARKED == 0)
-        ports = rows["path"]["ports"][np.arange(len(rows)), rows["seen_at"], LEAVING]
-        np.add.at(self._lost_by_port, ports, rows["loss"]["runs"] * (is_looped & (ports != NONE)))
+        _note_lost(self._lost_by_port, rows)
         self._fresh.update(hits[:found].tolist())
 
     def having(self, *states: State) -> np.ndarray:
@@ -225,7 +225,7 @@ class Links:
         graph, places, shut = self._site.graph, self._places, self.having(State.shut)
         self.is_bypassed[:] = False
         if len(down := shut[shut >= graph.sides[2 * graph.owner[shut] + 1]]):
-            nodes = np.flatnonzero(~open_ports(graph, down, down[:0])[1][: self._site.fabric.first_tor])
+            nodes = np.flatnonzero(~self._ways_home.left(down, down[:0])[: self._site.fabric.first_tor])
             is_routed = np.arange(SORTS * self._site.classes) & PINNED == 0
             routed = places.rates(places.first[nodes] + WAY + DOWN, now)[:, is_routed, RUNS].sum(axis=1)
             self.is_bypassed[nodes] = RECENT_S * routed < 1
@@ -388,14 +388,24 @@ class Links:
     def cut_off(self, side: int) -> list[int]:
         """The switches that no loopback can reach from above (LOWER), or that none can leave upwards (UPPER), though no
         link there is dead."""
-        graph, found = self._site.graph, []
-        ports = [port for port in self.having(State.blocked, State.shut).tolist() if side_of(graph, port) == side]
-        for node in {*(graph.peer if side == LOWER else graph.owner)[ports].tolist()}:
-            own = ports_of(graph, node, UPPER)
-            up, down = self.table["state"][own], self.table["state"][graph.far_port[own]]
-            states = down if side == LOWER else np.maximum(up, down)
-            found += [node] * bool(states.min() >= State.blocked and max(up.max(), down.max()) < State.dead)
-        return sorted(found)
+        return list(np.unique(_find_cut_off(self._site.graph, self.table, self.troubled, side)).tolist())
+
+
+@kernel
+def _find_cut_off(graph, links, troubled, side):
+    """As `Links.cut_off`, but a switch may be listed several times."""
+    found, count = np.zeros(len(troubled), np.int64), 0
+    for port in troubled:
+        if side_of(graph, port) != side or not State.blocked.value <= links[port]["state"] <= State.shut.value:
+            continue
+        node = graph.peer[port] if side == LOWER else graph.owner[port]
+        for own in range(graph.sides[2 * node + UPPER], graph.sides[2 * node + UPPER + 1]):
+            up, down = links[own]["state"], links[graph.far_port[own]]["state"]
+            if (down if side == LOWER else max(up, down)) < State.blocked.value or max(up, down) == State.dead.value:
+                break
+        else:
+            found[count], count = node, count + 1
+    return found[:count]
 
 
 @inner
@@ -615,3 +625,11 @@ def _note_routed(graph, links, ancestors, egress, missing, rows):
     for row in rows:
         if row["loss"]["nic"] >= 0 and not row["loss"]["flags"] & (UNMARKED | CORRUPTED):
             _note_dying(graph, links, ancestors, egress, missing, row)
+
+
+@hot
+def _note_lost(lost_by_port, rows):
+    for row in rows:
+        loss, port = row["loss"], row["path"][row["seen_at"]]["ports"][LEAVING]
+        if loss["nic"] < 0 and not loss["flags"] & UNMARKED and port != NONE:
+            lost_by_port[port] += loss["runs"]

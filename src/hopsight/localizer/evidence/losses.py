@@ -45,14 +45,17 @@ class LossLog:
 
     def __init__(self, most: int) -> None:
         self._rows, self.first, self.end = np.zeros(most, ROW), 0, 0
+        self._bytes = _bytes(self._rows)
 
     def add(self, rows: np.ndarray) -> int:
         """Returns the number of the first. Of more than half the room, the rest are not kept."""
+        if not len(rows):
+            return self.end
         rows, filled, half = rows[: len(self._rows) // 2], self.end - self.first, len(self._rows) // 2
         if filled + len(rows) > len(self._rows):
-            _bytes(self._rows)[: half // 2] = _bytes(self._rows)[filled - half // 2 : filled]
+            self._bytes[: half // 2] = self._bytes[filled - half // 2 : filled]
             self.first, filled = self.end - half // 2, half // 2
-        _bytes(self._rows)[filled : filled + len(rows)] = _bytes(rows)
+        self._bytes[filled : filled + len(rows)] = _bytes(rows)
         self.end += len(rows)
         return self.end - len(rows)
 
@@ -66,7 +69,8 @@ def _bytes(rows: np.ndarray) -> np.ndarray:
 
 
 def take(rows: np.ndarray, which: np.ndarray) -> np.ndarray:
-    return _bytes(rows)[which].ravel().view(rows.dtype)
+    """`rows[which]`, many times faster."""
+    return rows.compress(which) if np.asarray(which).dtype == bool else rows.take(which)
 
 
 @inner

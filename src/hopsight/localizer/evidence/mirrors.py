@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from hopsight.jit import hot, inner, signed
+from hopsight.jit import hot, inner, kernel, signed
 from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, FEW, GAP_MARGIN, HEALTHY_ODDS, RECENT_S, SILENT_S
 from hopsight.memory import expect
 from hopsight.messages import (
@@ -30,6 +30,8 @@ from hopsight.site import Site
 ANY_COPY, LONE_COPY, RUN_END = range(3)
 RATIOS = ((DUE, MISSED), (VOUCHED, STRAYED), (ENDINGS, CUT))
 SPAN_S = RECENT_S / 2  # the first two are also kept by when the probes were sent, for SILENT_S
+PRIOR_COPIES = np.float32(4)  # chosen: added to a span's count, so that a handful of copies say little
+GAP_SHARE = 0.25  # chosen: a span in which a mirror missed this much more than it does now was a gap
 DARK_SHARE = 0.98  # chosen: a mirror that misses so many of its copies gives no coverage
 LOSSY_SHARE = 0.6  # chosen: a mirror that loses more of its copies is not relied on
 # In odds, for a mirror that loses a third of that against one that loses that: a copy that came, and one that did not.
@@ -50,6 +52,7 @@ class Mirrors:
         self._mended = np.zeros(site.nodes)  # the odds of that, by its latest small copies
         self._spans = np.full(round(SILENT_S / SPAN_S), -1)
         self._by_span = np.zeros((len(self._spans), site.nodes, RUN_END, 2), np.float32)
+        self._then = self.shares.copy()
 
     def add(self, tallies: np.ndarray, sent_at: float) -> None:
         _note_passed(tallies, self.passed_at, sent_at, self.tallies, self._sums, self.shares)
@@ -68,27 +71,17 @@ class Mirrors:
         return large | (small & (self._mended < HEALTHY_ODDS))
 
     def shares_when(self, sent_at: float, sent_by: float, nodes: np.ndarray) -> np.ndarray:
-        """For probes that waited for a slow host. A mirror may have mended since, and one that no probe measured
-        meanwhile may have lost anything. Only those nodes are looked up: a large fleet has no time for all."""
-        shares, by_span = self.shares.copy(), self._by_span[:, nodes]
-        theirs = shares[nodes, :, :RUN_END]
-        for span in range(int(sent_at / SPAN_S), int(sent_by / SPAN_S) + 1):
-            sums = by_span[self._spans == span].sum(axis=0) + FEW
-            theirs = np.maximum(theirs, (sums[..., 1] / sums[..., 0])[:, None])
-        shares[nodes, :, :RUN_END] = theirs
-        return shares
+        """The shares as they were when probes were sent that have since waited for a slow host. A mirror may have
+        mended, and one that no probe measured then may have lost anything. Only the rows of `nodes` are filled in, and
+        the next call overwrites them."""
+        first, last = int(sent_at / SPAN_S), int(sent_by / SPAN_S)
+        _look_back(self.shares, self._by_span, self._spans, first, last, nodes.astype(np.int64).ravel(), self._then)
+        return self._then
 
     def shares_with_gaps(self, since: float, nodes: np.ndarray) -> np.ndarray:
-        """With each of those nodes at its worst since then, if it was seen to miss far more copies than it does now."""
-        if not len(nodes):
-            return self.shares
-        shares, sums = self.shares.copy(), self._by_span[:, nodes, ANY_COPY][self._spans >= int(since / SPAN_S)]
-        worst, theirs = (
-            (sums[..., 1] / (sums[..., 0] + FEW)).max(axis=0, initial=0)[:, None],
-            shares[nodes, :, ANY_COPY],
-        )
-        shares[nodes, :, ANY_COPY] = np.where(worst > theirs + 1 / FEW, worst, theirs)
-        return shares
+        """The shares, with each of `nodes` at its worst since then if it missed far more copies than it does now."""
+        first, nodes = int(since / SPAN_S), nodes.astype(np.int64).ravel()
+        return np.asarray(_with_gaps(self.shares, self._by_span, self._spans, first, nodes))
 
     def copies_since(self, since: float, node: int) -> tuple[float, float]:
         """Those that were due from it, and those that it missed, of probes sent since then; for SILENT_S at most."""
@@ -100,11 +93,10 @@ class Mirrors:
         last_at = self.copied_at.max()
         if copies.any() and HEALTH_S < now - last_at < np.inf:
             self.working_at[self.working_at > last_at - 1.5 * HEALTH_S] += now - last_at - HEALTH_S
-        self.copied_at[: len(copies)][copies > 0] = self.working_at[: len(copies)][copies > 0] = now
-        is_late = self._spans * SPAN_S > now - SILENT_S
-        due, missed = np.moveaxis(self._by_span[:, :, ANY_COPY][is_late][np.argsort(self._spans[is_late])], -1, 0)
-        was_dark = np.logical_or.accumulate((missed > DARK_SHARE * due) & (due > FEW**2))
-        self.is_flickering[:] = (was_dark & (due - missed > due / FEW + FEW)).any(axis=0)
+        for times in (self.copied_at, self.working_at):
+            np.putmask(times[: len(copies)], copies > 0, now)
+        slots = np.flatnonzero(self._spans * SPAN_S > now - SILENT_S)
+        _find_flickering(self._by_span, slots[np.argsort(self._spans[slots])], self.is_flickering)
 
     def take_over(self, were_working: np.ndarray, since: float) -> None:
         """From another localizer, for the switches that have sent no copy `since` this one began."""
@@ -117,6 +109,46 @@ class Mirrors:
 
     def is_heard(self, now: float, nodes: int | slice = slice(None)) -> np.ndarray:
         return now - self.copied_at[nodes] < SILENT_S
+
+
+@hot
+def _look_back(shares, by_span, spans, first, last, nodes, then):
+    for node in nodes:
+        for ratio in range(len(RATIOS)):
+            worst = 0.0
+            for span in range(first, last + 1 if ratio < RUN_END else first):
+                sums, is_kept = by_span[span % len(spans), node, ratio], spans[span % len(spans)] == span
+                worst = max(worst, (sums[1] + PRIOR_COPIES) / (sums[0] + PRIOR_COPIES) if is_kept else 1.0)
+            for size in range(2):
+                then[node, size, ratio] = max(shares[node, size, ratio], worst)
+
+
+@kernel
+def _with_gaps(shares, by_span, spans, first, nodes):
+    """`shares` is copied only if one of the nodes had a gap, which is rare."""
+    found, is_copy = shares, False
+    for node in nodes:
+        worst = 0.0
+        for slot, span in enumerate(spans):
+            if span >= first:
+                worst = max(worst, by_span[slot, node, ANY_COPY, 1] / (by_span[slot, node, ANY_COPY, 0] + PRIOR_COPIES))
+        for size in range(2):
+            if worst > shares[node, size, ANY_COPY] + GAP_SHARE:
+                found, is_copy = found if is_copy else shares.copy(), True
+                found[node, size, ANY_COPY] = worst
+    return found
+
+
+@kernel
+def _find_flickering(by_span, slots, is_flickering):
+    """Marks each node that was dark in one of those spans, which are in order of time, and copied in a later one."""
+    was_dark = np.zeros(len(is_flickering), np.bool_)
+    is_flickering[:] = False
+    for slot in slots:
+        for node in range(len(is_flickering)):
+            due, missed = by_span[slot, node, ANY_COPY, 0], by_span[slot, node, ANY_COPY, 1]
+            was_dark[node] |= (missed > np.float32(DARK_SHARE) * due) & (due > FEW**2)
+            is_flickering[node] |= was_dark[node] & (due - missed > due / FEW + FEW)
 
 
 @hot

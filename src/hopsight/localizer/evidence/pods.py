@@ -13,13 +13,25 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import kernel
+from hopsight.jit import kernel, signed
 from hopsight.localizer.evidence.known import ANY, Known
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, is_placed
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import ENTERING, PROBES, WAY
 from hopsight.localizer.tuning import ACTIVE_S, FEW, LOUD, QUIET_S, RECENT_S, SILENT_S
-from hopsight.messages import CORRUPTED, DUE, FOR_LARGE, HELD, LARGE, PINNED, SILENT_HOST, SORTS, UNMARKED
+from hopsight.messages import (
+    CORRUPTED,
+    CROSSING,
+    DUE,
+    FOR_LARGE,
+    HELD,
+    LARGE,
+    PINNED,
+    SILENT_HOST,
+    SORTS,
+    TALLIES,
+    UNMARKED,
+)
 from hopsight.site import Site
 from hopsight.topology.graph import DOWN, UPPER, ports_of
 
@@ -82,43 +94,36 @@ class Pods:
         classes = [ANY, *range(site.classes if site.classes > 1 else 0)]
         self._kinds = [Kind(traffic, is_large) for traffic in classes for is_large in (False, True)]
         self._cells, self._reviewed_at = np.arange(SORTS * site.classes), -math.inf
-        self._traffic: dict[tuple[int, Kind], Traffic] = {}  # where probes have lately been lost
-        self._watched: list[int] = []  # the pods in which they were lost on their way to several ToRs
+        self._has = np.array([kind.has(self._cells) for kind in self._kinds])
+        self._traffic = defaultdict[tuple[int, Kind], Traffic](Traffic)  # where probes have lately been lost
+        self._watched = np.zeros(0, np.int64)  # in order: the pods where they were lost on their way to several ToRs
 
-    def add(self, rows: np.ndarray, before: dict[int, list[float]], at: float, now: float) -> None:
-        """Of one look. `before` is from `count_passed`, before its counts were added."""
-        for number in _find_stops(rows, self._site.fabric.first_tor, len(self._site.fabric)).tolist():
-            loss, (leaf, tor) = rows["loss"][number], rows["path"]["node"][number, rows["seen_at"][number] :][:2]
-            is_routed, is_whole = bool(loss["nic"] >= 0), bool(loss["together"] == loss["arrived"])
-            probes = float(loss["probes"]) * (is_routed and not loss["flags"] & (UNMARKED | HELD))
-            stop = Stop(
-                at, int(leaf), int(tor), is_routed, is_whole, probes, probes * bool(loss["flags"] & SILENT_HOST)
-            )
+    def add(self, rows: np.ndarray, tallies: np.ndarray, before: np.ndarray, at: float, now: float) -> None:
+        """Takes in one look. `before` is what `came_up` gave before the look's crossings were counted."""
+        first_tor, switches = self._site.fabric.first_tor, len(self._site.fabric)
+        for traffic, is_large, *fields in _find_stops(rows, first_tor, switches):
+            stop = Stop(at, *fields)
             for kind in self._kinds:
-                if kind.traffic in (ANY, loss["traffic"]) and kind.is_large <= loss["large"]:
-                    self._traffic.setdefault((int(self._pod_of[tor]), kind), Traffic()).stops.append(stop)
-        for pod, counts in self.count_passed(now).items():
-            for kind, count, earlier in zip(self._kinds, counts, before[pod], strict=True):
-                if count > earlier + 0.5:
-                    insort(self._traffic.setdefault((pod, kind), Traffic()).passes, at)
+                if kind.traffic in (ANY, traffic) and kind.is_large <= is_large:
+                    self._traffic[int(self._pod_of[stop.tor]), kind].stops.append(stop)
+        if len(self._watched):
+            passed = self.came_up(now) - before
+            for pod, kind in _find_passes(self._watched, passed, self._pod_of, first_tor, switches, tallies):
+                insort(self._traffic[pod, self._kinds[kind]].passes, at)
 
-    def count_passed(self, now: float) -> dict[int, list[float]]:
-        """By pod and kind, a count that rises with each probe that is known to have got into a ToR: it came back up,
-        or its copy was due. Copies are counted only by size, and a reply is always small."""
-        counts = {}
-        for pod in self._watched:
-            came_up = RECENT_S * self._places.rates(np.array(pod), now)[:, PROBES]
-            small, large = self._mirrors.tallies[self._tors[pod]].sum(axis=0)[[DUE, FOR_LARGE + DUE]].tolist()
-            counts[pod] = [
-                float(came_up @ kind.has(self._cells)) + (kind.traffic == ANY) * (large + small * (not kind.is_large))
-                for kind in self._kinds
-            ]
-        return counts
+    def came_up(self, now: float) -> np.ndarray:
+        """For each watched pod and each kind, a fading count of the probes that came back up from its ToRs."""
+        return np.asarray(_came_up(self._places.recent, self._places.updated_at, self._watched, self._has, now))
+
+    def rehearse(self) -> None:
+        """Compiles the loop that runs only while a pod is watched."""
+        _find_passes(self._watched, self.came_up(0.0), self._pod_of, 0, 0, np.zeros(0, CROSSING))
 
     def review(self, can_loop: np.ndarray, now: float) -> None:
         seconds, self._reviewed_at = min(now - self._reviewed_at, RECENT_S), now
+        watched = {*self._watched.tolist()}
         for (pod, kind), traffic in [*self._traffic.items()]:
-            if pod not in self._watched:  # then nothing says what passed beside them
+            if pod not in watched:  # then nothing says what passed beside them
                 traffic.passes = sorted({stop.at for stop in traffic.stops})
             traffic.stops = [stop for stop in traffic.stops if stop.at > now - ACTIVE_S]
             del traffic.passes[: bisect_left(traffic.passes, now - ACTIVE_S - TOLD_S)]
@@ -132,11 +137,10 @@ class Pods:
                     self._find_outages(pod, traffic, now)
             else:
                 traffic.crossed = 0.0
-            if not (traffic.stops or traffic.outages or traffic.heavy or pod in self._watched):
+            if not (traffic.stops or traffic.outages or traffic.heavy or pod in watched):
                 del self._traffic[pod, kind]
-        self._watched = sorted(
-            {pod for (pod, _), it in self._traffic.items() if it.outages or len({stop.tor for stop in it.stops}) > 1}
-        )
+        pods = {pod for (pod, _), it in self._traffic.items() if it.outages or len({stop.tor for stop in it.stops}) > 1}
+        self._watched = np.array(sorted(pods), np.int64)
 
     def _can_tell(self, kind: Kind, traffic: Traffic, can_loop: bool) -> bool:
         """Where loopbacks go they must die too, or the mirrors may have stopped above silent hosts. And only they can
@@ -219,11 +223,40 @@ class Pods:
 
 @kernel
 def _find_stops(rows, first_tor, switches):
-    """The losses whose last copy is from entering a leaf, on their way to a ToR whose mirror had been working."""
-    is_stop = np.zeros(len(rows), np.bool_)
-    for number, row in enumerate(rows):
+    """Lists the losses whose last copy is from entering a leaf, on their way to a ToR whose mirror had been working.
+    Each is its class, whether it is large, and the fields of a `Stop` but for the time."""
+    stops = [(0, False, 0, 0, False, False, 0.0, 0.0)][:0]
+    for row in rows:
         loss, ahead = row["loss"], row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]
-        is_short = 0 <= row["path"][row["seen_at"]]["node"] < first_tor <= ahead["node"] < switches
+        leaf, tor = signed(row["path"][row["seen_at"]]["node"]), signed(ahead["node"])
         is_between = not loss["last"] & 1 and ahead["weights"][EATEN] > 0.5 > ahead["weights"][SHOWN]
-        is_stop[number] = is_placed(row) and not loss["flags"] & CORRUPTED and is_short and is_between
-    return np.flatnonzero(is_stop)
+        if is_placed(row) and not loss["flags"] & CORRUPTED and 0 <= leaf < first_tor <= tor < switches and is_between:
+            is_routed, is_whole = loss["nic"] >= 0, loss["together"] == loss["arrived"]
+            probes = np.float64(loss["probes"]) * (is_routed and not loss["flags"] & (UNMARKED | HELD))
+            uncounted = probes * (loss["flags"] & SILENT_HOST != 0)
+            kind = signed(loss["traffic"]), loss["large"] != 0
+            stops.append((*kind, leaf, tor, is_routed, is_whole, probes, uncounted))
+    return stops
+
+
+@kernel
+def _came_up(recent, updated_at, pods, has, now):
+    counts = np.zeros((len(pods), len(has)))
+    for number, pod in enumerate(pods):
+        fade = math.exp((updated_at[pod] - now) / RECENT_S)
+        for kind, cell in np.ndindex(has.shape):
+            counts[number, kind] += fade * recent[pod, cell, PROBES] * has[kind, cell]
+    return counts
+
+
+@kernel
+def _find_passes(pods, passed, pod_of, first_tor, switches, tallies):
+    """Lists each pod and kind of which a probe got into a ToR: it came back up, as counted in `passed`, or its copy was
+    due. Copies are counted only by size, so they speak only for the first two kinds, which are of any class."""
+    for tally in tallies:
+        node, what = divmod(signed(tally["key"]), TALLIES)
+        if first_tor <= node < switches and what in (DUE, FOR_LARGE + DUE):
+            number = min(np.searchsorted(pods, pod_of[node]), len(pods) - 1)
+            for kind in range((pods[number] == pod_of[node]) * (1 + (what != DUE))):
+                passed[number, kind] += tally["probes"]
+    return [(pods[number], kind) for number, kind in np.ndindex(passed.shape) if passed[number, kind] > 0.5]

@@ -9,6 +9,7 @@ import math
 
 import numpy as np
 
+from hopsight.jit import kernel
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places, add_crossings
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, FEW, KNOWN_MARGIN, RECENT_S
 from hopsight.messages import CORRUPTED, CROSSING, DEAD_FLOW, LARGE, PINNED, SORTS, UNMARKED, crossing_key
@@ -35,21 +36,10 @@ class IdleUplinks:
         """The same losses, with that uplink's far end as their next hop."""
         if not len(losses) or can_loop.all():
             return losses
-        hop = losses["last"].astype(int) >> 1
-        is_reply = (losses["nic"] >= 0) & (hop == losses["outward_hops"])
-        is_repeat = losses["flags"] == UNMARKED | DEAD_FLOW
-        is_reply &= ((losses["flags"] & (UNMARKED | CORRUPTED) == 0) | is_repeat) & (
-            losses["together"] == losses["arrived"]
-        )
-        which = np.flatnonzero(is_reply)
-        nodes, ahead = (losses["path"][which, hop[which] + step] for step in (0, 1))
-        graph, is_open = self._places.graph, (ahead == NONE) & (nodes != NONE)
-        for node in np.unique(nodes[is_open]):  # a loopback needs IP-in-IP at both ends of a link
-            if can_loop[node] and can_loop[graph.peer[ports_of(graph, node, UPPER)]].all():
-                is_open &= nodes != node
-        if not is_open.any():
+        if not len(which := _find_unnamed(self._places.graph, can_loop, losses)):
             return losses
-        losses, which, nodes = losses.copy(), which[is_open], nodes[is_open]
+        hop, is_repeat = losses["last"].astype(int) >> 1, losses["flags"] == UNMARKED | DEAD_FLOW
+        losses, nodes = losses.copy(), losses["path"][which, hop[which]]
         for node, traffic in {*zip(nodes.tolist(), losses["traffic"][which].tolist(), strict=True)}:
             those = which[(nodes == node) & (losses["traffic"][which] == traffic)]
             those, repeats = those[~is_repeat[those]], those[is_repeat[those]]
@@ -77,6 +67,22 @@ class IdleUplinks:
         is_idle = (down > down.max() / 2) & (up < up.max() / ENOUGH)
         is_its_share = up.max() / 2 < lost < 2 * up.max()
         return int(places.graph.peer[ports[is_idle][0]]) if is_its_share and np.count_nonzero(is_idle) == 1 else NONE
+
+
+@kernel
+def _find_unnamed(graph, can_loop, losses):
+    """The runs of replies that were lost whole as they left a ToR, by an uplink that no copy shows, where loopbacks
+    cannot test every uplink. A loopback needs IP-in-IP at both ends of a link."""
+    is_found = np.zeros(len(losses), np.bool_)
+    for number, loss in enumerate(losses):
+        hop, flags = loss["last"] >> 1, loss["flags"]
+        if loss["nic"] < 0 or hop != loss["outward_hops"] or loss["together"] != loss["arrived"]:
+            continue
+        node, is_placed = loss["path"][hop], not flags & (UNMARKED | CORRUPTED) or flags == UNMARKED | DEAD_FLOW
+        if is_placed and loss["path"][hop + 1] == NONE != node:
+            for port in range(graph.sides[2 * node + UPPER], graph.sides[2 * node + UPPER + 1]):
+                is_found[number] |= not (can_loop[node] and can_loop[graph.peer[port]])
+    return np.flatnonzero(is_found)
 
 
 def _short_of(down: np.ndarray, up: np.ndarray, lost: float) -> int:

@@ -108,15 +108,15 @@ class Dispatcher:
         self, streams: list[Stream], share_of_room: float, most: float, later: list[Stream] | None = None
     ) -> list[float]:
         scale = min(1.0, most / (sum(stream.rate for stream in streams) + 1e-9))
-        streams = [stream._replace(rate=scale * stream.rate) for stream in streams]
+        streams = [stream._replace(rate=scale * stream.rate) for stream in streams] if scale < 1 else streams
         given = self._room.share(streams, share_of_room, later).tolist()
         for stream, rate in zip(streams, given, strict=True):
-            self._rows.append(self._segment(stream._replace(rate=rate)))
+            self._rows.append(self._segment(stream, rate))
             self._left -= rate
         return given
 
-    def _segment(self, stream: Stream) -> tuple:
-        site, (kind, node, rate, cell, run, port, marked) = self._site, stream
+    def _segment(self, stream: Stream, rate: float) -> tuple:
+        site, (kind, node, _, cell, run, port, marked) = self._site, stream
         runs, every = (
             int(rate / run + self._random.random()),
             1 if run == SHORT_RUN and rate > 2 * WATCH_RATE else EVERY_MS,

@@ -1,7 +1,6 @@
 """Keeps streams of marked probes within what the policers on their way let through."""
 
 import weakref
-from collections import Counter, defaultdict
 from functools import lru_cache, partial
 
 import numpy as np
@@ -17,6 +16,8 @@ ZIGZAG_VISITS = 4
 LEAST_LOOPED = WATCH_RATE / 2  # chosen: loopbacks go round a switch that lets fewer through, and leave its limit alone
 ROUNDS = 3  # in each, what one stream cannot use goes to the others
 
+Visits = tuple[np.ndarray, np.ndarray]  # switches, and how often a probe crosses each on average
+
 
 class Room:
     def __init__(self, evidence: Evidence) -> None:
@@ -27,7 +28,8 @@ class Room:
         self._above = lru_cache(4096)(partial(Room._spread_up, own))
         self._visits = lru_cache(4096)(partial(Room._count_visits, own))
         self._left = np.zeros((0, 0))
-        self._known_loads: dict[tuple[int, int], tuple[np.ndarray, np.ndarray]] = {}  # since the last reset
+        self._known_loads: dict[tuple[int, int], tuple[np.ndarray, np.ndarray]] = {}
+        self._loads_for: list[bytes] = []  # the limited switches by which those were worked out
 
     def reset(self, suspects: list[int]) -> None:
         """A mirror's limit matters only at one of those, or next to a stream's own switch; elsewhere missing copies
@@ -39,7 +41,10 @@ class Room:
         self._is_suspect[suspects] = True
         self._is_avoided = self._evidence.policers.limits[LOOPBACKS] < LEAST_LOOPED
         self._is_limited = np.isfinite(self._left.min(axis=0))
-        self._left, self._known_loads = self._left.clip(0), {}
+        self._left, limited = self._left.clip(0), np.flatnonzero(self._is_limited)
+        state = limited, np.isfinite(self._left[:, limited]), self._is_suspect[limited], self._is_avoided[limited]
+        if self._loads_for != (loads_for := [each.tobytes() for each in state]):
+            self._loads_for, self._known_loads = loads_for, {}
 
     def share(self, streams: list[Stream], most: float, later: list[Stream] | None = None) -> np.ndarray:
         """The rate that each may have, taking at most that share of what is left at any switch. If it is known for
@@ -49,8 +54,10 @@ class Room:
             return wanted
         keys, known = [(stream.kind, stream.node) for stream in streams], self._known_loads
         later_keys = {(stream.kind, stream.node) for stream in later or ()}
-        known |= {key: self._loads(*key) for key in {*keys, *later_keys} - known.keys()}
+        known |= {key: self._loads(*key) for key in {*keys, *later_keys} if key not in known}
         slots, loads = map(np.concatenate, zip(*map(known.__getitem__, keys), strict=True))
+        if not len(slots):
+            return wanted
         owners = np.repeat(np.arange(len(keys)), [len(known[key][0]) for key in keys])
         slots, where = np.unique(slots, return_inverse=True)
         is_kept = later is None or np.isin(slots, np.concatenate([slots[:0], *(known[key][0] for key in later_keys)]))
@@ -82,28 +89,39 @@ class Room:
         is_finite = np.isfinite(self._left.ravel()[all_slots := np.concatenate(slots)])
         return all_slots[is_finite], np.concatenate(loads)[is_finite]
 
-    def _count_visits(self, kind: int, node: int) -> tuple[np.ndarray, np.ndarray]:
+    def _count_visits(self, kind: int, node: int) -> Visits:
         """The switches that a probe of that kind may cross, and how often it does on average."""
-        graph, visits = self._graph, Counter({each: 2 * share for each, share in self._above(node).items()})
+        graph, (over, shares) = self._graph, self._above(self._switches_over(node))
+        visits = [(over, 2 * shares)]
         if graph.level[node] < 0:  # a prober
-            tops = graph.peer[ports_of(graph, node, LOWER)].tolist()
-            visits.update(dict.fromkeys(tops, 1 / len(tops)))
-        visits[node] += {ROUTED: 2, CROSSING: 3}.get(kind, 1)
+            visits.append(_evenly(graph.peer[ports_of(graph, node, LOWER)], 1))
+        visits.append(_evenly(np.array([node]), {ROUTED: 2, CROSSING: 3}.get(kind, 1)))
         if kind == CROSSING:
-            below = graph.peer[ports_of(graph, node, LOWER)].tolist()
-            visits.update(dict.fromkeys(below, 2 / len(below)))
+            visits.append(_evenly(graph.peer[ports_of(graph, node, LOWER)], 2))
         if kind == ZIGZAG and graph.level[node] > 0:
-            above = graph.peer[ports_of(graph, node, UPPER)].tolist()
-            beside = graph.peer[ports_of(graph, above[0], LOWER)].tolist()
-            for nodes in (above, beside):
-                visits.update(dict.fromkeys(nodes, (ZIGZAG_VISITS - 1) / len(nodes)))
-        return np.array([*visits], np.int64), np.array([*visits.values()], float)
+            above = graph.peer[ports_of(graph, node, UPPER)]
+            beside = graph.peer[ports_of(graph, above[0], LOWER)]
+            visits += [_evenly(nodes, ZIGZAG_VISITS - 1) for nodes in (above, beside)]
+        return _added(visits)
 
-    def _spread_up(self, node: int) -> dict[int, float]:
-        """The switches above it, and the share of the ways home that cross each."""
-        graph, shares = self._graph, defaultdict[int, float](float)
-        peers = [peer for peer in graph.peer[ports_of(graph, node, UPPER)].tolist() if graph.level[peer] >= 0]
+    def _switches_over(self, node: int) -> tuple[int, ...]:
+        peers = self._graph.peer[ports_of(self._graph, node, UPPER)]
+        return tuple(peers[self._graph.level[peers] >= 0].tolist())
+
+    def _spread_up(self, peers: tuple[int, ...]) -> Visits:
+        """The share of the ways home that cross each switch, from below those. All the ToRs of a pod have the same."""
+        visits = [(np.zeros(0, np.int64), np.zeros(0))]
         for peer in peers:
-            for each, share in {peer: 1.0, **self._above(peer)}.items():
-                shares[each] += share / len(peers)
-        return shares
+            over, shares = self._above(self._switches_over(peer))
+            visits.append((np.append(peer, over), np.append(1.0, shares) / len(peers)))
+        return _added(visits)
+
+
+def _evenly(nodes: np.ndarray, visits: float) -> Visits:
+    return nodes, np.full(len(nodes), visits / len(nodes))
+
+
+def _added(visits: list[Visits]) -> Visits:
+    nodes, counts = map(np.concatenate, zip(*visits, strict=True))
+    nodes, where = np.unique(nodes, return_inverse=True)
+    return nodes, np.bincount(where, counts)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.jit import hot, inner, signed
+from hopsight.jit import hot, inner, kernel, signed
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import unnamed_rate
 from hopsight.localizer.evidence.links import worst_link
@@ -77,9 +77,6 @@ class Screen:
                 del self._boosted[next(iter(self._boosted))]
         return is_steady
 
-    def add_boosts(self, where: tuple[np.ndarray, ...], probes: np.ndarray) -> None:
-        np.add.at(self.tables.probes, where, probes)
-
     def review(self, marked: np.ndarray, now: float) -> None:
         """Call it before the baseline's rates change. `marked` is by node, way, class, whether pinned, size and
         unit."""
@@ -99,25 +96,43 @@ class Screen:
     def likeliest(self, node: int) -> tuple[int, int] | None:
         """The way and cell of its worst test, if that still points to the promised loss, with the probes since its last
         loss taken off."""
-        tests, probes = self.tables.tests[node], self.tables.probes[node][..., ::-1].cumsum(axis=-1)[..., ::-1]
-        odds = tests["odds"][..., LOUDER] - SOUGHT[LOUDER] * (probes - tests["at_probes"]).clip(0)
-        way, traffic, size = map(int, np.unravel_index(odds.argmax(), odds.shape))
-        cell = SORTS * traffic + size + PINNED * (way not in (DOWN, UP))
-        return (way, cell) if odds[way, traffic, size] > self.tables.needed else None
+        odds, way, cell = _worst_test(self.tables.tests, self.tables.probes, int(node))
+        return (way, cell) if odds > self.tables.needed else None
 
     def forget_loud(self, node: int) -> np.ndarray:
         """Until a loud cause at that node is known, all that share a path with it seem to lose. Returns those."""
-        tables, tests = self.tables, self.tables.tests
-        is_loud = tests["lost"] > FEW + SOUGHT[LOUDER] * tests["probed"]
-        nodes = np.setdiff1d(np.flatnonzero(is_loud.reshape(len(tests), -1).any(axis=1)), [node])
-        tests["lost"][is_loud] = tests["noise"][is_loud] = tests["odds"][is_loud] = 0
-        tables.suspicions["excess"][nodes] = 0
-        return nodes
+        nodes = _forget_loud(self.tables.tests.reshape(len(self.tables.tests), -1))
+        nodes = nodes[nodes != node]
+        self.tables.suspicions["excess"][nodes] = 0
+        return np.asarray(nodes)
 
     def clear(self, node: int, tier: int) -> None:
         tests = self.tables.tests[node]
         tests["odds"][..., tier], self.tables.suspicions[node, tier]["excess"] = 0, 0
         tests["noise"] = _noise.py_func(tests["lost"], tests["probed"])
+
+
+@hot
+def _worst_test(tests, probes, node):
+    """The odds, way and cell of the node's test that points most to the promised loss."""
+    worst = -np.inf, 0, 0
+    for way, traffic, size in np.ndindex(tests.shape[1:]):
+        test, own = tests[node, way, traffic, size], probes[node, way, traffic]
+        odds = test["odds"][LOUDER] - SOUGHT[LOUDER] * max(own[LARGE] + own[0] * (not size) - test["at_probes"], 0.0)
+        if odds > worst[0]:
+            worst = odds, way, SORTS * traffic + size + PINNED * (way not in (DOWN, UP))
+    return worst
+
+
+@kernel
+def _forget_loud(tests):
+    was_loud = np.zeros(len(tests), np.bool_)
+    for node in range(len(tests)):
+        for test in tests[node]:
+            if test["lost"] > FEW + SOUGHT[LOUDER] * test["probed"]:
+                test["lost"] = test["noise"] = test["odds"][:] = 0
+                was_loud[node] = True
+    return np.flatnonzero(was_loud)
 
 
 @inner
