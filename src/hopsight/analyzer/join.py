@@ -29,7 +29,7 @@ TRACE = np.dtype(
         ("flow", "u4"),
         ("digest", "u4"),
         ("seen", "u4"),  # a bit for each mirror point
-        ("changed", "u4"),  # where a copy had the whole payload, and it was not as sent
+        ("changed", "u4"),  # where a copy had the whole packet, and it was not as sent
         ("intact", "u4"),  # where it was as sent
         ("nic", "i4"),  # NONE for a loopback
         ("outward_hops", "u1"),
@@ -131,7 +131,11 @@ def join_copies(records, slots, traces, level, beat, tor_of, copies):
         trace["reply_beat"] = beat if is_new and flags & REPLY else trace["reply_beat"]
         trace["seen"] |= bit
         trace["clocks"][2 * hop + egress] = record["clock"]
-        if flags & WHOLE and record["digest"] | BAD_CHECKSUM == trace["digest"] | BAD_CHECKSUM:
+        if flags & REPLY:  # a reset has no payload, so only its checksum can show damage
+            is_as_sent = record["digest"] & BAD_CHECKSUM == 0
+        else:
+            is_as_sent = record["digest"] | BAD_CHECKSUM == trace["digest"] | BAD_CHECKSUM
+        if flags & WHOLE and is_as_sent:
             trace["intact"] |= bit
         elif flags & WHOLE:
             trace["changed"] |= bit
