@@ -309,6 +309,7 @@ BREAKAGES: list[tuple[str, str, Callable[[Record], object]]] = [
     ("notices_true", "has no cause", lambda r: notify(r, "host_moved", SOUND, 10)),
     ("notices_true", "has no cause", lambda r: notify(r, "blind", "", 10)),
     ("no_stale_alerts", "after its fault ended", lambda r: change(r.alerts, 0, seen_at=41)),
+    ("no_all_clear_between_spells", "comes back", lambda r: happen(r, "loss", 40, switch=FAULTY, rate=0.001)),
     ("no_blind_all_clear", "resolves 13 s into", lambda r: change(r.alerts, 2, seen_at=18)),
     ("wire_is_whole", "do not go with its fate", lambda r: put(r.wire.switch, 0, 1)),
     ("wire_is_whole", "a NIC or a time", lambda r: put(r.wire.nic, 0, NICS)),

@@ -6,10 +6,10 @@ from collections import defaultdict, deque
 import numpy as np
 
 from hopsight.jit import hot, signed
+from hopsight.localizer.evidence.lapses import Lapses
 from hopsight.localizer.tuning import ENOUGH, RECENT_S, SILENT_S
 from hopsight.messages import LARGE, SORTS, Baseline
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
-from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import UNHEARD_S
 from hopsight.rates import lean_pace
 from hopsight.site import Site
@@ -17,7 +17,6 @@ from hopsight.topology.graph import BOUNCE, DOWN, UP, WAYS
 from hopsight.topology.multipath import Multipath
 
 ANSWERING_SHARE = 0.75  # chosen: of a rack's probes; with fewer prompt replies its hosts are in trouble
-GAP_S = 2.5 * RECENT_S  # derived: two rounds in a row in which no prober told of any probe
 MUTE_SHARE = 1 / 3  # chosen: with fewer than this, its ToR is never called healthy
 SLOW_SHARE = 0.02  # measured: and with more slow ones than this, they are overloaded rather than off
 LONGEST_STALL_S = 5.0  # derived: the 6 s after which a prober calls a NIC silent, less the 1 s before it lists it
@@ -52,8 +51,7 @@ class Baselines:
         self._rose_at = defaultdict[tuple[str, str], deque[float]](lambda: deque(maxlen=LASTING_DROPS[0]))
         self.sent_at = now  # when a prober last told of having sent any probe
         self.resumed_at = self._probed_at = -math.inf  # when the baseline last began after a gap; its last report
-        self.gap = -math.inf, -math.inf  # the reports on either side of the last spell without probes
-        self._idle_s = defaultdict[str, float](float)  # what each prober has told of, since it last told of any probe
+        self.lapses = Lapses(site.fabric)
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
         self.hosts = np.zeros((len(site.fabric) - site.fabric.first_tor, 3))  # as in Baseline, fading
         # For each rack: of the probes that get to its ToR just now, the share whose loss would be told from a slow or
@@ -84,14 +82,10 @@ class Baselines:
                 if before and baseline.counters.get(counter, 0) > before.counters.get(counter, 0):
                     self._rose_at[prober, counter].append(now)
             self._latest[prober] = now, baseline
-            self._idle_s[prober] += baseline.idle_s
+            self.lapses.hear_prober(prober, baseline, now)
             if baseline.hosts[:, SENT].any():
                 if now - self._probed_at > SILENT_S / 2:
                     self.resumed_at = now - baseline.seconds + baseline.idle_s
-                # A short gap is not told from a late report by when that comes, but the prober knows of it.
-                unwatched_s = min(now - self._probed_at - baseline.seconds + baseline.idle_s, self._idle_s.pop(prober))
-                if (now - self._probed_at > GAP_S or unwatched_s > SLICE_S) and self._probed_at > -math.inf:
-                    self.gap = self._probed_at, now
                 self._probed_at = now
             self.hosts[racks] += baseline.hosts * (not baseline.deaf)
             self.late_reply_at[self._tors][racks][baseline.hosts[:, ANSWERED_SLOWLY] > 0] = now

@@ -100,6 +100,7 @@ class Evidence:
     def hear_mirrors(self, analyzer: str, copies: np.ndarray, now: float) -> None:
         self.mirrors.hear(copies, now)
         self.policers.hear(analyzer, copies)
+        self.baselines.lapses.hear_analyzer(analyzer, bool(copies.any()), now)
 
     def has_no_copies(self, now: float) -> bool:
         """From any switch. Probes are still counted then, but no loss is put on a switch."""

@@ -623,7 +623,7 @@ class Trials(dict[int, Trial]):
         known, before = self._evidence.known, trial.odds
         probed = self._count_telling(trial, self._telling(trial, trial.fault), looks_shut, now)
         if probed > trial.probed[0]:
-            trial.note_probes(probed, self._evidence.baselines.gap, now)
+            trial.note_probes(probed, self._evidence.baselines.lapses.last_at(trial.node), now)
         sought = self.sought_of(trial.fault)
         trial.odds = _odds(trial, probed, sought)
         trial.clean = min(max(trial.clean + before - trial.odds, 0), FEW * CLEAR_ODDS)

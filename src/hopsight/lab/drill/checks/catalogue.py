@@ -54,6 +54,7 @@ PROMISES: dict[str, tuple[Check, ...]] = {
         detection.alerts_in_time,
         detection.every_fault_alerted,
         detection.no_false_all_clear,
+        detection.no_all_clear_between_spells,
         detection.alerts_resolve,
         detection.no_unprobed_all_clear,
         coverage.coverage_read,

@@ -1,6 +1,7 @@
 """Promise 4, first half: loss on a covered switch is alerted in time, and the alert lasts as long as the fault."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
@@ -11,6 +12,7 @@ from hopsight.lab.drill.checks.matching import causes_of, names, tells
 from hopsight.lab.drill.checks.reach import needs_missing_loopback, visited_by_loopbacks
 from hopsight.lab.drill.record import Alert, Episode, Fault, Record
 
+FLAPPING_S = 28  # the 30 s of clean probes that an all-clear takes, less the time to hear of a new spell
 TOO_SOON_S = 10  # an all-clear takes 30 s of clean probes; of so few after a fault's end, none can be true
 
 
@@ -61,6 +63,19 @@ def no_false_all_clear(record: Record) -> Iterator[str]:
             during = fault.start <= after.seen_at and moment <= fault.end
             if during and names(before, fault) and not any(tells(record.open_alert(e, moment), fault) for e in ends):
                 yield f"{after} is a false all-clear for {fault}"
+
+
+def no_all_clear_between_spells(record: Record) -> Iterator[str]:
+    """Events that differ only in their times, with short pauses between them, are spells of one flapping fault. Once it
+    has an alert, that may not resolve before the last spell, even if no spell is due an alert by itself."""
+    spells = defaultdict[str, list[Fault]](list)
+    for fault in sorted(record.faults, key=lambda fault: fault.start):
+        spells[fault.spec.model_dump_json(exclude={"at", "lasts", "expect", "within"})].append(fault)
+    for spell, following in (pair for alike in spells.values() for pair in pairwise(alike)):
+        for before, after in pairwise(record.history_of(spell.spec.switch)):
+            is_between = spell.end < after.seen_at < following.start < spell.end + FLAPPING_S
+            if is_between and after.state == "resolved" and names(before, spell):
+                yield f"{after} is a false all-clear, {after.seen_at - spell.end:.0f} s after {spell}, which comes back"
 
 
 def alerts_resolve(record: Record) -> Iterator[str]:
