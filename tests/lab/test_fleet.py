@@ -6,13 +6,19 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import yaml
 
 from hopsight.inputs import BadInput, validate
 from hopsight.lab.drill.reading import read_rows
 from hopsight.lab.fleet.growth import grown_scenario
+from hopsight.lab.fleet.packing import TICK_S, pack, unpack
 from hopsight.lab.fleet.plan import FleetPlan
+from hopsight.lab.network.clos import topology_of
+from hopsight.topology.load import build_fabric
 
 FIRST = Path(__file__).parents[2] / "drills" / "first.yaml"
 HOPSIGHT = [sys.executable, "-m", "hopsight", "fleet"]
@@ -41,6 +47,29 @@ def test_the_scenarios_settings_reach_every_machine(tmp_path: Path) -> None:
 def test_the_machines_must_fit_the_scenario() -> None:
     with pytest.raises(BadInput, match="edges: the scenario needs"):
         plan_for(["10.0.0.1"])
+
+
+@pytest.mark.parametrize("rows", [0, 1, 5000])
+def test_any_ground_truth_is_the_same_after_packing(tmp_path: Path, rows: int) -> None:
+    fabric, draw = build_fabric(topology_of(plan_for(["a", "b"]).scenario)), np.random.default_rng(rows)
+
+    def any_of(values: list, kind: pa.DataType) -> pa.Array:
+        return pa.array(values, kind).take(draw.integers(len(values), size=rows))
+
+    columns = {
+        "probe_id": draw.integers(2**63, size=rows, dtype=np.uint64),
+        "sent_at": 1.8e9 + draw.uniform(0, 100, rows),
+        "marked": draw.random(rows) < 0.5,
+        "nic": any_of([*[None] * 99, *range(len(fabric.nic_address))], pa.int32()),
+        "fate": any_of(["answered", "switch_dropped"], pa.string()),
+        "switch": any_of([None, *fabric.names[:2]], pa.string()),
+        "leg": any_of([None, "probe", "reply"], pa.string()),
+        "event": any_of([None, 0, 300], pa.int32()),
+    }
+    pq.write_table(truth := pa.table(columns), tmp_path / "wire")
+    truth, found = truth.sort_by("probe_id"), unpack(pack(tmp_path / "wire", fabric), fabric)
+    assert found.drop(["sent_at"]).equals(truth.drop(["sent_at"]))
+    assert np.allclose(found["sent_at"], truth["sent_at"], rtol=0, atol=TICK_S / 2)
 
 
 @pytest.mark.cluster

@@ -1,5 +1,6 @@
 """The drill's clients, on a machine whose clock stays true."""
 
+import lzma
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -9,9 +10,12 @@ from tempfile import TemporaryDirectory
 from hopsight.console.client import ApiUnavailable, Client
 from hopsight.lab.cluster import NotReady
 from hopsight.lab.conditions import PlannedWork
+from hopsight.lab.drill import files
 from hopsight.lab.drill.planned_work import work_on
 from hopsight.lab.drill.watchers import Watchers, read_again
 from hopsight.lab.fleet.plan import READ_AGAIN_S, DrillClock, FleetPlan
+
+PACKED_COVERAGE = files.COVERAGE + ".xz"  # each second's reading may list thousands of switches
 
 
 def watch(plan: FleetPlan, out: Path) -> None:
@@ -40,3 +44,5 @@ def watch(plan: FleetPlan, out: Path) -> None:
             clock.sleep_until(plan.first_reading_ends_at)
         clock.sleep_until(plan.first_reading_ends_at + READ_AGAIN_S)
         read_again(client, out, sample)
+    (out / PACKED_COVERAGE).write_bytes(lzma.compress((out / files.COVERAGE).read_bytes()))
+    (out / files.COVERAGE).unlink()

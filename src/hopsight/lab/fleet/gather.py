@@ -1,12 +1,14 @@
 """Joins what each machine wrote into one record, like that of a drill on one machine."""
 
 import json
+import lzma
 import shutil
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Literal
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import yaml
 
@@ -14,8 +16,12 @@ from hopsight.inputs import BadInput, Strict, read_model
 from hopsight.lab.drill import files
 from hopsight.lab.drill.record import Run
 from hopsight.lab.drill.runner import copies_received
-from hopsight.lab.fleet.machine import PART, Part
+from hopsight.lab.fleet.clients import PACKED_COVERAGE
+from hopsight.lab.fleet.machine import PACKED_WIRE, PART, Part
+from hopsight.lab.fleet.packing import unpack
 from hopsight.lab.fleet.plan import FleetPlan
+from hopsight.lab.network.clos import topology_of
+from hopsight.topology.load import build_fabric
 
 MACHINES = "machines.jsonl"
 READINGS = (
@@ -24,7 +30,6 @@ READINGS = (
     files.ALERTS,
     files.FINAL_ALERTS,
     files.ACKS,
-    files.COVERAGE,
     files.COUNTERS,
 )
 
@@ -40,19 +45,21 @@ class Outage(Strict):
 
 def gather(plan: FleetPlan, found_in: Path, outages: list[Outage], out: Path) -> list[Part]:
     """`found_in` holds, at any depth, the folders that the machines and the clients wrote."""
-    paths, readings = sorted(found_in.rglob(PART)), next(found_in.rglob(files.FINAL_OUTCOMES), None)
+    paths, readings = sorted(found_in.rglob(PART)), next(found_in.rglob(PACKED_COVERAGE), None)
     parts = [read_model(path, Part) for path in paths]
     if missing := {*plan.addresses().values()} - {part.address for part in parts}:
         raise BadInput(f"{found_in}: has no {PART} from {min(missing)}")
     if readings is None:
-        raise BadInput(f"{found_in}: has no {files.FINAL_OUTCOMES} from the clients")
+        raise BadInput(f"{found_in}: has no {PACKED_COVERAGE} from the clients")
     out.mkdir(parents=True, exist_ok=True)
     for name in READINGS:
         shutil.copyfile(readings.with_name(name), out / name)
+    (out / files.COVERAGE).write_bytes(lzma.decompress(readings.read_bytes()))
     for path in paths:
         shutil.copytree(path.with_name(files.LOGS), out / files.LOGS, dirs_exist_ok=True)
-    wires = [path.with_name(files.WIRE) for path, part in zip(paths, parts, strict=True) if part.recording]
-    pq.write_table(pq.read_table(wires), out / files.WIRE)
+    wires = [path.with_name(PACKED_WIRE) for path, part in zip(paths, parts, strict=True) if part.recording]
+    fabric = build_fabric(topology_of(plan.scenario))
+    pq.write_table(pa.concat_tables(unpack(wire.read_bytes(), fabric) for wire in wires), out / files.WIRE)
     _write_events(plan, parts, outages, out)
     (out / files.RUN).write_text(_run(parts, out).model_dump_json(indent=2))
     (out / MACHINES).write_text("".join(part.model_dump_json(exclude={"events"}) + "\n" for part in parts))

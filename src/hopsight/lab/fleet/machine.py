@@ -5,6 +5,7 @@ copies to its own analyzer. So only the system's own traffic crosses the network
 """
 
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import asdict
 from functools import partial
@@ -17,14 +18,16 @@ from pydantic import BaseModel
 from hopsight.lab.cluster import CONFIG, TOPOLOGY, NotReady
 from hopsight.lab.drill import files
 from hopsight.lab.drill.runner import TICK_S, cores_between
+from hopsight.lab.fleet.packing import pack
 from hopsight.lab.fleet.plan import KILL_ALL_S, START_ALL_S, DrillClock, FleetPlan
-from hopsight.lab.network.clos import topology_as_told
+from hopsight.lab.network.clos import topology_as_told, topology_of
 from hopsight.lab.network.control import Lab, Recording
 from hopsight.lab.scenario import ProcessFailure
 from hopsight.ledger.store.founding import allow_first_start
 from hopsight.supervisor import Supervisor, cpu_seconds, peak_rss_mb
+from hopsight.topology.load import build_fabric
 
-PART = "part.json"
+PART, PACKED_WIRE = "part.json", "wire.packed"
 
 Step = tuple[float, Callable[[], object]]  # a second of the drill, and what to do then
 
@@ -64,6 +67,8 @@ class Machine:
         config.probers = {name: prober for name, prober in config.probers.items() if name in self._own}
         config.analyzers = {name: analyzer for name, analyzer in config.analyzers.items() if name in self._own}
         self._lab = Lab(plan.scenario, config, state) if config.probers else None
+        self._wire, self._packer = state / files.WIRE, ThreadPoolExecutor(1)
+        self._written: Future[None] | None = None
         self._killed_at: dict[int, float] = {}
         self._localizers_s: dict[str, float] = {}  # their CPU time at second 0
 
@@ -74,6 +79,7 @@ class Machine:
                 running.enter_context(self._lab)
                 if (late_s := self._clock.second()) > 0:
                     raise NotReady(f"the lab was up {late_s:.0f} s after second 0")
+            running.enter_context(self._packer)
             running.enter_context(self._nodes)
             for second, step in sorted(self._timetable(), key=lambda step: step[0]):
                 self._watch_until(second)
@@ -103,6 +109,8 @@ class Machine:
     def _watch_until(self, second: float) -> None:
         while (now := self._clock.second()) < second:
             self._part.crashes += [log.name for log in self._nodes.revive()]
+            if self._written and self._written.done():
+                self._written.result()  # raises what went wrong
             self._clock.sleep_until(min(second, now + TICK_S))
 
     def _kill(self, index: int, node: str) -> None:
@@ -134,10 +142,17 @@ class Machine:
         part.machine = _since(part.machine, _machine_totals(part.address))
         part.peak_rss_mb = self._nodes.peak_rss_mb() | {"lab": peak_rss_mb(self._lab_processes())}
         if self._lab:
-            part.recording = self._lab.write_wire(self._out / files.WIRE)
+            part.recording = self._lab.write_wire(self._wire)
 
     def _write_part(self) -> None:
-        (self._out / PART).write_text(self._part.model_dump_json(indent=2))
+        """Packing takes many seconds at full size, and the timetable must go on meanwhile."""
+        self._written = self._packer.submit(self._pack_up, self._part.model_dump_json(indent=2))
+
+    def _pack_up(self, part: str) -> None:
+        if self._lab:
+            (self._out / PACKED_WIRE).write_bytes(pack(self._wire, build_fabric(topology_of(self._plan.scenario))))
+            self._wire.unlink()
+        (self._out / PART).write_text(part)
 
     def _cpu_seconds(self) -> dict[str, float]:
         return self._nodes.cpu_seconds() | {"lab": cpu_seconds(self._lab_processes())}
