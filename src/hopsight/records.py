@@ -1,5 +1,6 @@
 """What the system confirms and reports: outcomes, alerts and coverage."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Any, Literal, NamedTuple
@@ -298,7 +299,7 @@ class Tally(NamedTuple):
 
 @dataclass(frozen=True)
 class Coverage:
-    """One localizer's view, with an entry for each switch in the fabric's order."""
+    """The view of one cell, or of several joined, with an entry for each of its switches in the fabric's order."""
 
     reasons: np.ndarray  # uint8, Reason
     floors: np.ndarray  # float32: the least one-way loss that would be alerted in time; 1 if none would
@@ -316,6 +317,7 @@ class Coverage:
     mirrored: np.ndarray = field(default_factory=lambda: np.zeros(0, bool))
     standing: list[str] = field(default_factory=list)  # the open alerts that are not in doubt: see `Alerting.standing`
     gaps: dict[str, tuple[float, float]] = field(default_factory=dict)  # in those of `clean_s`: see `Trial.gaps`
+    cell_size: int = 0  # the setting by which the fabric was divided; 0 if this is a view of all of it
     memory: bytes = b""  # see ledger/remembered.py. It is stored apart, so a view that is read back has none
 
 
@@ -324,3 +326,20 @@ class Publication(NamedTuple):
 
     revision: int
     view: Coverage | None
+    fenced_by: int = 0  # the term of the cell's owner, if the caller's view was refused because of it
+    others: Mapping[int, Coverage] = {}  # in a reading, the views of the cells after the first
+
+
+class Owner(NamedTuple):
+    """A localizer as it writes for a cell. The ledger refuses it once one with a later term has written."""
+
+    cell: int
+    cells: int  # how many there are
+    term: int
+    localizer: str  # breaks a tie
+
+
+class Fenced(NamedTuple):
+    """The answer to a write by a cell's former owner."""
+
+    term: int  # of the present one

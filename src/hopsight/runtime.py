@@ -57,10 +57,6 @@ class ThreadClerk:
         self._waiting.append(then)
         self._calls.put((method, args, by))
 
-    def disown(self) -> None:
-        """The calls asked for so far are still made, but nobody is told their answers."""
-        self._waiting = deque([lambda answer: None] * len(self._waiting))
-
     def _work(self) -> None:
         while True:
             method, args, by = self._calls.get()

@@ -29,7 +29,7 @@ class Split:
             return False
         if not self._is_reading and now >= self._read_at + POLL_S:
             self._is_reading = True
-            self._clerk.ask("read_coverage", then=self._read)
+            self._clerk.ask("read_first_view", then=self._read)
         return now - self._seen_at < FRESH_S and self._outranks_us(self._theirs)
 
     def _read(self, answer: tuple[Publication, int] | Exception) -> None:

@@ -199,10 +199,10 @@ async def coverage(node: Node, request: Request) -> CoverageReport:
     return picture.report()
 
 
-@router.get("/switches", dependencies=PAGES.for_route)
-def switches(node: Node) -> list[SwitchCoverage]:
+@router.get("/switches", response_model=list[SwitchCoverage], dependencies=PAGES.for_route)
+def switches(node: Node) -> Response:
     """Each switch's coverage, with its reason and floor."""
-    return node.tracker.confirmed_picture()[0].switches()
+    return Response(node.tracker.confirmed_picture()[0].switches_json, media_type="application/json")
 
 
 @router.get("/switches/{switch:path}", responses=problems(404))

@@ -55,6 +55,8 @@ class Scrape:
         )
         yield _gauge("blind", "Whether this api node is stale, or no probe, reply or copy is seen.", self.status.blind)
         yield _gauge("stale", "Whether this api node has no quorum or no fresh analysis.", self.status.stale)
+        yield _gauge("cells", "The cells into which the fabric is divided.", self.picture.cell_count)
+        yield _gauge("unwatched_cells", "Cells with no fresh analysis, or a blind one.", self.picture.unwatched_cells)
         reasons = {(reason.coverage, reason.name): count for reason, count in self.picture.reason_counts().items()}
         reasons["unobserved", LEFT_OUT] = self.picture.left_out_count
         yield _gauges("switches", "Switches by coverage and its reason.", ("coverage", "reason"), reasons)
@@ -77,10 +79,10 @@ class Scrape:
         nodes = {
             **{("prober", name): reported.get(name) for name in self.config.probers},
             **{("analyzer", name): reported.get(name) for name in self.config.analyzers},
-            **{("localizer", name): reported.get(f"localizer/{name}") for name in self.config.analyzers},
+            **{("localizer", name): reported.get(f"localizer/{name}") for name in self.config.localizers},
         }
         up = {node: counters is not None for node, counters in nodes.items()}
-        yield _gauges("node_up", "Whether the localizer in charge hears from it.", ("role", "node"), up)
+        yield _gauges("node_up", "Whether the owner of some cell hears from it.", ("role", "node"), up)
         counting = {node: counters for node, counters in nodes.items() if counters}
         started = {node: counters.get("started_at", 0) / 1000 for node, counters in counting.items()}
         yield _gauges("node_start_time_seconds", "When it started, by its own clock.", ("role", "node"), started)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import structlog
 
 from hopsight.config import Config
-from hopsight.console.coverage import STALE_AFTER_S, Picture, Reading
+from hopsight.console.coverage import STALE_AFTER_S, Picture, Pictures, Reading
 from hopsight.console.curves import Curves
 from hopsight.inputs import BadInput
 from hopsight.ledger.alert_state import Alert, AlertState
@@ -59,7 +59,7 @@ class Tracker:
         self._has_quorum, self._generation = True, 0
         self._lost: dict[str, LostAlert] = {}
         self._advice: str | None = None  # what a person should do about the stores
-        self._reading = Reading()
+        self._reading, self._pictures, self._confirmed_pictures = Reading(), Pictures(), Pictures()
         self._read_at = self._room_checked_at = self._sees_until = -math.inf
         self._refused_at = -math.inf  # when a request began that found the ledger gone
         self._interrupted_at = -math.inf  # when the last long gap between reads ended
@@ -74,7 +74,8 @@ class Tracker:
 
     def picture(self) -> Picture:
         reading = replace(self._reading, coverage=None) if self._read_at < self._refused_at else self._reading
-        return Picture(self._fabric, reading, self.alerts.open, time.monotonic(), self._config.probers, self._advice)
+        now, probers = time.monotonic(), self._config.probers
+        return self._pictures.of(self._fabric, reading, self.alerts.open, now, probers, self._advice)
 
     def is_deserted(self) -> bool:
         """Whether the localizers no longer report on this node's topology. A ledger that cannot be read, or has only
@@ -97,7 +98,8 @@ class Tracker:
             works, alerts, reading = [], self.alerts, Reading()
             self._refused_at = max(self._refused_at, asked_at)
         worked_on, probers = [work.switch for work in works], self._config.probers
-        return Picture(self._fabric, reading, alerts.open, time.monotonic(), probers, self._advice, worked_on), alerts
+        now, pictures = time.monotonic(), self._confirmed_pictures
+        return pictures.of(self._fabric, reading, alerts.open, now, probers, self._advice, worked_on), alerts
 
     @property
     def saw_at(self) -> float:
@@ -159,8 +161,8 @@ class Tracker:
                 self._reading, self._generation = Reading(), lineage.current.id
             elif last_alert > self.alerts.cursor:
                 self._catch_up()
-            self._reading, self._read_at = self._reading.followed_by(found, now), now
-            is_blind = self.picture().blind
+            self._reading, self._read_at = self._reading.followed_by(found, now, self._fabric), now
+            is_blind = bool(self.picture().blindness)  # even if only to one cell
             self._sees_until = min(self._sees_until, now) if is_blind else self._reading.made_after + STALE_AFTER_S
             if view := self._reading.coverage:
                 fired = {switch: self.alerts.last[switch].fired.seq for switch in self.alerts.open}

@@ -20,6 +20,7 @@ from hopsight.ledger.etcd import (
     LedgerUnavailable,
     Message,
     delete,
+    delete_under,
     found,
     get,
     get_under,
@@ -31,11 +32,23 @@ from hopsight.ledger.etcd import (
     written_less_than,
 )
 from hopsight.ledger.lineage import Generation, Lineage
+from hopsight.ledger.owners import write_as
 from hopsight.ledger.remembered import Memory, MemoryWrites, read_memories
 from hopsight.ledger.rollback import Rollbacks, in_generation
 from hopsight.ledger.room import Room, measure_room
 from hopsight.ledger.transport import credentials
-from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, OpenBatch, Publication, Seal, epoch_of
+from hopsight.records import (
+    AlertEvent,
+    Coverage,
+    Fenced,
+    Intent,
+    Maintenance,
+    OpenBatch,
+    Owner,
+    Publication,
+    Seal,
+    epoch_of,
+)
 
 __all__ = ["Ledger", "LedgerUnavailable", "Overtaken"]
 
@@ -143,7 +156,9 @@ class Ledger:
             if reply.succeeded or not still_open:
                 return reply.succeeded or any(stored.value == value for stored in sealed)
 
-    def append_alert(self, event: AlertEvent, generation: int | None = None, is_rise: bool = False) -> bool:
+    def append_alert(
+        self, event: AlertEvent, generation: int | None = None, is_rise: bool = False, owner: Owner | None = None
+    ) -> bool | Fenced:
         """False unless `event.seq` follows the switch's last. False for a new alert, or one that `is_rise` to
         critical, while its switch or its link's far end is in maintenance; or if that end is alerted for the link.
 
@@ -164,7 +179,9 @@ class Ledger:
 
         while True:
             choices = [following(self._last_alert_position + missed) for missed in range(POSITIONS_TRIED)]
-            reply = self.etcd.first_of(choices, [get(latest_key), *map(get, watched), counter_now])
+            reply = write_as(owner, self.etcd, choices, [get(latest_key), *map(get, watched), counter_now])
+            if isinstance(reply, Fenced):
+                return reply
             latest, *others, counter = found(reply)
             self._last_alert_position = times_written(counter)
             if reply.succeeded:
@@ -254,20 +271,33 @@ class Ledger:
         self.rollbacks.lineage_of(current)
         return {keys.name_in(keys.MEMBER, member.key): member.value.decode() for member in members}
 
-    def publish_coverage(self, view: Coverage) -> Publication:
-        """Refused if a view has come since `view.after_revision`. The answer then has that one."""
-        fence, value = unchanged_since(keys.COVERAGE, view.after_revision), codec.encode_coverage(view)
-        writes = [put(keys.COVERAGE, value), *self._memory_writes.puts("", view.memory)]
-        reply = self.etcd.txn([fence], writes, [get(keys.COVERAGE)])
+    def publish_coverage(self, view: Coverage, owner: Owner | None = None) -> Publication:
+        """Refused if the cell has a later owner, or has had a view since `view.after_revision`. The answer then has the
+        view that stands. The first cell's writer also removes the views of cells that there no longer are."""
+        cell, cells = (owner.cell, owner.cells) if owner else (0, 1)
+        key, name = (keys.numbered(keys.CELL_COVERAGE, cell), str(cell)) if cell else (keys.COVERAGE, "")
+        writes = [put(key, codec.encode_coverage(view)), *self._memory_writes.puts(name, view.memory)]
+        if not cell:
+            writes.append(delete_under(keys.CELL_COVERAGE, keys.numbered(keys.CELL_COVERAGE, cells)))
+        reply = write_as(owner, self.etcd, [([unchanged_since(key, view.after_revision)], writes)], [get(key)])
+        if isinstance(reply, Fenced):
+            return _publication(self.etcd.txn((), [get(key)]))._replace(fenced_by=reply.term)
         if reply.succeeded:
-            self._memory_writes.confirm("")
+            self._memory_writes.confirm(name)
         return _publication(reply)
 
     def read_memories(self) -> list[Memory]:
         return read_memories(self.etcd)
 
     def read_coverage(self) -> tuple[Publication, int]:
-        """Also the position of the last alert event at that moment."""
+        """Every cell's view, and the position of the last alert event at that moment."""
+        reply = self.etcd.txn((), [get(keys.COVERAGE), get(keys.ALERT_COUNTER), get_under(keys.CELL_COVERAGE)])
+        _, counter, others = found(reply)
+        views = {keys.number_in(stored.key): codec.decode_coverage(stored.value) for stored in others}
+        return _publication(reply)._replace(others=views), times_written(counter)
+
+    def read_first_view(self) -> tuple[Publication, int]:
+        """As `read_coverage`, for the first cell alone."""
         reply = self.etcd.txn((), [get(keys.COVERAGE), get(keys.ALERT_COUNTER)])
         return _publication(reply), times_written(found(reply)[1])
 

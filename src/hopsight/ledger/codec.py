@@ -79,7 +79,7 @@ def encode_coverage(coverage: Coverage) -> bytes:
     tallies, date = (coverage.rechecks, coverage.peers), (coverage.after_revision, coverage.after_s)
     doubts = [suspect.model_dump() for suspect in coverage.suspects], coverage.untested
     rest = coverage.topology, *date, coverage.clean_s, *doubts, coverage.mirrored.tobytes(), ()
-    newest = coverage.standing, coverage.gaps, ()
+    newest = coverage.standing, coverage.gaps, (), coverage.cell_size
     return pack(reasons, floors, notices, coverage.nodes, *tallies, *rest, *newest)
 
 
@@ -91,7 +91,7 @@ def off_in_old_view(data: bytes) -> list[str]:
 def decode_coverage(data: bytes) -> Coverage:
     reasons, floors, notices, nodes, rechecks, peers, topology, revision, after_s, *rest = unpack(data)
     clean_s, suspects, untested, *newer = rest  # an older version's view lacks the last
-    mirrored, _, standing, gaps, _ = newer + [b"", [], list(clean_s), {}, []][len(newer) :]
+    mirrored, _, standing, gaps, _, cell_size = newer + [b"", [], list(clean_s), {}, [], 0][len(newer) :]
     return Coverage(
         np.frombuffer(reasons, np.uint8),
         np.frombuffer(floors, "<f4"),
@@ -108,4 +108,5 @@ def decode_coverage(data: bytes) -> Coverage:
         np.frombuffer(mirrored, bool),
         standing,
         {switch: tuple(seconds) for switch, seconds in gaps.items()},
+        cell_size=cell_size,
     )

@@ -210,9 +210,10 @@ class Etcd:
         """One commit, in which the first choice whose conditions hold is carried out. The reply is as from `txn`."""
         for when, then in reversed(choices[1:]):
             otherwise = [rpc.RequestOp(request_txn=rpc.TxnRequest(compare=when, success=then, failure=otherwise))]
-        reply = self.txn(*choices[0], otherwise)
+        reply = whole = self.txn(*choices[0], otherwise)
         while reply.responses and reply.responses[0].HasField("response_txn"):
             reply = reply.responses[0].response_txn
+        reply.header.revision = whole.header.revision  # a nested reply has none
         return reply
 
     def read(self, *gets: Message) -> list[Sequence[Message]]:
@@ -264,8 +265,8 @@ def delete(key: bytes) -> Message:
     return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key))
 
 
-def delete_under(prefix: bytes) -> Message:
-    return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=prefix, range_end=end_of(prefix)))
+def delete_under(prefix: bytes, start: bytes | None = None) -> Message:
+    return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=start or prefix, range_end=end_of(prefix)))
 
 
 def written(key: bytes, times: int) -> Message:
@@ -289,6 +290,11 @@ def holds(key: bytes, value: bytes) -> Message:
 def holds_less_than(key: bytes, value: bytes) -> Message:
     """False if the key does not exist."""
     return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.LESS, value=value)
+
+
+def holds_more_than(key: bytes, value: bytes) -> Message:
+    """False if the key does not exist."""
+    return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.GREATER, value=value)
 
 
 def times_written(key_values: Sequence[Message]) -> int:

@@ -41,7 +41,9 @@ MAINTENANCE = b"hopsight/maintenance/"  # switch -> Maintenance, as JSON; it sta
 MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # switch -> nothing; put at each start and end
 
 MEMBER = b"hopsight/member/"  # name -> mailbox address
-COVERAGE = b"hopsight/coverage"  # the newest Coverage
+COVERAGE = b"hopsight/coverage"  # the newest Coverage of the first cell
+CELL_COVERAGE = COVERAGE + b"/"  # cell -> that of each of the others
+OWNER = CHECKED + b"owner/"  # cell -> the term and the name of its last writer: see owners.py
 COVERAGE_NAMES = COVERAGE + b"-names"  # only read: a topology and its switches, from before MEMORY
 MEMORY = b"hopsight/memory/"  # cell -> Memory: see remembered.py
 DISK_FULL = b"hopsight/disk-full"  # a sentence, while a store is short of disk

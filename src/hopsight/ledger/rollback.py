@@ -65,6 +65,7 @@ def _try_to_note(
         epochs.raising_to(last),
         delete_under(keys.FENCE),
         delete(keys.COVERAGE),
+        delete_under(keys.CELL_COVERAGE),
         put(keys.LOST, loss.model_copy(update={"at": time.time()}).model_dump_json().encode()),
     ]
     return last if _begin(etcd, current, known, changes, lost=True, after=after) else None

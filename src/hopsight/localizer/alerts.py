@@ -21,10 +21,16 @@ SEND_WITHIN_S = 1.0  # a decision that other calls, or a pause, have held up for
 
 class AlertWriter:
     def __init__(
-        self, clerk: Clerk, counters: Counter[str], changed: Callable[[AlertEvent], None] = lambda event: None
+        self,
+        clerk: Clerk,
+        counters: Counter[str],
+        changed: Callable[[AlertEvent], None] = lambda event: None,
+        owns: Callable[[str], bool] = lambda switch: True,
     ) -> None:
-        """`changed` is told of each switch's last event when it is learnt, whoever wrote it."""
-        self._clerk, self._counters, self._changed = clerk, counters, changed
+        """`changed` is told of each switch's last event when it is learnt, whoever wrote it. It knows the whole fleet's
+        alerts, but lists and writes only those of the switches that its cell `owns`."""
+        self._clerk, self._counters, self._changed, self._owns = clerk, counters, changed, owns
+        self._own_open: set[str] = set()
         self.latest: dict[str, AlertEvent] = {}
         self.maintenance: set[str] = set()
         self._claims: dict[str, AlertEvent] = {}
@@ -45,11 +51,12 @@ class AlertWriter:
         return self._claims.get(switch)
 
     def open_switches(self) -> list[str]:
-        return sorted(self._claims)
+        return sorted(self._own_open)
 
     def reopened(self) -> list[str]:
         """The switches whose alert is open only because the ledger has lost its resolution."""
-        return sorted(switch for switch, event in self._reopened.items() if self.latest.get(switch) == event)
+        still = (switch for switch, event in self._reopened.items() if self.latest.get(switch) == event)
+        return sorted(filter(self._owns, still))
 
     def had_fired_again(self, switch: str) -> bool:
         """Of one that is `reopened`: whether the ledger has lost a later alert too, which was open."""
@@ -80,6 +87,8 @@ class AlertWriter:
         return True
 
     def _refusal(self, event: AlertEvent, now: float) -> str | None:
+        if not self._owns(event.switch):
+            return "for_another_cell"
         if not self.is_fresh(now):
             return "ledger_not_read"
         if self.is_writing(event.switch):
@@ -134,6 +143,7 @@ class AlertWriter:
         """The ledger has gone back, as after a restore. It would refuse any event that followed this one."""
         self._counters["alerts_forgotten"] += 1
         del self.latest[lost.switch]
+        self._own_open.discard(lost.switch)
         if self._claims.pop(lost.switch, None):
             self._changed(lost.model_copy(update={"state": "resolved"}))
 
@@ -144,9 +154,11 @@ class AlertWriter:
         self.latest[event.switch] = event
         if event.state == "resolved":
             self._claims.pop(event.switch, None)
+            self._own_open.discard(event.switch)
             self._resolutions[event.switch] = event
         elif not (event.state == "acknowledged" and last and last.seq == event.seq - 1 and self.open(event.switch)):
             self._claims[event.switch] = event
+            self._own_open.update(filter(self._owns, [event.switch]))
         self._changed(event)
 
 

@@ -85,7 +85,7 @@ class AlertmanagerCourier(Courier):
         """As the peer turns slow, the next step's heartbeat comes too late. Only one is added: the peer may be busy."""
         while not self._stopped.wait(FIRST_RETRY_S):
             with suppress(Exception):  # the steps report what is wrong
-                if time.monotonic() >= self._beat_due_at and not self._tracker.picture().blind:
+                if time.monotonic() >= self._beat_due_at and not self._tracker.picture().blindness:
                     self._beat_due_at, peer_now = math.inf, time.monotonic() + self._peer_ahead_s
                     body = json.dumps([self._heartbeat(peer_now, peer_now)]).encode()
                     self._call("POST", self._url, self._headers | {"content-type": "application/json"}, body)
@@ -110,7 +110,8 @@ class AlertmanagerCourier(Courier):
         faults += _renewed([alert for alert in _named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
         self._send([*faults, *self._own_health(held, peer_now), *self._loss(peer_now)])
         self._told = _start_of(held), peer_now
-        next_at = asked_at + (BLIND_REPEAT_S if self._left or doubted or self._tracker.picture().blind else REPEAT_S)
+        is_pressing = self._left or doubted or self._tracker.picture().blindness
+        next_at = asked_at + (BLIND_REPEAT_S if is_pressing else REPEAT_S)
         self._history.alerts(alerts.cursor, max(0.0, min(next_at, self._pages_at) - time.monotonic()), limit=1)
 
     def _page_on_time(self) -> None:
@@ -235,7 +236,7 @@ class AlertmanagerCourier(Courier):
 
     def _own_health(self, held: list[Posted], peer_now: float) -> list[Posted]:
         """A node that is cut off cannot know whether another sees. The other's heartbeat at the peer tells it."""
-        blindness, now, self._pages_at = self._tracker.picture().blindness, time.monotonic(), math.inf
+        blindness, now, self._pages_at = (picture := self._tracker.picture()).blindness, time.monotonic(), math.inf
         exact_now = peer_now + self._rounded_off_s
         if not blindness:
             self._saw_at, self._expects_beat = now, True
@@ -255,7 +256,8 @@ class AlertmanagerCourier(Courier):
             # A node that was cut off before this one went blind can learn only here when it did.
             is_news = unseen_s < min(beat_age_s - SAME_MOMENT_S, BLIND_FOR_S)
             return [self._heartbeat(peer_now, exact_now - unseen_s)] if is_news else []
-        summary = f"hopsight is blind, so no switch is watched: {'; '.join(blindness)}"
+        extent = "blind, so no switch is watched" if picture.blind else "partly blind"
+        summary = f"hopsight is {extent}: {'; '.join(blindness)}"
         page, paged = self._health_alert(BLIND, "critical", summary, peer_now, FIRING_LIFE_S), _named(BLIND, held)
         is_slow = self._request_s > SLOW_S
         return [] if any(is_slow or _content(old) == _content(page) for old in _lasting(paged, peer_now)) else [page]

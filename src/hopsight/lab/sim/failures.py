@@ -65,7 +65,7 @@ class Failures:
                 node.resume()
 
     def _nodes_on(self, machine: str) -> list[SimulatedNode]:
-        return [nodes[machine] for nodes in self.roster.values() if machine in nodes]
+        return [node for nodes in self.roster.values() for node in nodes.values() if node.machine == machine]
 
     def steer_copies(self, network: Network, take_in_packets: Callable[[], None]) -> None:
         """Starts the management path's health check, which moves a silent analyzer's switches to the others."""

@@ -1,10 +1,22 @@
 """A ledger in memory, with the calls that probers, analyzers and localizers make of the real one."""
 
+from collections import Counter
 from collections.abc import Callable
 
 from hopsight.lab.sim.agenda import Agenda
 from hopsight.ledger.remembered import Memory
-from hopsight.records import AlertEvent, Coverage, Intent, Maintenance, OpenBatch, Publication, Seal, epoch_of
+from hopsight.records import (
+    AlertEvent,
+    Coverage,
+    Fenced,
+    Intent,
+    Maintenance,
+    OpenBatch,
+    Owner,
+    Publication,
+    Seal,
+    epoch_of,
+)
 
 
 class MemoryLedger:
@@ -20,7 +32,10 @@ class MemoryLedger:
         self._latest: dict[str, AlertEvent] = {}
         self.alerts: list[tuple[float, AlertEvent]] = []  # each with the moment at which it became durable
         self._newest = Publication(0, None)  # only views count as revisions
-        self._memory = b""
+        self._others: dict[int, Coverage] = {}  # the views of the cells after the first
+        self._revisions: Counter[int] = Counter()  # of each cell's view
+        self._memories: dict[int, bytes] = {}  # by cell
+        self._owners: dict[int, Owner] = {}
 
     def new_epoch(self, prober: str, used_up: int = 0) -> int:
         for previous in self._epochs.get(prober, ()):
@@ -49,7 +64,11 @@ class MemoryLedger:
             self._sealed(self._agenda.now, seal)
         return first
 
-    def append_alert(self, event: AlertEvent, generation: int | None = None, is_rise: bool = False) -> bool:
+    def append_alert(
+        self, event: AlertEvent, generation: int | None = None, is_rise: bool = False, owner: Owner | None = None
+    ) -> bool | Fenced:
+        if term := self._later_term(owner):
+            return Fenced(term)
         last, theirs, is_new = (
             self._latest.get(event.switch),
             self._latest.get(event.peer or ""),
@@ -60,6 +79,7 @@ class MemoryLedger:
             return False
         if follows := event.seq == (last.seq if last else 0) + 1:
             self._latest[event.switch] = event
+            self._owners |= {owner.cell: owner} if owner else {}
             self.alerts.append((self._agenda.now, event))
         return follows or event == last
 
@@ -72,17 +92,28 @@ class MemoryLedger:
     def members(self) -> dict[str, str]:
         return {}
 
-    def publish_coverage(self, view: Coverage) -> Publication:
-        if view.after_revision < self._newest.revision:
-            return self._newest
-        self._newest = Publication(self._newest.revision + 1, view)
-        self._memory = view.memory or self._memory
-        return Publication(self._newest.revision, None)
+    def _later_term(self, owner: Owner | None) -> int:
+        """That of the cell's owner, if it is not this one; or 0."""
+        latest = owner and max(owner, self._owners.get(owner.cell, owner))
+        return latest.term if latest and latest != owner else 0
+
+    def _view_of(self, cell: int) -> Coverage | None:
+        return self._others.get(cell) if cell else self._newest.view
+
+    def publish_coverage(self, view: Coverage, owner: Owner | None = None) -> Publication:
+        cell, term, revision = owner.cell if owner else 0, self._later_term(owner), self._newest.revision + 1
+        if term or view.after_revision < self._revisions[cell]:
+            return Publication(self._newest.revision, self._view_of(cell), term)
+        self._newest, self._revisions[cell] = Publication(revision, self._newest.view if cell else view), revision
+        self._others |= {cell: view} if cell else {}
+        self._owners |= {cell: owner} if owner else {}
+        self._memories[cell] = view.memory or self._memories.get(cell, b"")
+        return Publication(revision, None)
 
     def read_memories(self) -> list[Memory]:
         """Only a loss of writes leaves a record without a view."""
-        memory = self._memory and Memory.decode(self._memory, is_outdated=self._newest.view is None)
-        return [memory] if memory else []
+        records = ((record, self._view_of(cell) is None) for cell, record in self._memories.items() if record)
+        return [memory for record, is_outdated in records if (memory := Memory.decode(record, is_outdated))]
 
     def read_coverage(self) -> tuple[Publication, int]:
-        return self._newest, len(self.alerts)
+        return self._newest._replace(others=dict(self._others)), len(self.alerts)

@@ -8,6 +8,7 @@ from functools import partial
 from random import Random
 from typing import Any
 
+from hopsight.holders import machine_of
 from hopsight.lab.sim.agenda import Agenda
 from hopsight.lab.sim.ledger import MemoryLedger
 from hopsight.lab.sim.links import Links
@@ -30,7 +31,7 @@ Roster = dict[str, dict[str, "SimulatedNode"]]
 
 
 class SimulatedNode:
-    """One process, from its start until it is killed. It is its own Post, and `name` is its machine's.
+    """One process, from its start until it is killed. It is its own Post, and runs on `machine`.
 
     `roster` has the latest process of each role and name. Nodes that start with the cluster know each other at once;
     one that takes another's place has to be heard first.
@@ -39,6 +40,7 @@ class SimulatedNode:
     def __init__(self, agenda: Agenda, roster: Roster, role: str, name: str, links: Links | None = None) -> None:
         self.name, self.links, self._agenda, self._roster = name, links or Links(Random(0)), agenda, roster
         self.liveness, self.killed = Liveness(f"{role}/{name}"), False
+        self.machine = machine_of(name)
         self._letters: Letters = []
         self._on_resuming: list[Callable[[], None]] | None = None  # a list while it is paused
         self._wakes_at = math.inf
@@ -89,12 +91,13 @@ class SimulatedNode:
         peer, now = self._roster[role][name], self._agenda.now
         header = self.liveness.header_for(peer.liveness.label, now) if peer is not self else None
         if header:
-            self.liveness.note_sent(peer.liveness.label, not (peer.killed and self.links.is_open(name, self.name)))
-        for delay_s in self.links.delays_s(self.name, name):
+            is_refused = peer.killed and self.links.is_open(peer.machine, self.machine)
+            self.liveness.note_sent(peer.liveness.label, not is_refused)
+        for delay_s in self.links.delays_s(self.machine, peer.machine):
             self._agenda.at(now + delay_s, partial(self._carry, peer, header, message))
 
     def _carry(self, peer: "SimulatedNode", header: Header | None, message: tuple | None) -> None:
-        if not header or self.links.is_open(self.name, peer.name):
+        if not header or self.links.is_open(self.machine, peer.machine):
             peer.when_running(partial(peer._open, self.name, header, message))
         elif not self.killed and self._agenda.now - header.stamp < CONNECTION_OUTLASTS_S:
             retry_at = (self._agenda.now // RETRANSMIT_S + 1.5) * RETRANSMIT_S  # the same for all, to keep their order
@@ -179,7 +182,7 @@ class SimulatedClerk:
 
     def _arrive(self, call: _Call) -> None:
         """This much goes on even if the caller has been killed or paused meanwhile."""
-        links, machine, now = self._node.links, self._node.name, self._agenda.now
+        links, machine, now = self._node.links, self._node.machine, self._agenda.now
         stores = [store for store in self._quorum.up() if links.is_open(machine, store)]
         # A deadline is a lease, which only a ledger that answers can grant.
         was_sent = not call.has_deadline or call.began_at < self._quorum.answered_until

@@ -8,7 +8,7 @@ from random import Random
 import numpy as np
 
 from hopsight.analyzer.analyzer import Analyzer
-from hopsight.config import Promise
+from hopsight.config import Promise, localizer_name
 from hopsight.console import coverage as console
 from hopsight.lab.conditions import PlannedWork
 from hopsight.lab.drill.checks.coverage import READ_AFTER_END_S
@@ -25,7 +25,7 @@ from hopsight.lab.sim.nodes import Letters, SimulatedClerk, SimulatedNode
 from hopsight.lab.sim.on_call import OnCall
 from hopsight.lab.sim.outcomes import outcomes_of
 from hopsight.lab.sim.ports import Ports, SimulatedWire
-from hopsight.localizer.localizer import Localizer
+from hopsight.localizer.node import LocalizerNode
 from hopsight.messages import ANALYZER, LOCALIZER, PROBER
 from hopsight.prober.prober import Prober
 from hopsight.records import Maintenance, Seal
@@ -53,6 +53,7 @@ class Simulation:
         self._has_failures = any(isinstance(event, ProcessFailure) for event in scenario.events)
         self._failures = Failures(self._agenda, scenario.cluster, scenario.seed, self._start)
         self._ports = Ports(self._agenda, self._network, self._failures.links.is_open)
+        self.localizers: dict[str, LocalizerNode] = {}  # the last of each name, running or not
         for machine in (*self._network.probers, *self._network.analyzers):
             self._start(machine)
         self._on_call = OnCall(self._agenda, self.ledger, self._failures.quorum)
@@ -65,7 +66,7 @@ class Simulation:
         """The processes of one machine, with nothing in memory."""
         agenda, site, ports, failures = self._agenda, self.site, self._ports, self._failures
 
-        def process(role: str) -> SimulatedNode:
+        def process(role: str, name: str = name) -> SimulatedNode:
             node = SimulatedNode(agenda, failures.roster, role, name, failures.links)
             if self._has_failures:
                 SimulatedClerk(agenda, self.ledger, node, failures.links.random, failures.quorum).keep_in_touch()
@@ -84,8 +85,10 @@ class Simulation:
         else:
             node = process(ANALYZER)
             node.serve(with_clock(Analyzer(site, partial(ports.receive, name), node, clerk(node)).tick))
-            node = process(LOCALIZER)
-            node.serve(with_clock(Localizer(site, node, clerk(node), clerk(node)).tick))
+            for number in range(self.scenario.localizers_each):
+                node = process(LOCALIZER, localizer_name(name, number))
+                self.localizers[node.name] = LocalizerNode(site, node, clerk(node), clerk(node))
+                node.serve(with_clock(self.localizers[node.name].tick))
 
     def _plan_events(self) -> None:
         network, duration = self._network, self.scenario.duration
@@ -113,7 +116,7 @@ class Simulation:
             for now in np.linspace(ZERO + second - 1, ZERO + second, DRAINS_PER_S + 1)[1:].tolist():
                 self._agenda.run_until(now)
                 truth.append(self._network.recorder.drain())
-                view = view.followed_by(self.ledger.read_coverage()[0], now)
+                view = view.followed_by(self.ledger.read_coverage()[0], now, self.site.fabric)
                 alerting = [name for name, event in self.ledger.latest_alerts().items() if event.state != "resolved"]
                 watch(now - ZERO, picture := console.Picture(self.site.fabric, view, alerting, now))
             report = picture.report()
