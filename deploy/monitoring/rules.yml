@@ -21,6 +21,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "hopsight has no quorum, no fresh analysis, no prober, or no replies or copies, so no switch is watched."
+      - alert: HopsightBlind
+        expr: min(hopsight_unwatched_cells) > 0 and min(hopsight_blind) == 0
+        for: 30s
+        labels: {severity: critical, extent: some_cells}
+        annotations:
+          summary: "{{ $value }} cells have no fresh analysis, so their switches are not watched. `hopsight status` names them."
       - alert: HopsightApiCutOff
         expr: hopsight_ledger_up == 0 and on () max(hopsight_ledger_up) == 1
         for: 1m

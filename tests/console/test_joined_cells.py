@@ -47,9 +47,9 @@ def test_a_cell_whose_view_is_old_blind_or_of_other_switches_is_unobserved_alone
     for change in ({"after_s": 6}, {"notices": blind}, {"nodes": {}}, {"topology": 7}, {"cell_size": 2, "after_s": 9}):
         seen = picture(read(**change))
         report, status = seen.report(), seen.status("api-0", PROBERS, [])
-        assert (report.unobserved, report.healthy, report.notices) == (ITS_SWITCHES, len(FABRIC) - 4, [])
+        assert (report.unobserved, report.healthy) == (ITS_SWITCHES, len(FABRIC) - 4)
         assert not (status.ready or status.blind or status.stale) and seen.unwatched_cells == 1
-        assert status.waiting_for == seen.blindness
+        assert status.waiting_for == seen.blindness == [notice.text for notice in report.notices]
         assert seen.blindness[0].startswith(f"4 of {len(FABRIC)} switches are not watched, in the cell of leaf-1-0: ")
 
 

@@ -156,6 +156,8 @@ class Picture:
         self.blind = bool(self.blindness) or bool(cells and len(unwatched) == len(cells))  # to every switch
         if cells and not self.blindness:
             self.blindness = _in_words(unwatched, cells)
+            gaps = [Notice(kind="blind", switch="", text="; ".join(self.blindness))] if unwatched else []
+            view = replace(view, notices=gaps + view.notices)
         self.cell_count = len(reading.cells) if reading.cells else 1
         self.unwatched_cells = self.cell_count if self.blind else len(unwatched)
         self.notices, self.suspects, self.untested = view.notices, view.suspects, view.untested + fabric.untested
