@@ -7,6 +7,7 @@ rest are counts. Unmarked and census probes meet full queues independently; the 
 
 import math
 from collections import Counter
+from collections.abc import Mapping
 from fnmatch import fnmatch
 from random import Random
 from typing import NamedTuple
@@ -14,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight import messages
+from hopsight.analyzer.by_cell import EvidenceByCell
 from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import TRACE
 from hopsight.jit import inner, kernel, signed
@@ -21,10 +23,12 @@ from hopsight.lab.conditions import Congestion
 from hopsight.lab.scenario import Scenario
 from hopsight.messages import COUNT, LOST, OVERDUE, PROMPT, QUEUED
 from hopsight.plan import NICS, RACKS, SEGMENT, STEP_S, Avoided, Plan, aim, item_of, key_of, port_of, step_of
-from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
+from hopsight.prober.baseline import BASELINE_S, BaselinePlanner, share_of
 from hopsight.prober.boosts import crossings_of
+from hopsight.prober.by_cell import ReportsByCell
 from hopsight.prober.caps import FOLLOW_UP_S, NicCaps
 from hopsight.prober.followup import FollowUpPlanner
+from hopsight.prober.orders import OrderBook
 from hopsight.site import Site
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, WAYS, Graph, width
@@ -36,6 +40,7 @@ BURST_S, DROP, HELD_TICKS = 0.002, 0.3, 10  # a full queue, as the lab has it
 LOOK_S = 0.02  # after a round's end
 NOT_BACKGROUND = messages.UNMARKED | messages.HELD | messages.SLOW_HOST | messages.SILENT_HOST
 MASKS, COUNTED_ROUNDS = 1 << 16, 4
+ForCells = Mapping[int, tuple]  # a message for each cell that has news
 
 
 class World(NamedTuple):
@@ -69,20 +74,25 @@ def draw_world(site: Site, scenario: Scenario, random: np.random.Generator) -> W
 
 
 class Fleet:
-    def __init__(self, site: Site, world: World, random: np.random.Generator) -> None:
-        self._site, self._world, self._random, self._summarizer = site, world, random, Summarizer(site)
+    def __init__(self, site: Site, world: World, random: np.random.Generator, in_turns: bool = True) -> None:
+        """With `in_turns`, each round has the whole fleet's follow-up from one prober. That is quicker, but makes far
+        fewer messages than real probers do."""
+        self._site, self._world, self._random, self._most_full = site, world, random, world.full.max()
+        self._by_cell, self._reports = EvidenceByCell(site, Summarizer(site)), ReportsByCell(site)
         seed, self._probers, self._rounds = int(random.integers(1 << 32)), site.fabric.prober_names, 0
         self._traces, self._next_id, self.sent = np.zeros(1 << 19, TRACE), 0, Counter[str]()
-        self._steady = BaselinePlanner(site, Random(seed))
-        caps = NicCaps(site, self._steady.load)
-        caps.own(range(len(self._steady.nic_rate)), 0.0)
-        self._follow_up = FollowUpPlanner(site, caps, seed, self.sent)
-        self._follow_up.share_out(1)
+        self._steady, senders = BaselinePlanner(site, Random(seed)), 1 if in_turns else len(self._probers)
+        self._racks = [share_of(range(len(self._steady.nic_rate)), at, senders) for at in range(senders)]
+        self._follow_ups, self._order_books = list[FollowUpPlanner](), [OrderBook(site) for _ in self._racks]
+        for racks in self._racks:
+            (caps := NicCaps(site, self._steady.load)).own(racks, 0.0)
+            self._follow_ups.append(FollowUpPlanner(site, caps, seed + racks.start, self.sent))
+            self._follow_ups[-1].share_out(senders)
         self._shares = [self._count_share(number) for number in range(len(self._probers))]
         self._due = 0.0  # shares of the steady probes
-        self._health = messages.MirrorHealth(np.ones(len(site.fabric), np.uint32), [], {})
+        self._health = self._by_cell.health(messages.MirrorHealth(np.ones(len(site.fabric), np.uint32), [], {}))
 
-    def _count_share(self, prober: int) -> tuple[np.ndarray, messages.Evidence, messages.Baseline]:
+    def _count_share(self, prober: int) -> tuple[np.ndarray, ForCells, ForCells]:
         """One prober's steady probes for half a second, and its messages about them if none came to harm."""
         site, world, steady = self._site, self._world, self._steady
         crossings = np.zeros((site.nodes, WAYS, site.classes, 2), np.int32)
@@ -102,42 +112,52 @@ class Fleet:
         )
         unharmed = world._replace(loss=0 * world.loss, full=0 * world.full)
         census = self._evidence(unharmed, self._plan(prober, segments[segments["marked"] == 1], BASELINE_S), 0.0, 1.0)
-        return segments, census._replace(losses=census.losses[:0]), baseline
+        counts = {cell: part._replace(losses=part.losses[:0]) for cell, part in census.items()}
+        return segments, counts, self._reports.baseline(baseline)
 
-    def take_orders(self, orders: messages.Orders) -> None:
-        self._follow_up.take_orders(orders, range(len(self._steady.nic_rate)), 0)
+    def take_orders(self, orders: messages.Orders, cell: int = 0, prober: int = 0) -> None:
+        if self._order_books[prober].take(cell, orders, 0.0, 0.0):
+            self._follow_ups[prober].take_orders(self._order_books[prober].joined(), self._racks[prober], prober)
 
     def round(self, now: float) -> list[tuple[str, tuple]]:
-        """What arrives about the FOLLOW_UP_S that have just gone by. The probers take the follow-up in turns."""
-        world, self._rounds = self._world, self._rounds + 1
-        plan = self._plan(self._rounds % len(self._probers), self._follow_up.segments(now, 1.0), FOLLOW_UP_S)
-        letters: list[tuple[str, tuple]] = [
-            ("analyzer-0", self._evidence(world, plan, now, 1.0)),
-            (self._probers[plan.prober], messages.Boosted(crossings_of(self._site, plan.segments))),
-        ]
-        self._lose_unmarked(plan.segments, now)
-        self.sent.update(marked=plan.marked, boosted=plan.count - plan.marked)
+        """For a fleet of one cell."""
+        return self.round_by_cell(now)[0]
+
+    def round_by_cell(self, now: float) -> list[list[tuple[str, tuple]]]:
+        """What arrives about the FOLLOW_UP_S that have just gone by."""
+        sent = list[tuple[str, ForCells]]()
+        for follow_up in self._follow_ups:
+            plan = self._plan(self._rounds % len(self._probers), follow_up.segments(now, 1.0), FOLLOW_UP_S)
+            boosted = self._reports.boosted(messages.Boosted(crossings_of(self._site, plan.segments)))
+            sent += [("analyzer-0", self._evidence(self._world, plan, now, 1.0)), (self._probers[plan.prober], boosted)]
+            self._lose_unmarked(follow_up, plan.segments, now)
+            self.sent.update(marked=plan.marked, boosted=plan.count - plan.marked)
+            self._rounds += 1
         due, self._due = self._due, self._due + len(self._probers) * FOLLOW_UP_S / BASELINE_S
         for turn in range(int(due), int(self._due)):
-            letters += self._steady_share(turn % len(self._probers), now)
+            sent += self._steady_share(turn % len(self._probers), now)
+        letters = [list[tuple[str, tuple]]() for _ in self._site.cells.names]
+        for sender, parts in sent:
+            for cell, message in parts.items():
+                letters[cell].append((sender, message))
         return letters
 
-    def _steady_share(self, prober: int, now: float) -> list[tuple[str, tuple]]:
+    def _steady_share(self, prober: int, now: float) -> list[tuple[str, ForCells]]:
         (segments, census, baseline), world = self._shares[prober], self._world
-        self._lose_unmarked(segments, now)
+        self._lose_unmarked(self._follow_ups[prober % len(self._follow_ups)], segments, now)
         drawn = segments[segments["marked"] == 1]
-        share = drawn["run"].max() * world.most_loss + world.full.max()  # no run is likelier to come to harm
+        share = drawn["run"].max() * world.most_loss + self._most_full  # no run is likelier to come to harm
         drawn["runs"], drawn["stride"] = self._random.poisson(drawn["runs"] * share), 251
         drawn["key"] = self._random.integers(1 << 36, size=len(drawn))
         harmed = self._evidence(world, self._plan(prober, drawn, BASELINE_S), now, share)
-        from_analyzer = [("analyzer-0", message) for message in (census, harmed, self._health)]
+        from_analyzer = [("analyzer-0", parts) for parts in (census, harmed, self._health)]
         return [*from_analyzer, (self._probers[prober], baseline)]
 
-    def _lose_unmarked(self, segments: np.ndarray, now: float) -> None:
+    def _lose_unmarked(self, follow_up: FollowUpPlanner, segments: np.ndarray, now: float) -> None:
         world, unmarked = self._world, segments[segments["marked"] == 0]
-        share = world.most_loss + DROP * world.full.max()
+        share = world.most_loss + DROP * self._most_full
         unmarked["runs"] = self._random.poisson(unmarked["runs"] * share)
-        self._follow_up.note_lost(_lost_flows(world, unmarked, share, now, self._dice()))
+        follow_up.note_lost(_lost_flows(world, unmarked, share, now, self._dice()))
 
     def _plan(self, prober: int, segments: np.ndarray, seconds: float) -> Plan:
         return Plan(prober, segments, round(seconds / STEP_S))
@@ -145,16 +165,17 @@ class Fleet:
     def _dice(self) -> int:
         return int(self._random.integers(1 << 60))
 
-    def _evidence(self, world: World, plan: Plan, now: float, share: float) -> messages.Evidence:
+    def _evidence(self, world: World, plan: Plan, now: float, share: float) -> dict[int, messages.Evidence]:
         traces, states = self._traces[: plan.marked], np.zeros(plan.marked, np.uint8)
         _carry(world, plan.segments, plan.steps, share, now, self._dice(), traces, states)
         heard, self._next_id = (
             messages.Heard(self._next_id, states, plan.seconds + LOOK_S, False),
             self._next_id + len(states),
         )
-        evidence = self._summarizer.evidence(plan, traces, traces["seen"].copy(), heard)
-        self.sent["background_lost"] += int(np.count_nonzero(evidence.losses["flags"] & NOT_BACKGROUND == 0))
-        return evidence
+        parts = self._by_cell.evidence(plan, traces, traces["seen"].copy(), heard)
+        for evidence in parts.values():
+            self.sent["background_lost"] += int(np.count_nonzero(evidence.losses["flags"] & NOT_BACKGROUND == 0))
+        return parts
 
 
 @inner

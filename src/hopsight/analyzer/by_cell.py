@@ -2,8 +2,8 @@
 The losses keep the fleet's, since alerts list their paths.
 
 A cell of pods hears of the probes that were aimed at it, and of those that it ordered. The cells above the pods hear
-of all probes, as sums, and of the losses that may be theirs. Who hears of a probe never depends on what became of it,
-so each cell's counts and losses belong together.
+of the baseline, as sums, and of what is ordered for a switch above the racks; and of those probes' losses, if they may
+be theirs. Who hears of a probe never depends on what became of it, so each cell's counts and losses belong together.
 """
 
 from collections import defaultdict
@@ -21,7 +21,9 @@ from hopsight.topology.graph import LOWER, NONE, Graph, port_towards, side_of
 
 # A run's audience is a cell's number, for that cell and all those above the pods; or one of these.
 ON_ITS_PATH = -1  # the repeat of a loopback, which may have visited several cells' pods
-ONLY = -2  # less a cell's number: the repeat of an unmarked probe that this cell ordered, which no other has counted
+# Less a cell's number, for that cell alone. Most of what it orders is for its ToRs, and of no use to the cells above.
+# And no other cell has counted the unmarked probes that it orders.
+ONLY = -2
 
 
 class Tables(NamedTuple):
@@ -98,7 +100,8 @@ def _audiences(level, cell_of, uppers, segments, traces):
             while turn + 1 < trace["hops"] and level[trace["path"][turn + 1]] > level[trace["path"][turn]]:
                 turn += 1
             target = trace["path"][turn if row["kind"] == SWITCHES else signed(trace["outward_hops"])]
-            if row["purpose"] == REPEAT and ordered_by != NONE:
+            is_for_tor = ordered_by >= uppers and level[target] == level[len(cell_of) - 1]
+            if is_for_tor or (row["purpose"] == REPEAT and ordered_by != NONE):
                 found[filled] = ONLY - ordered_by
             elif row["purpose"] == REPEAT and row["kind"] == SWITCHES:
                 found[filled] = ON_ITS_PATH

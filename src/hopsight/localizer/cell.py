@@ -52,9 +52,9 @@ class Edge:
         """Call it at every tick. Returns the messages as the core is to read them."""
         return letters
 
-    def news(self, now: float) -> Shared | None:
-        """For all other cells."""
-        return None
+    def news(self, now: float) -> list[tuple[Shared, range]]:
+        """Messages, each with the cells that it is for."""
+        return []
 
     def unsound(self) -> list[int]:
         """Switches that are not healthy, because of a link to another cell."""
@@ -67,6 +67,10 @@ class Edge:
     def hops_of(self, loss: np.void) -> list[str | None]:
         """The names on its path; None where the switch is not known."""
         return [self._site.fabric.names[hop] if hop >= 0 else None for hop in loss["path"][: loss["hops"]].tolist()]
+
+    def host_of(self, loss: np.void) -> str | None:
+        """The host that a routed probe was for."""
+        return self._site.fabric.nic_host[int(loss["nic"])]
 
     def nics(self) -> tuple[np.ndarray, list[str]]:
         """For each of the fleet's NICs: the ToR that it is under here, and its host."""
@@ -93,10 +97,10 @@ class CellEdge(Edge):
         self._first_rack = np.append(0, np.cumsum(np.bincount(rack_of)))
         self._reminded: tuple[Avoided, float] = Avoided(), -math.inf
         self._moved_to: dict[str, str] = {}  # the ToR of each host that is really in another cell
-        self._paths = TruePaths(folding)
+        self._paths = TruePaths(folding, site.promise.loss)
 
     def begin(self, watch: Watch) -> None:
-        self._watch, self._sharing = watch, Sharing(watch, self._folding)
+        self._watch, self._sharing = watch, Sharing(watch, self._folding, self._paths.faults)
 
     def read(self, letters: list[tuple[str, tuple]], now: float) -> list[tuple[str, tuple]]:
         found = []
@@ -112,7 +116,7 @@ class CellEdge(Edge):
         self._sharing.forget_old(now)
         return found
 
-    def news(self, now: float) -> Shared | None:
+    def news(self, now: float) -> list[tuple[Shared, range]]:
         return self._sharing.news(self._watch.surveyor.far_ends, now)
 
     def unsound(self) -> list[int]:
@@ -123,6 +127,9 @@ class CellEdge(Edge):
 
     def hops_of(self, loss: np.void) -> list[str | None]:
         return self._paths.names(loss)
+
+    def host_of(self, loss: np.void) -> str | None:
+        return self._paths.host(loss)
 
     def nics(self) -> tuple[np.ndarray, list[str]]:
         return self._folding.node_of[self._folding.fleet.nic_switch], self._folding.fleet.nic_host

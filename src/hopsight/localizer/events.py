@@ -6,6 +6,7 @@ from functools import lru_cache, partial
 
 import numpy as np
 
+from hopsight.localizer.cell import Edge
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, FAULT, is_hit
 from hopsight.localizer.evidence.links import State
@@ -57,8 +58,8 @@ def direction_for(kind: Kind, direction: str) -> str:
 
 
 class Events:
-    def __init__(self, evidence: Evidence) -> None:
-        self._evidence, self._site = evidence, evidence.site
+    def __init__(self, evidence: Evidence, edge: Edge | None = None) -> None:
+        self._evidence, self._site, self._edge = evidence, evidence.site, edge or Edge(evidence.site)
         self._dscps = [traffic.dscp for traffic in self._site.probing.classes.values()]
         own = weakref.proxy(self)  # a cycle would keep the evidence long after it was dropped
         self._servers_below = lru_cache(maxsize=None)(partial(Events._count_servers, own))
@@ -357,10 +358,10 @@ class Events:
 
     def _lost_probe(self, fault: np.void, row: np.void, at: int) -> LostProbe:
         """`at` counts the prober as 0. A port that drops what it has just copied never passes it to the next hop."""
-        loss, path, seen_at = row["loss"], row["path"]["node"][: row["hops"]].tolist(), int(row["seen_at"])
-        names = [self._site.name_of(each) if 0 <= each < len(self._site.fabric) else None for each in path]
+        loss, seen_at = row["loss"], int(row["seen_at"])
+        names = [None, *self._edge.hops_of(loss), None]
         is_routed = loss["nic"] >= 0
-        host = self._site.fabric.nic_host[loss["nic"]] if is_routed else None
+        host = self._edge.host_of(loss) if is_routed else None
         link, stage = [], int(fault["slot"]) & 1
         if NONE != fault["port"] == row["path"][at]["ports"][stage]:
             ends = [self._site.name_of(int(end)) for end in (self._site.graph.peer[fault["port"]], fault["node"])]
@@ -378,9 +379,9 @@ class Events:
         )
 
     def _count_servers(self, node: int) -> int:
-        fabric = self._site.fabric
-        is_below = fabric.nic_switch == node
-        if node < fabric.first_tor:
+        tors, hosts = self._edge.nics()
+        is_below = tors == node
+        if node < self._site.fabric.first_tor:
             below = np.unpackbits(self._evidence.links.ancestors[node].view(np.uint8), bitorder="little")
-            is_below = below[fabric.nic_switch]
-        return len({fabric.nic_host[nic] for nic in np.flatnonzero(is_below).tolist()}) or 1
+            is_below = below[tors]
+        return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()}) or 1

@@ -14,6 +14,7 @@ import structlog
 
 from hopsight.holders import Holders
 from hopsight.liveness import STALE_S
+from hopsight.localizer.cell import site_of
 from hopsight.localizer.cell_post import CellPost
 from hopsight.localizer.fence import CellClerk, Tenure
 from hopsight.localizer.localizer import PASS_S, PUBLISH_S, Localizer
@@ -108,7 +109,7 @@ class LocalizerNode:
         self.cells = {number: self.cells[number] for number in wanted if number in self.cells}
         if missing := [number for number in wanted if number not in self.cells]:
             site, number = self._site, missing[0]
-            self.cells[number] = HeldCell(site, Tenure(number, len(site.cells), self._post.name))
+            self.cells[number] = HeldCell(site_of(site, number), Tenure(number, len(site.cells), self._post.name))
         self._share.announce(self.cells, warm.intersection(self.cells), now)
         return len(missing) <= 1
 

@@ -1,4 +1,4 @@
-"""What a cell tells the others of its switches above the racks, and what it makes of their word.
+"""What a cell tells the others of its switches, and what it makes of their word.
 
 None of it is needed for a right answer: a fault in another cell is a rival in every proof, known or not. Knowing it
 saves time, and lets the switches beside it read healthy.
@@ -9,43 +9,46 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.evidence.known import FAULT, is_hit
 from hopsight.localizer.evidence.links import State
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, SIDE
+from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, SIDE, WAY, side_at
 from hopsight.localizer.inference.elsewhere import is_narrow
 from hopsight.localizer.search.streams import SHORT_RUN
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.watch import Watch
+from hopsight.messages import SORTS
 from hopsight.plan import SEGMENT, SWITCHES, segment
 from hopsight.shared import Referral, Shared, SharedFault
 from hopsight.topology.folding import Folding
-from hopsight.topology.graph import NONE, UPPER, ports_of, side_of
+from hopsight.topology.graph import NONE, UPPER, WAYS, ports_of, side_of
 
 REPEAT_S, LIFE_S = 0.5, 2.0  # chosen: word is repeated so often, and outlasts a standby's taking over
 LINK_TEST_RUNS = 4  # chosen: a second, over a link that another cell has found blocked
 
 
 class Sharing:
-    def __init__(self, watch: Watch, folding: Folding) -> None:
+    def __init__(self, watch: Watch, folding: Folding, folded: np.ndarray) -> None:
+        """It keeps `folded` up to date, which is `TruePaths.faults`."""
+        self._folded, folded[:] = folded, 0
         self._watch, self._evidence, self._folding = watch, watch.evidence, folding
         self._graph, self._first_tor = watch.evidence.site.graph, watch.evidence.site.fabric.first_tor
         self._is_told = folding.owned & (self._graph.level < folding.fleet.levels - 1)
         self._heard: dict[int, tuple[Shared, float]] = {}
-        self._nothing = self._told = Shared(folding.cell, [], [], [], [], [])
+        self._nothing, self._told = Shared(folding.cell, [], [], [], [], []), dict[range, Shared]()
         self._told_at, self._changes = -math.inf, 0
 
-    def news(self, far_ends: list[int], now: float) -> Shared | None:
-        """To be sent to all other cells. `far_ends` are those of its lossy links that no alert names."""
+    def news(self, far_ends: list[int], now: float) -> list[tuple[Shared, range]]:
+        """Messages, and the cells for each. `far_ends` are those of its lossy links that no alert names."""
         trials, nodes, graph = self._watch.trials, self._folding.nodes, self._graph
         if now < self._told_at + REPEAT_S and self._changes == trials.changes:
-            return None
+            return []
         is_due, self._changes, faults = now >= self._told_at + REPEAT_S, trials.changes, self._evidence.known.faults
         ports = self._evidence.links.having(State.blocked, State.shut, State.dead)
         ends = np.sort([graph.owner[ports], graph.peer[ports]], axis=0)[::-1]
         ends = ends[:, (ends[0] < self._first_tor) & self._is_told[ends].any(axis=0)]
         shared = Shared(
             self._folding.cell,
-            [self._in_fleet(faults[node]) for node in np.flatnonzero(self._is_told & (faults["rate"] > 0))],
+            [self._in_fleet(faults[node]) for node in np.flatnonzero(self._folding.owned & (faults["rate"] > 0))],
             sorted({(lower, upper) for lower, upper in nodes[ends].T.tolist()}),
             [int(nodes[node]) for node in self._watch.dispatcher.avoided.spared if self._is_told[node]],
             sorted({int(nodes[n]) for n in (*far_ends, *self._beside_unseen(now)) if not self._folding.owned[n]}),
@@ -55,16 +58,24 @@ class Sharing:
             ],
         )
         trials.referred.clear()
-        is_news = shared != self._told or (is_due and shared != self._nothing)
-        self._told, self._told_at = shared, now if is_due or is_news else self._told_at
-        return shared if is_news else None
+        cells, for_pods = self._folding.cells, shared
+        if self._folding.cell >= cells.uppers:  # other pods' probes meet only its leaves
+            leaves = [fault for fault in shared.faults if fault.switch < self._folding.fleet.first_tor]
+            for_pods = self._nothing._replace(faults=leaves)
+        told, self._told = self._told, {range(cells.uppers): shared, range(cells.uppers, len(cells)): for_pods}
+        self._told_at = now if is_due else self._told_at
+        return [
+            (message, to)
+            for to, message in self._told.items()
+            if message != told.get(to, self._nothing) or (is_due and message != self._nothing)
+        ]
 
     def _in_fleet(self, fault: np.void) -> SharedFault:
         places, node, fields = self._evidence.places, int(fault["node"]), np.array([fault])
         own = np.array(ports_of(self._graph, node))
         ports = own[(places.of_port[own] == fault["place"] - (fault["slot"] & 1)).any(axis=1) & is_narrow(fault)]
         fields["place"] -= places.first[node]
-        peers = self._folding.nodes[self._graph.peer[ports]].tolist()
+        peers = self._folding.nodes[self._graph.peer[ports[self._graph.far_port[ports] != NONE]]].tolist()
         return SharedFault(int(self._folding.nodes[node]), peers, list(fields[0].item()))
 
     def _beside_unseen(self, now: float) -> Iterator[int]:
@@ -77,11 +88,13 @@ class Sharing:
     def hear(self, shared: Shared, now: float) -> None:
         before, trials = self._heard.get(shared.cell, (self._nothing,))[0], self._watch.trials
         self._heard[shared.cell] = shared, now
-        for node in self._here({it.switch for it in before.faults} - {it.switch for it in shared.faults}):
-            trials.note_foreign(node, None, now)
-        for fault in shared.faults:
-            for node in self._here({fault.switch}) if fault not in before.faults else ():
-                trials.note_foreign(node, self._in_cell(node, fault), now)
+        old, new = ({fault.switch: fault for fault in word.faults} for word in (before, shared))
+        for switch in sorted(switch for switch in old | new if old.get(switch) != new.get(switch)):
+            node, fault = int(self._folding.node_of[switch]), new.get(switch)
+            if self._folding.is_stand_in[node]:
+                self._folded[switch] = _folded(fault, self._evidence.site.classes) if fault else 0
+            else:
+                trials.note_foreign(node, self._in_cell(node, fault) if fault else None, now)
         for switch, peer, way, sort in shared.referrals:
             if self._folding.owned[node := int(self._folding.node_of[switch])]:
                 trials.take_referral(node, Aim(way, sort, int(self._ports_to(node, [peer])[0])), now)
@@ -139,3 +152,15 @@ class Sharing:
         is_open = (~owned[ends] & (self._evidence.known.faults["rate"][ends] == 0)).any(axis=0)
         told = self._here({switch for shared, _ in self._heard.values() for switch in shared.unsound})
         return [node for node in (*told, *ends[:, is_open].ravel().tolist()) if owned[node]]
+
+
+def _folded(shared: SharedFault, classes: int) -> tuple:
+    """A row of FOLDED_FAULT. One of a line chip, or of a host's port, explains nothing."""
+    fault = np.array([tuple(shared.fields)], FAULT)[0]
+    place, stage = int(fault["place"]), int(fault["slot"]) & 1
+    sorts = sum(1 << sort for sort in range(SORTS * classes) if is_hit.py_func(fault, sort))
+    if is_narrow(fault):
+        on_link = len(shared.peers) == 1
+        return fault["rate"] * on_link, (1 << WAYS) - 1, sorts, 2 * stage - 1, shared.peers[0] if on_link else NONE
+    ways = (way for way in range(WAYS) if place in (ALL, WAY + way, SIDE + 2 * stage + side_at.py_func(way, stage)))
+    return fault["rate"], sum(1 << way for way in ways), sorts, 0, shared.switch

@@ -1,20 +1,32 @@
-"""Puts lost probes into a cell's numbers, and keeps their true paths, since an alert must not list a stand-in."""
+"""Puts lost probes into a cell's numbers, and keeps their true paths, since an alert must not list a stand-in.
+
+Only here is it known which of a stand-in's members a probe crossed. So this is also where their proved faults are
+allowed for: an unmarked loss that one of them may have caused counts for less.
+"""
+
+import math
 
 import numpy as np
 
-from hopsight.jit import kernel
-from hopsight.messages import DEAD_FLOW, UNMARKED
+from hopsight.jit import inner, kernel, signed
+from hopsight.localizer.tuning import KNOWN_MARGIN, QUIET_SHARE
+from hopsight.messages import DEAD_FLOW, UNMARKED, cell_of
 from hopsight.topology.folding import Folding
 from hopsight.topology.graph import NONE
-from hopsight.topology.routes import MAX_HOPS
+from hopsight.topology.routes import MAX_HOPS, way_of_hop
 
 PATHS_KEPT = 1 << 15  # derived: as many as the log of losses has rows
+# It has a bit for each way through its switch, and for each class and sort of probe, that it hits. If it is on a link,
+# the hop so many `steps` on from that switch is its `peer`.
+FOLDED_FAULT = np.dtype([("rate", "f4"), ("ways", "i4"), ("sorts", "i4"), ("steps", "i4"), ("peer", "i4")])
 
 
 class TruePaths:
-    def __init__(self, folding: Folding) -> None:
-        self._folding, self._count = folding, 0
-        self._ids, self._paths = np.zeros(PATHS_KEPT, np.uint64), np.zeros((PATHS_KEPT, MAX_HOPS), np.int32)
+    def __init__(self, folding: Folding, promised_loss: float) -> None:
+        self._folding, self._promised_loss, self._count = folding, promised_loss, 0
+        self.faults = np.zeros(len(folding.node_of), FOLDED_FAULT)  # for each of the fleet's nodes
+        self._ids = np.zeros(PATHS_KEPT, np.uint64)
+        self._paths = np.zeros((PATHS_KEPT, MAX_HOPS + 1), np.int32)  # the last column is the NIC
         fabric = folding.fabric
         self._nic_of = fabric.rack_start[folding.node_of[folding.fleet.nic_switch] - fabric.first_tor]
         self._nic_of[folding.nics] = np.arange(len(folding.nics))
@@ -22,6 +34,7 @@ class TruePaths:
     def fold(self, losses: np.ndarray) -> np.ndarray:
         tables = self._folding.node_of, self._nic_of, self._folding.is_stand_in
         folded, self._count = _fold(*tables, losses, self._ids, self._paths, self._count)
+        _discount(self._folding.fleet_graph, self.faults, self._promised_loss, losses, folded)
         return np.asarray(folded)
 
     def names(self, loss: np.void) -> list[str | None]:
@@ -32,6 +45,14 @@ class TruePaths:
         if is_folded.any() and len(kept := np.flatnonzero(self._ids == loss["probe_id"])):
             switches[is_folded] = self._paths[kept[0], : len(path)][is_folded]
         return [None if switch == NONE else folding.fleet.names[switch] for switch in switches.tolist()]
+
+    def host(self, loss: np.void) -> str | None:
+        """The host that a folded loss was routed to. None if that has been forgotten."""
+        fabric, nic = self._folding.fabric, int(loss["nic"])
+        if self._folding.owned[fabric.nic_switch[nic]]:
+            return fabric.nic_host[nic]
+        kept = self._paths[self._ids == loss["probe_id"], -1]
+        return self._folding.fleet.nic_host[int(kept[0])] if len(kept) else None
 
 
 @kernel
@@ -45,8 +66,31 @@ def _fold(node_of, nic_of, is_stand_in, losses, ids, paths, count):
                 has_stand_in |= is_stand_in[path[hop]]
         loss["nic"] = nic_of[loss["nic"]] if loss["nic"] >= 0 else loss["nic"]
         if has_stand_in and loss["flags"] & (UNMARKED | DEAD_FLOW) != UNMARKED:
-            ids[count % len(ids)] = loss["probe_id"]
+            ids[count % len(ids)], paths[count % len(ids), -1] = loss["probe_id"], losses[number]["nic"]
             for hop in range(loss["hops"]):
                 paths[count % len(ids), hop] = losses[number]["path"][hop]
             count += 1
     return folded, count
+
+
+@inner
+def _known_rate(graph, faults, loss):
+    path, outward, hops, rate = loss["path"], signed(loss["outward_hops"]), signed(loss["hops"]), 0.0
+    for hop in range(hops):
+        if path[hop] != NONE and faults[path[hop]]["rate"]:
+            fault, way = faults[path[hop]], way_of_hop(graph, path, outward, hops, hop)
+            sort = cell_of(signed(loss["traffic"]), loss["nic"] < 0, loss["large"] != 0 and hop < outward)
+            is_hit = fault["ways"] >> way & fault["sorts"] >> sort & 1
+            rate += fault["rate"] * is_hit * (path[hop + fault["steps"]] == fault["peer"])
+    return rate
+
+
+@kernel
+def _discount(graph, faults, promised, losses, folded):
+    """By as much as the check before `healthy` takes off for a known fault of that rate."""
+    for number, loss in enumerate(losses):
+        others = _known_rate(graph, faults, loss) / KNOWN_MARGIN if loss["flags"] == UNMARKED else 0.0
+        if others:
+            share = math.log((promised + others) / (QUIET_SHARE * promised + others)) / -math.log(QUIET_SHARE)
+            folded[number]["runs"] *= share
+            folded[number]["events"] *= share

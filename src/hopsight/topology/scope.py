@@ -16,6 +16,10 @@ class Scope:
     share: float  # that it may use of a budget that is the whole fleet's
     folding: Folding | None = None  # unless it is the whole fleet
 
+    @property
+    def own_switches(self) -> np.ndarray:
+        return np.flatnonzero(self.owned[: len(self.switches)])
+
     @classmethod
     def whole(cls, fabric: Fabric) -> "Scope":
         nodes = len(fabric) + len(fabric.prober_names)

@@ -144,7 +144,7 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
     times = rows["at"][weighing.shares > 0.5]
     if events < FEW or len(times) < FEW - 1 or now - times[-1] > SILENT_S:
         return Wait.losses
-    if _odds_of_own(weighing) < ALERT_ODDS + math.log(site.nodes) or rate < site.alerting.warning / 2:
+    if _odds_of_own(weighing) < ALERT_ODDS + math.log(site.scope.fleet_nodes) or rate < site.alerting.warning / 2:
         return Wait.losses
     if is_congestion and (
         odds_against(rate, site.alerting.congestion / 2, events) < RIVAL_ODDS or fault["clustering"] < FEW

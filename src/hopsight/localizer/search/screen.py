@@ -56,7 +56,7 @@ class Screen:
         nodes, rates, self._evidence, self._reviewed_at = evidence.site.nodes, evidence.baselines.rates, evidence, now
         self.tables = Tables(
             np.zeros(rates.shape, TEST), rates, np.zeros(rates.shape), np.zeros((nodes, len(SOUGHT)), SUSPICION),
-            np.zeros(nodes), max(SUSPECT_ODDS + math.log(nodes), float(FEW)),
+            np.zeros(nodes), max(SUSPECT_ODDS + math.log(evidence.site.scope.fleet_nodes), float(FEW)),
         )  # fmt: skip
         self.leads: list[tuple[np.void, bool]] = []  # lost loopbacks whose routes are to be boosted; whether marked
         self._boosted: dict[int, int] = {}  # the losses on each route that was lately boosted, by its key
