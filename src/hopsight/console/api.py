@@ -26,7 +26,7 @@ from hopsight.console.late_requests import LateRequests
 from hopsight.console.notify.courier import Courier
 from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.console.readers.followers import MAX_WAIT_S, MOST_EVENTS, Followers
-from hopsight.console.readers.turns import FROM_LEDGER, FROM_MEMORY, LISTS, LOOKUPS, NEWEST_PAGES, PAGES, PICTURES
+from hopsight.console.readers.turns import FROM_LEDGER, FROM_MEMORY, LISTS, LOOKUPS, NEWEST_PAGES, PAGES, PAST_ALERTS, PICTURES
 from hopsight.console.readers.unsent import UnsentLimit
 from hopsight.console.schema import (
     AS_OF_HEADER,
@@ -209,6 +209,10 @@ def switches(node: Node) -> Response:
 async def one_switch(node: Node, request: Request, switch: str) -> SwitchReport:
     """One switch's coverage, notices and last alert; or if probes are being lost near it, why it has none yet."""
     picture, alerts = await _confirmed_picture(node, request)
+    if switch not in alerts.last:
+        async with PAST_ALERTS.turn(request):
+            alerts = await run_sync(node.tracker.with_past, alerts, switch)
+        picture = after if (after := node.tracker.picture()).stale else picture
     alert = alerts.last.get(switch)
     is_left_out = switch in node.fabric.left_out
     return SwitchReport(
@@ -281,7 +285,8 @@ def end_maintenance(node: Node, switch: str, as_of: AsOf) -> None:
 def probe(node: Node, probe_id: Annotated[int, Path(ge=0, lt=2**64)]) -> ProbeReport:
     """One probe's outcome and path."""
     seal = node.history.in_one_generation(lambda _: node.history.find_seal(probe_id))
-    if report := trace(probe_id, seal, node.tracker.confirmed_alerts(), node.fabric):
+    events = node.history.alert_reader.may_list(node.tracker.confirmed_alerts(), probe_id)
+    if report := trace(probe_id, seal, events, node.fabric):
         return report
     raise HTTPException(404, f"probe {probe_id} was never planned, has no outcome yet, or is past its retention")
 

@@ -1,13 +1,14 @@
 """One probe's outcome and hops: from its seal, and where that kept no path, from an alert that lists the probe."""
 
+from collections.abc import Iterable
+
 from hopsight.console.schema import Hop, ProbeReport
-from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.outcomes import outcome_of
-from hopsight.records import Evidence, Seal
+from hopsight.records import AlertEvent, Evidence, Seal
 from hopsight.topology.fabric import Fabric
 
 
-def trace(probe_id: int, seal: Seal | None, alerts: AlertState, fabric: Fabric) -> ProbeReport | None:
+def trace(probe_id: int, seal: Seal | None, events: Iterable[AlertEvent], fabric: Fabric) -> ProbeReport | None:
     """None if neither knows of the probe. An alert comes seconds before its probes' outcomes, and outlives them."""
     report = ProbeReport(probe_id=str(probe_id), outcome=None, marked=None, hops=[])
     if seal:
@@ -15,7 +16,7 @@ def trace(probe_id: int, seal: Seal | None, alerts: AlertState, fabric: Fabric) 
 
         sealed = {"outcome": outcome_of(seal, probe_id).name, **describe_probe(fabric, seal, probe_id)}
         report = ProbeReport.model_validate(report.model_dump() | sealed)
-    if not report.hops and (listed := _listed(report.probe_id, alerts)):
+    if not report.hops and (listed := _listed(report.probe_id, events)):
         report.marked, report.hops_from_alert, report.hops = True, listed[0], _hops(listed[1])
     return report if seal or report.hops_from_alert else None
 
@@ -28,8 +29,7 @@ def outward_hops(probe: Evidence) -> int:
     return next(turns, last_hop if probe.leg == "reply" else len(path))
 
 
-def _listed(probe_id: str, alerts: AlertState) -> tuple[str, Evidence] | None:
-    events = (event for switch in alerts.last for alert in alerts.alerts_of(switch) for event in alert.events)
+def _listed(probe_id: str, events: Iterable[AlertEvent]) -> tuple[str, Evidence] | None:
     listings = ((event.switch, probe) for event in events for probe in event.evidence)
     return next((listing for listing in listings if listing[1].probe_id == probe_id and listing[1].path), None)
 

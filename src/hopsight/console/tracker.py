@@ -23,6 +23,7 @@ from hopsight.topology.fabric import Fabric
 COVERAGE_POLL_S = 0.5
 ROOM_POLL_S = 5.0
 ADVICE_POLL_S = 2.0
+SAVE_S = 1.0
 LOSS_TOLD_S = 3600.0
 UNREAD_S = 3 * COVERAGE_POLL_S  # a longer gap between two reads is a pause of this node, or of the ledger
 RECOVERY_S = 10.0  # chosen: after such a gap, ample time for a localizer to publish again
@@ -35,17 +36,6 @@ class LostAlert(NamedTuple):
 
     generation: int
     alert: Alert
-
-
-def _lost_between(before: AlertState, after: AlertState) -> dict[str, LostAlert]:
-    generation = before.lineage.current.id
-    if generation == after.lineage.current.id:
-        return {}
-    return {
-        switch: LostAlert(generation, before.last[switch])
-        for switch in before.open
-        if all(alert.fired != before.last[switch].fired for alert in after.alerts_of(switch))
-    }
 
 
 class Tracker:
@@ -68,6 +58,7 @@ class Tracker:
     def start(self) -> None:
         threading.Thread(target=self._run, name="tracker", daemon=True).start()
         threading.Thread(target=self._ask_guards, name="advice", daemon=True).start()
+        threading.Thread(target=self._save, name="saving", daemon=True).start()
 
     def stop(self) -> None:
         self._stopped.set()
@@ -119,11 +110,26 @@ class Tracker:
     def lost_alerts(self) -> dict[str, LostAlert]:
         """The last of each switch that this node knows of. Raises LedgerUnavailable."""
         before = self.alerts
-        return self._lost | _lost_between(before, self._history.alert_state(before))
+        return self._lost | self._lost_between(before, self._history.alert_state(before))
+
+    def with_past(self, alerts: AlertState, switch: str) -> AlertState:
+        """With the switch's alerts that had ended when this node started. Without the ledger there are only those
+        in memory, and the next picture is stale."""
+        asked_at = time.monotonic()
+        if self._has_quorum and self._read_at >= self._refused_at:
+            try:
+                return self._history.alert_reader.with_past(alerts, switch)
+            except LedgerUnavailable:
+                self._refused_at = max(self._refused_at, asked_at)
+        return alerts
+
+    def _lost_between(self, before: AlertState, after: AlertState) -> dict[str, LostAlert]:
+        lost = self._history.alert_reader.lost_between(before, after)
+        return {switch: LostAlert(before.lineage.current.id, before.last[switch]) for switch in lost}
 
     def _catch_up(self) -> None:
         alerts = self.confirmed_alerts()
-        if lost := _lost_between(self.alerts, alerts):
+        if lost := self._lost_between(self.alerts, alerts):
             self._lost, self.curves = self._lost | lost, Curves()  # a chart goes by its alert's `seq`
         self.alerts = alerts
 
@@ -144,6 +150,12 @@ class Tracker:
         while not self._stopped.wait(ADVICE_POLL_S):
             with suppress(BadInput):  # our key and certificate may be half renewed
                 self._advice = None if self._has_quorum else ask_for_advice(self._config)
+
+    def _save(self) -> None:
+        """Leaves in the ledger what the next api node to start will need."""
+        while not self._stopped.wait(SAVE_S):
+            with suppress(LedgerUnavailable):
+                self._history.alert_reader.summarize(self.alerts)
 
     def _look(self) -> None:
         """Alerts come first, so that no view is shown without the alerts that were open before it."""

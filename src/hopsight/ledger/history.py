@@ -15,6 +15,7 @@ import pyarrow as pa
 
 from hopsight.config import Config
 from hopsight.ledger import archive_format, codec, keys
+from hopsight.ledger.alert_reader import AlertReader
 from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.archive import Hole
 from hopsight.ledger.archive_index import ArchiveIndex, Expired
@@ -61,6 +62,7 @@ class History:
         self._ledger, self._etcd = ledger, ledger.etcd
         self._index = ArchiveIndex(config, ledger.etcd)
         self._file = TimedReads(self._index.read, CACHED_FILES)
+        self.alert_reader = AlertReader(ledger)
         self._backlog = Backlog(ledger.etcd)
         self._bell = Bell(ledger.etcd, keys.ALERT)
 
@@ -107,17 +109,8 @@ class History:
         return self._ledger.alert_news(cursor)
 
     def alert_state(self, known: AlertState = NO_ALERTS) -> AlertState:
-        """Has every event confirmed before the call. Only those after `known` are read, unless the ledger lost some."""
-        while True:
-            overlap = min(known.cursor, 1)
-            events, _, lineage = self._ledger.alert_news(known.cursor - overlap)
-            went_back = overlap and not (events and known.ends_with(events[0]))  # an etcd that has no guards
-            if went_back or lineage.current != known.lineage.current:
-                known = AlertState(lineage=lineage)
-                continue
-            known = known.followed_by(events[overlap:])
-            if len(events) < ALERTS_PER_READ:
-                return known
+        """Has every event confirmed before the call, but not every past alert: see `alert_reader`."""
+        return self.alert_reader.state(known)
 
     def acknowledge(
         self,

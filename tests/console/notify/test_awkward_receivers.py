@@ -12,6 +12,7 @@ import pytest
 from hopsight.config import Webhook
 from hopsight.console.notify import webhooks
 from hopsight.console.notify.courier import Undelivered
+from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.deliveries import Progress
 from hopsight.records import AlertEvent
 
@@ -40,6 +41,7 @@ class Run:
         self.last_accepted: str | None = None
         self.history: list[str] = []  # those that it accepted as that, and so not as their switch's present state
         self.asked_at = -1.0
+        self.alert_reader = SimpleNamespace(open_at=lambda position: AlertState().followed_by(self._events[:position]))
         self.courier = courier(self)
         self.courier._post = self._post
         self.courier._run()

@@ -7,6 +7,7 @@ import pytest
 
 from hopsight.config import Webhook
 from hopsight.console.notify import webhooks
+from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.deliveries import Progress
 from hopsight.ledger.lineage import Generation, Lineage
 
@@ -24,7 +25,7 @@ def test_a_node_that_was_paused_until_its_claim_could_be_taken_over_sends_no_new
     courier = webhooks.WebhookCourier(
         "hook",
         Webhook(url="http://127.0.0.1:1/", secret_file=tmp_path / "key"),
-        SimpleNamespace(lineage=lambda: lineage, alerts=lambda _: SimpleNamespace(events=[])),
+        SimpleNamespace(lineage=lambda: lineage, alert_reader=SimpleNamespace(open_at=lambda _: AlertState())),
         SimpleNamespace(read=lambda _: Progress(position=0), claim=claim, release=lambda *_: None),
         clock=SimpleNamespace(monotonic=lambda: now[0]),
     )

@@ -34,7 +34,6 @@ from hopsight.console.notify.recoveries import Message, next_message, untold
 from hopsight.console.notify.set_aside import LAST_TRIES, MOST_ASIDE
 from hopsight.console.tracker import LostAlert
 from hopsight.inputs import BadInput
-from hopsight.ledger.alert_state import AlertState
 from hopsight.ledger.deliveries import Deliveries, Progress, Rejected
 from hopsight.ledger.history import History
 from hopsight.ledger.lineage import Generation, Lineage
@@ -152,7 +151,7 @@ class WebhookCourier(Courier):
         self._deliveries.begin(self.name, self._before_open_alerts(), lineage.current.id, told)
 
     def _tell_of(self, begun: list[Generation], progress: Progress) -> None:
-        alerts = self._alerts_at(progress.position)
+        alerts = self._history.alert_reader.open_at(progress.position)
         message, sent = next_message(progress, begun, alerts, self._lost_alerts())
         asked_at = self._clock.monotonic()
         if not (claim := self._deliveries.claim(self.name, progress)):
@@ -234,12 +233,6 @@ class WebhookCourier(Courier):
             self._crashed_at, self._crashing_s, self._wants_repeat, self._was_down = math.inf, 0.0, False, False
         else:
             self._wants_repeat, self._took_repeat, self._crashes_since_repeat = False, True, Counter()
-
-    def _alerts_at(self, position: int) -> AlertState:
-        alerts = AlertState()
-        while events := self._history.alerts(alerts.cursor).events[: position - alerts.cursor]:
-            alerts = alerts.followed_by(events)
-        return alerts
 
     def _event_at(self, position: int) -> AlertEvent:
         return self._history.alerts(position - 1, limit=1).events[0]
@@ -390,16 +383,8 @@ class WebhookCourier(Courier):
 
     def _before_open_alerts(self) -> int:
         """Where a new webhook starts: it hears of every alert that is open, but not of all history."""
-        opened_after: dict[str, int] = {}
-        cursor = 0
-        while events := self._history.alerts(cursor).events:
-            for event in events:
-                if event.state == "firing":
-                    opened_after[event.switch] = cursor
-                elif event.state == "resolved":
-                    opened_after.pop(event.switch, None)
-                cursor += 1
-        return min(opened_after.values(), default=cursor)
+        alerts = self._history.alert_state()
+        return min((alerts.fired[switch] - 1 for switch in alerts.open), default=alerts.cursor)
 
 
 def _place(progress: Progress) -> tuple[object, ...]:

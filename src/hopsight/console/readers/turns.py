@@ -47,6 +47,7 @@ FROM_MEMORY = Queue(2)
 LISTS = Queue(4)  # of open alerts and of maintenance, which a client reads before it writes
 FROM_LEDGER = Queue(4)  # the metrics and old alerts, which must not wait behind a read of the archive
 PICTURES = Queue(2)  # of coverage, which is first held against the ledger
+PAST_ALERTS = Queue(2)  # of one switch, which are read from the ledger once
 LOOKUPS = Queue(4)
 PAGES = Queue(2, gives_way=True)  # of outcomes, or of every switch: making one takes up to some 100 MB
 NEWEST_PAGES = Queue(2, gives_way=True)  # of outcomes that have a deadline, so they wait for no reader of the history

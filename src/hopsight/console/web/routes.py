@@ -1,16 +1,18 @@
-"""The console's page, and a route for each of its views. All but the capture and the lab's read only memory."""
+"""The console's page, and a route for each of its views. Most read only memory."""
 
 import time
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated, Any
 
+from anyio.to_thread import run_sync
 from fastapi import APIRouter, Depends, FastAPI, HTTPException, Query, Request, Response
 from fastapi.responses import FileResponse
 from fastapi.staticfiles import StaticFiles
 
 from hopsight.console.api import Node, number_of, problems, status
 from hopsight.console.coverage import WHY_LEFT_OUT
-from hopsight.console.readers.turns import FROM_MEMORY, LOOKUPS
+from hopsight.console.readers.turns import FROM_MEMORY, LOOKUPS, PAST_ALERTS
 from hopsight.console.web.atlas import Atlas
 from hopsight.console.web.schema import AlertView, HostView, Injection, Layout, Match, Overview, SwitchView
 from hopsight.console.web.views import MEANINGS, Views
@@ -55,7 +57,16 @@ async def _views(request: Request, node: Node) -> Views:
 Moment = Annotated[Views, Depends(_views)]
 
 
-async def _alert(views: Moment, switch: str, seq: int) -> Alert:
+async def _views_of_switch(request: Request, node: Node, switch: str) -> Views:
+    async with PAST_ALERTS.turn(request):
+        alerts = await run_sync(node.tracker.with_past, node.tracker.alerts, switch)
+    return replace(await _views(request, node), alerts=alerts)
+
+
+WithPast = Annotated[Views, Depends(_views_of_switch)]
+
+
+async def _alert(views: WithPast, switch: str, seq: int) -> Alert:
     for alert in views.alerts.alerts_of(switch):
         if alert.fired.seq == seq:
             return alert
@@ -95,8 +106,9 @@ async def search(views: Moment, q: Annotated[str, Query(max_length=200)]) -> lis
     return views.atlas.search(q)
 
 
-@from_memory.get("/switch", responses=problems(404))
-async def switch_view(views: Moment, name: str) -> SwitchView:
+@router.get("/switch", responses=problems(404))
+async def switch_view(request: Request, node: Node, name: str) -> SwitchView:
+    views = await _views_of_switch(request, node, name)
     return views.switch(number_of(name, views.atlas.fabric))
 
 
@@ -108,8 +120,8 @@ async def host_view(views: Moment, name: str) -> HostView:
     raise HTTPException(404, f"the topology has no host {name}")
 
 
-@from_memory.get("/alert", responses=problems(404, 503))
-async def alert_view(node: Node, views: Moment, alert: NamedAlert) -> AlertView:
+@router.get("/alert", responses=problems(404, 503))
+async def alert_view(node: Node, views: WithPast, alert: NamedAlert) -> AlertView:
     return views.alert(alert, node.tracker.curves)
 
 
