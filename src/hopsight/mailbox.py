@@ -50,6 +50,7 @@ class Heard(NamedTuple):
     topology: int
     dated: float
     at: float
+    filed: int = 0
 
 
 class Rank(NamedTuple):
@@ -73,6 +74,7 @@ class Mailbox:
         """Letters name switches and classes by number, so they pass only between nodes with the same `topology`.
         `dated` is when its file was written."""
         self.name, self.label, self._topology, self._dated = name, f"{role}/{name}", topology, dated
+        self.filed = 0  # the fingerprint of the topology in this node's file, which may be newer
         self.counters: Counter[str] = Counter()
         self._liveness = Liveness(self.label)
         self.ledger = self._liveness.ledger
@@ -144,6 +146,20 @@ class Mailbox:
         ours = ranks.pop(self._topology)
         return any(theirs.is_at_work and (theirs > ours or not self.live(PROBER)) for theirs in ranks.values())
 
+    def lacking(self, filed: int) -> list[str]:
+        """The nodes for which a prober waits before it changes to that file: the probers that it works with, and at
+        least half of the analyzers and of the localizers. Those follow the probers at once, and any others stand aside.
+        """
+        heard = {label: each for label, each in self._heard.items() if self._collected_at - each.at < LIVE_S}
+        behind = sorted(label for label, each in heard.items() if each.filed != filed)
+        fellows = [] if self.is_astray else [f"{PROBER}/{name}" for name in self.live(PROBER)]
+        awaited = [label for label in behind if label in fellows]
+        for role in (ANALYZER, LOCALIZER):
+            known, without = ([label for label in labels if label.startswith(role)] for labels in (heard, behind))
+            if not known or 2 * len(without) > len(known):
+                awaited += without or [f"any {role}"]
+        return awaited
+
     def send(self, role: str, name: str, message: tuple) -> None:
         """A role reads the clock once, after `collect`, and the process may have been paused since."""
         label, message = f"{role}/{name}", aged(message, time.monotonic() - self._collected_at)
@@ -153,7 +169,8 @@ class Mailbox:
             self._write(label, encode(message))
 
     def _write(self, label: str, body: bytes = b"") -> None:
-        header = msgpack.packb([self._topology, self._dated, *self._liveness.header_for(label, time.monotonic())])
+        fields = self._liveness.header_for(label, time.monotonic())
+        header = msgpack.packb([self._topology, self._dated, self.filed, *fields])
         try:
             _send_in_parts(self._peers[label].socket, b"".join((bytes([len(header)]), header, body)))
             self._liveness.note_sent(label, accepted=True)
@@ -177,12 +194,12 @@ class Mailbox:
 
     def _open(self, letter: bytes) -> tuple[str, tuple] | None:
         end = 1 + int.from_bytes(letter[:1])
-        topology, dated, *fields = msgpack.unpackb(letter[1:end])
+        topology, dated, filed, *fields = msgpack.unpackb(letter[1:end])
         header, body, now = Header(*fields), memoryview(letter)[end:], time.monotonic()
         if header.label not in self._peers and header.label not in self._strangers:
             self._strangers, self.stranger_at = self._strangers | {header.label}, now
         if header.label in self._peers and not header.stranded:
-            self._heard[header.label] = Heard(int(topology), float(dated), now)
+            self._heard[header.label] = Heard(int(topology), float(dated), now, int(filed))
         if topology != self._topology:
             self.counters["letters_from_another_topology"] += 1
             self._foreign_at = now

@@ -87,6 +87,7 @@ class Node:
         self.mailbox, self.running = Mailbox(config, role, name, self.site.fingerprint, self.topology.dated), True
         self._ledger, self._wake = Ledger(config, epochs.by_calendar), os.eventfd(0, os.EFD_NONBLOCK)
         self._clerks: list[ThreadClerk] = []
+        self._awaited: list[str] = []  # the nodes that a change of topology waits for
         self._registrar, self._members_at = self.clerk(), 0.0
         self._served, self._split = False, Split(config, self.mailbox, self._registrar)
         self._poller = zmq.Poller()
@@ -99,6 +100,16 @@ class Node:
         """Whether the cluster is at work without this node, which would only do it harm."""
         self.mailbox.ledger.is_outnumbered = self._split.is_outnumbered(time.monotonic())
         return self.mailbox.is_astray or self.mailbox.ledger.is_outnumbered
+
+    def is_change_due(self) -> bool:
+        """Whether a prober should change to its new file now. Until then it goes on under the old topology."""
+        if not self.topology.outdated:
+            return False
+        awaited = self.mailbox.lacking(self.topology.filed)
+        if awaited and awaited != self._awaited:
+            log.info("keeping the old topology until more nodes have the new file", waiting_for=awaited)
+        self._awaited = awaited
+        return not awaited
 
     def clerk(self) -> ThreadClerk:
         self._clerks.append(ThreadClerk(self._ledger, self._wake, self.mailbox.ledger))
@@ -126,6 +137,7 @@ class Node:
         while self.running:
             counters["wakeups"] += 1
             due = tick(self._wait(due, expecting()))
+            self.mailbox.filed = self.topology.filed
             if self.topology.outdated and self._may_leave(finished):
                 self._wind_up()
                 start_over(self._config)
@@ -133,7 +145,7 @@ class Node:
     def _may_leave(self, finished: Callable[[], bool] | None) -> bool:
         """There is no way back to the old topology, so it is not enough that its probers seem gone for a moment."""
         has_finished = finished() if finished else not self.mailbox.live(PROBER)
-        return has_finished and (self._role == PROBER or not self.mailbox.awaits(PROBER))
+        return has_finished and (self.is_change_due() if self._role == PROBER else not self.mailbox.awaits(PROBER))
 
     def _wind_up(self) -> None:
         """A clerk's calls are made in order, so its last seals and alerts are written once one more has returned."""

@@ -191,7 +191,7 @@ def show_switch(report: SwitchReport) -> None:
 
 
 def show_probe(report: ProbeReport) -> None:
-    unknown = "its prober did not report it, or it was planned under another topology"
+    unknown = "hopsight has no copy of its topology" if report.topology_missing else "its prober did not report it"
     kind = {True: "marked", False: "unmarked", None: unknown}[report.marked]
     say(f"probe {report.probe_id} ({kind}): {report.outcome or 'no outcome yet, or past its retention'}")
     if report.prober:

@@ -198,6 +198,7 @@ def query(
     """
     from hopsight.cli import tables
     from hopsight.console.sql import Query
+    from hopsight.ledger.topologies import NOT_STORED
 
     def alert_feed() -> Iterator["AlertEvent"]:
         with connect(apis, config_file) as client:
@@ -216,7 +217,10 @@ def query(
         print(f"incomplete: {hole}", file=sys.stderr)
     for folder in asked.damaged_folders:
         print(f"incomplete: the archive's folder {folder} cannot be read from its disk", file=sys.stderr)
-    raise typer.Exit(3 if asked.holes or asked.damaged_folders else 0)
+    if asked.without_targets:
+        lacking = f"{asked.without_targets:,} of the outcomes that were read have no prober, host, tor or marked"
+        print(f"incomplete: {lacking}: they were {NOT_STORED}", file=sys.stderr)
+    raise typer.Exit(3 if asked.holes or asked.damaged_folders or asked.without_targets else 0)
 
 
 @app.command(rich_help_panel=PANEL)

@@ -71,7 +71,6 @@ _MEANINGS = {
 class ApiNode:
     name: str
     config: Config
-    fabric: Fabric
     history: History
     tracker: Tracker
     archiver: Archiver
@@ -80,6 +79,11 @@ class ApiNode:
     alert_feed: AlertFeed
     outcome_feed: OutcomeFeed
     late_requests: LateRequests
+
+    @property
+    def fabric(self) -> Fabric:
+        """It may change at any moment, so a picture's numbers go with the picture's own."""
+        return self.tracker.fabric
 
     def status(self) -> Status:
         reported = [
@@ -214,9 +218,9 @@ async def one_switch(node: Node, request: Request, switch: str) -> SwitchReport:
             alerts = await run_sync(node.tracker.with_past, alerts, switch)
         picture = after if (after := node.tracker.picture()).stale else picture
     alert = alerts.last.get(switch)
-    is_left_out = switch in node.fabric.left_out
+    is_left_out = switch in picture.fabric.left_out
     return SwitchReport(
-        **(picture.left_out(switch) if is_left_out else picture.switch(number_of(switch, node.fabric))).model_dump(),
+        **(picture.left_out(switch) if is_left_out else picture.switch(number_of(switch, picture.fabric))).model_dump(),
         alerts=list(alert.events) if alert else [],
         notices=picture.notices_on(switch),
         suspect=picture.suspect(switch),
@@ -286,7 +290,7 @@ def probe(node: Node, probe_id: Annotated[int, Path(ge=0, lt=2**64)]) -> ProbeRe
     """One probe's outcome and path."""
     seal = node.history.in_one_generation(lambda _: node.history.find_seal(probe_id))
     events = node.history.alert_reader.may_list(node.tracker.confirmed_alerts(), probe_id)
-    if report := trace(probe_id, seal, events, node.fabric):
+    if report := trace(probe_id, seal, events, node.tracker.fabric_of):
         return report
     raise HTTPException(404, f"probe {probe_id} was never planned, has no outcome yet, or is past its retention")
 

@@ -11,6 +11,7 @@ import uvicorn
 
 from hopsight.config import Config, split_address
 from hopsight.console.api import ApiNode, create_app, served
+from hopsight.console.fabrics import Fabrics
 from hopsight.console.late_requests import LateRequests
 from hopsight.console.notify.couriers import couriers_for
 from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
@@ -61,7 +62,7 @@ class _Server(uvicorn.Server):
 def run(config: Config, name: str) -> None:
     """Blocks until SIGTERM."""
     topology = TopologyWatch(config)
-    fabric = topology.fabric
+    config_as_loaded = config.path.read_bytes()
     host, port = split_address(str(config.apis[name].http.listen))
     https = config.security.https
     sys.setswitchinterval(THREAD_SWITCH_S)
@@ -70,11 +71,11 @@ def run(config: Config, name: str) -> None:
     with ExitStack() as stack:
         ledger = stack.enter_context(closing(Ledger(config)))
         history = stack.enter_context(closing(History(config, ledger)))
-        tracker = Tracker(config, fabric, ledger, history)
+        tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology))
         couriers = couriers_for(config.notify, ledger, history, tracker)
         in_loop = AlertFeed(history), OutcomeFeed(history), LateRequests(ledger, tracker)
         node = ApiNode(
-            name, config, fabric, history, tracker, archiver.start(config, ledger, name), ledger, couriers, *in_loop
+            name, config, history, tracker, archiver.start(config, ledger, name), ledger, couriers, *in_loop
         )
         stack.callback(node.alert_feed.close)
         stack.callback(node.archiver.stop)
@@ -99,9 +100,16 @@ def run(config: Config, name: str) -> None:
             timeout_graceful_shutdown=2,
             ssl_context_factory=(lambda *_: tls.serving(https)) if https else None,
         )
-        # It keeps to the old topology for as long as the localizers report on that.
+
+        def must_start_over() -> bool:
+            """A configuration that changed together with the topology is taken up with it, as by the other roles."""
+            if not (topology.outdated and topology.filed == tracker.fabric.fingerprint):
+                return False
+            topology.fabric = tracker.fabric
+            return config.path.read_bytes() != config_as_loaded
+
         server = _Server(
-            settings, stack.close, lambda: topology.outdated and node.tracker.is_deserted(), node.late_requests
+            settings, stack.close, must_start_over, node.late_requests
         )
         server.run()
     if not server.should_exit:

@@ -93,7 +93,8 @@ class ProbeReport(BaseModel):
     outcome: Literal["answered", "host_timeout", "network_timeout", "insufficient_evidence"] | None = Field(
         description="null if only an alert knows of it: it has no outcome yet, or that is past its retention"
     )
-    marked: bool | None = Field(description="null if its plan is lost, or was made under another topology")
+    marked: bool | None = Field(description="null if its plan is lost, or its topology is missing")
+    topology_missing: bool = Field(False, description="it was planned under an earlier topology that was not stored")
     prober: str | None = None
     target: str | None = Field(None, description="the host; null for a loopback probe, which visits none")
     target_address: str | None = None

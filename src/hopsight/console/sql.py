@@ -3,7 +3,6 @@
 pyarrow reads the files, so DuckDB needs no extension, and an archive in S3 is read as a folder is.
 """
 
-import functools
 import itertools
 import re
 from collections.abc import Generator, Iterable
@@ -31,19 +30,21 @@ _NAMES_OUTCOMES = re.compile(r"\b(batches|outcomes|unanswered|_seals|_listed|_un
 
 
 class Query:
-    """Once its rows have been read, `holes` has each stretch of outcomes that they had to leave out."""
+    """Once its rows have been read, `holes` has each stretch of outcomes that they had to leave out, and
+    `without_targets` counts those whose topology is missing."""
 
     def __init__(self, config: Config, sql: str, alert_feed: Iterable[AlertEvent]) -> None:
         """The feed is read only if the query names it, so outcomes can be read while the cluster is down."""
         self._config, self._sql = config, sql
         self._events = list(alert_feed) if _NAMES_ALERTS.search(sql) else []
         self._scan: Scan | None = None
+        self._targets = Targets(config)
 
     def rows(self) -> Generator[dict[str, object], None, None]:
         try:
             with ExitStack() as stack:
                 self._scan = Scan(self._config, stack) if _NAMES_OUTCOMES.search(self._sql) else None
-                database = stack.enter_context(_open(self._config, self._events, self._scan))
+                database = stack.enter_context(_open(self._targets, self._events, self._scan))
                 result = database.sql(self._sql)  # None for a statement that has no rows to give
                 for batch in () if result is None else result.to_arrow_reader(ROWS_PER_BATCH):
                     yield from map(_in_seconds, batch.rename_columns(_told_apart(batch.schema.names)).to_pylist())
@@ -53,6 +54,10 @@ class Query:
     @property
     def holes(self) -> list[Hole]:
         return [hole for _, hole in sorted(self._scan.holes.items())] if self._scan else []
+
+    @property
+    def without_targets(self) -> int:
+        return self._targets.unresolved
 
     @property
     def damaged_folders(self) -> list[str]:
@@ -81,11 +86,9 @@ def _told_apart(names: list[str]) -> list[str]:
     return distinct
 
 
-def _open(config: Config, events: list[AlertEvent], scan: Scan | None) -> duckdb.DuckDBPyConnection:
-    targets = functools.cache(lambda: Targets(config.topology))  # a large topology takes seconds to load
-
+def _open(targets: Targets, events: list[AlertEvent], scan: Scan | None) -> duckdb.DuckDBPyConnection:
     def target(plans: pa.ChunkedArray, indexes: pa.ChunkedArray) -> pa.Array:
-        return targets().of(plans, indexes)
+        return targets.of(plans, indexes)
 
     database = duckdb.connect(config={"autoinstall_known_extensions": False})
     database.register("_seals", scan.table if scan else SCHEMA.empty_table())

@@ -1,6 +1,6 @@
 """One probe's outcome and hops: from its seal, and where that kept no path, from an alert that lists the probe."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from hopsight.console.schema import Hop, ProbeReport
 from hopsight.ledger.outcomes import outcome_of
@@ -8,13 +8,16 @@ from hopsight.records import AlertEvent, Evidence, Seal
 from hopsight.topology.fabric import Fabric
 
 
-def trace(probe_id: int, seal: Seal | None, events: Iterable[AlertEvent], fabric: Fabric) -> ProbeReport | None:
+def trace(probe_id: int, seal: Seal | None, events: Iterable[AlertEvent], fabric_of: Callable[[int], Fabric | None]) -> ProbeReport | None:
     """None if neither knows of the probe. An alert comes seconds before its probes' outcomes, and outlives them."""
     report = ProbeReport(probe_id=str(probe_id), outcome=None, marked=None, hops=[])
     if seal:
         from hopsight.analyzer.paths import describe_probe  # loads the planner, which no other route needs
+        from hopsight.plan import Plan
 
-        sealed = {"outcome": outcome_of(seal, probe_id).name, **describe_probe(fabric, seal, probe_id)}
+        fabric = fabric_of(Plan.decode(seal.intent.plan).topology)
+        planned = describe_probe(fabric, seal, probe_id) if fabric else {"topology_missing": True}
+        sealed = {"outcome": outcome_of(seal, probe_id).name, **planned}
         report = ProbeReport.model_validate(report.model_dump() | sealed)
     if not report.hops and (listed := _listed(report.probe_id, events)):
         report.marked, report.hops_from_alert, report.hops = True, listed[0], _hops(listed[1])

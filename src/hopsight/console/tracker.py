@@ -1,4 +1,7 @@
-"""Keeps the newest coverage and each switch's last alerts in memory, so that asking for them never waits on etcd."""
+"""Keeps the newest coverage and each switch's last alerts in memory, so that asking for them never waits on etcd.
+
+It shows the topology that the localizers report on, whichever file this node has.
+"""
 
 import math
 import threading
@@ -12,6 +15,7 @@ import structlog
 from hopsight.config import Config
 from hopsight.console.coverage import STALE_AFTER_S, Picture, Pictures, Reading
 from hopsight.console.curves import Curves
+from hopsight.console.fabrics import Fabrics
 from hopsight.inputs import BadInput
 from hopsight.ledger.alert_state import Alert, AlertState
 from hopsight.ledger.client import Ledger, LedgerUnavailable
@@ -41,11 +45,12 @@ class LostAlert(NamedTuple):
 class Tracker:
     """One thread writes `alerts` and the reading, each as a whole new value, so readers need no lock."""
 
-    def __init__(self, config: Config, fabric: Fabric, ledger: Ledger, history: History) -> None:
+    def __init__(self, config: Config, fabric: Fabric, ledger: Ledger, history: History, fabrics: Fabrics | None = None) -> None:
+        self._fabrics, self._viewed_at = fabrics, -math.inf  # when there was last a fresh view, of any topology
         self.alerts = AlertState()
         self.curves = Curves()
         self.trouble: str | None = None  # what is wrong with the ledger, as a sentence for the operator
-        self._config, self._fabric, self._ledger, self._history = config, fabric, ledger, history
+        self._config, self.fabric, self._ledger, self._history = config, fabric, ledger, history
         self._has_quorum, self._generation = True, 0
         self._lost: dict[str, LostAlert] = {}
         self._advice: str | None = None  # what a person should do about the stores
@@ -66,16 +71,14 @@ class Tracker:
     def picture(self) -> Picture:
         reading = replace(self._reading, coverage=None) if self._read_at < self._refused_at else self._reading
         now, probers = time.monotonic(), self._config.probers
-        return self._pictures.of(self._fabric, reading, self.alerts.open, now, probers, self._advice)
+        return self._pictures.of(self.fabric, reading, self.alerts.open, now, probers, self._advice)
 
-    def is_deserted(self) -> bool:
-        """Whether the localizers no longer report on this node's topology. A ledger that cannot be read, or has only
-        just come back, says nothing of that."""
-        if (view := self._reading.coverage) and view.topology not in (0, self._fabric.fingerprint):
-            return True
-        if not self.picture().stale or time.monotonic() - self._read_at > 2 * COVERAGE_POLL_S:
-            return False
-        return self._has_quorum and self._read_at - max(self._interrupted_at, self._refused_at) > RECOVERY_S
+    def fabric_of(self, fingerprint: int) -> Fabric | None:
+        """The topology that a plan's numbers refer to, unless that was never stored. Raises LedgerUnavailable."""
+        fabric = self.fabric
+        if fingerprint in (0, fabric.fingerprint):
+            return fabric
+        return self._fabrics.past(fingerprint) if self._fabrics else None
 
     def confirmed_picture(self) -> tuple[Picture, AlertState]:
         """With every alert and maintenance that was confirmed before the call, or else stale."""
@@ -90,7 +93,7 @@ class Tracker:
             self._refused_at = max(self._refused_at, asked_at)
         worked_on, probers = [work.switch for work in works], self._config.probers
         now, pictures = time.monotonic(), self._confirmed_pictures
-        return pictures.of(self._fabric, reading, alerts.open, now, probers, self._advice, worked_on), alerts
+        return pictures.of(self.fabric, reading, alerts.open, now, probers, self._advice, worked_on), alerts
 
     @property
     def saw_at(self) -> float:
@@ -157,6 +160,17 @@ class Tracker:
             with suppress(LedgerUnavailable):
                 self._history.alert_reader.summarize(self.alerts)
 
+    def _next_fabric(self, reading: Reading, now: float) -> Fabric | None:
+        """That of a fresh view; or this node's own file, once the ledger has shown for a while that there is none."""
+        if not self._fabrics:
+            return None
+        wanted = 0
+        if (view := reading.coverage) and now - reading.made_after <= STALE_AFTER_S:
+            wanted, self._viewed_at = view.topology, now
+        elif now - max(self._viewed_at, self._interrupted_at, self._refused_at) > RECOVERY_S:
+            wanted = self._fabrics.filed
+        return None if wanted in (0, self.fabric.fingerprint) else self._fabrics.in_use(wanted)
+
     def _look(self) -> None:
         """Alerts come first, so that no view is shown without the alerts that were open before it."""
         due_at = self._read_at + COVERAGE_POLL_S
@@ -173,7 +187,11 @@ class Tracker:
                 self._reading, self._generation = Reading(), lineage.current.id
             elif last_alert > self.alerts.cursor:
                 self._catch_up()
-            self._reading, self._read_at = self._reading.followed_by(found, now, self._fabric), now
+            reading = self._reading.followed_by(found, now, self.fabric)
+            if fabric := self._next_fabric(reading, now):
+                log.info("changing to the new topology")
+                reading, self.fabric = self._reading.followed_by(found, now, fabric), fabric
+            self._reading, self._read_at = reading, now
             is_blind = bool(self.picture().blindness)  # even if only to one cell
             self._sees_until = min(self._sees_until, now) if is_blind else self._reading.made_after + STALE_AFTER_S
             if view := self._reading.coverage:

@@ -1,13 +1,14 @@
 """The archive's files, in a folder or an S3-compatible store.
 
     outcomes/DAY/TIME-FIRST-LAST.parquet    the seals at those positions
+    topologies/FINGERPRINT                  a topology under which some were planned: see topologies.py
     identity/ID/POSITION                    empty: this is the archive with that ID, written up to that position
     identity/ID/clock.MILLISECONDS          empty: the archive's clock, when a file was last dropped for its age
     spare/outcomes/...                      as the first, where the file system has damaged the usual place
-    spare-identity-ID/...                   as the other two, where it has damaged the folder `identity`
+    spare-identity-ID/...                   as `identity`, where it has damaged the folder `identity`
 
-The second tells the archive from a bare mount point, from another machine's own folder and from an old copy.
-The third outlasts a restore, which brings back the ledger's entries for such files and sets that clock back.
+POSITION tells the archive from a bare mount point, from another machine's own folder and from an old copy.
+The clock outlasts a restore, which brings back the ledger's entries for such files and sets that clock back.
 """
 
 import calendar
@@ -192,6 +193,17 @@ class Archive:
         return data
 
     @_as_archive_trouble
+    def write_topology(self, identity: str, fingerprint: int, encoded: bytes) -> None:
+        self._put(identity, f"topologies/{fingerprint}", encoded)
+
+    @_as_archive_trouble
+    def read_topology(self, fingerprint: int) -> bytes | None:
+        files, root = self._store
+        with contextlib.suppress(FileNotFoundError), files.open_input_file(f"{root}/topologies/{fingerprint}") as file:
+            return file.read()
+        return None
+
+    @_as_archive_trouble
     def remove(self, segment: Segment) -> None:
         """One that the file system has damaged cannot be deleted, and must not keep all later ones too."""
         for name in (segment.file, _SPARE + segment.file):
@@ -268,5 +280,5 @@ class Archive:
             draft.replace(path)
         finally:
             draft.unlink(missing_ok=True)
-        for folder in path.parents[: 4 + name.startswith(_SPARE)]:  # up to the archive's parent: any of them may be new
+        for folder in path.parents[: 2 + name.count("/")]:  # up to the archive's parent: any of them may be new
             sync(folder)

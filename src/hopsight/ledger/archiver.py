@@ -17,7 +17,7 @@ import structlog
 
 from hopsight.config import Config
 from hopsight.ledger import archive_clock, keys
-from hopsight.ledger.archive import Hole, Segment
+from hopsight.ledger.archive import ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive_index import ArchiveIndex, Expired, as_read
 from hopsight.ledger.backlog import Backlog, Trimmed
 from hopsight.ledger.client import Ledger, LedgerUnavailable
@@ -33,6 +33,7 @@ from hopsight.ledger.etcd import (
     times_written,
 )
 from hopsight.ledger.room import Compactor
+from hopsight.ledger.topologies import TopologyArchiver
 
 SEALS_PER_FILE = 8192
 SEALS_PER_TRIM = (MAX_TXN_OPS - 2) // 2
@@ -59,6 +60,7 @@ class Archiver:
         self.holes: list[str] = []  # a sentence for each file that is known to be lost
         self._etcd, self._settings, self._api = ledger.etcd, config.archive, api or next(iter(config.apis))
         self._index, self._backlog = ArchiveIndex(config, ledger.etcd), Backlog(ledger.etcd)
+        self._topologies = TopologyArchiver(ledger.etcd, self._index)
         self._compactor = Compactor(ledger.etcd, config.archive) if config.etcd else None
         self._stopped, self._founded = threading.Event(), False
         self._failure: str | None = None
@@ -113,6 +115,10 @@ class Archiver:
         noted = self._index.noted_clock()  # also with nothing to write, or a node with a wrong folder would not say so
         if noted > now:
             self._clock.advance(noted)
+        try:
+            self._topologies.step()
+        except ArchiveUnavailable as error:  # a full archive must still drop its old files
+            log.warning(f"a topology stays in the ledger: {error}")
         is_due |= self._failure is not None
         while is_due and self._archive_and_expire():
             is_due, self._moved_at = self._is_due(), time.monotonic()

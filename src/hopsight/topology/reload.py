@@ -1,7 +1,8 @@
 """Taking up a new topology file while running.
 
 Every array and message is numbered by the topology, so a process changes over as a whole: it replaces itself
-with a fresh one, as after a crash. It does so only for a file that `hopsight check` has accepted.
+with a fresh one, as after a crash. It does so only for a file that `hopsight check` has accepted. An api node keeps running
+instead: see `console/tracker.py`.
 """
 
 import os
@@ -28,14 +29,20 @@ class TopologyWatch:
     def __init__(self, config: Config) -> None:
         self._config = config
         self._checked = self._stamp()  # before loading, so that no change slips in between
-        self._differs = False
+        self._found: int | None = None  # the fingerprint that the last check gave, if the files passed it
         self.fabric, self.dated = load_fabric(config.topology), config.topology.stat().st_mtime
         threading.Thread(target=self._watch, name="topology", daemon=True).start()
 
     @property
     def outdated(self) -> bool:
         """Whether the files, as they are now, are valid and hold another topology."""
-        return self._differs and self._stamp() == self._checked
+        return self.filed != self.fabric.fingerprint
+
+    @property
+    def filed(self) -> int:
+        """The fingerprint of the topology in the files as they are now, or of the loaded one if they are not valid."""
+        found, loaded = self._found, self.fabric.fingerprint
+        return found if found and found != loaded and self._stamp() == self._checked else loaded
 
     def _stamp(self) -> list[tuple[int, int, int]]:
         """The configuration is read again too, so it has to be as sound as the topology."""
@@ -49,7 +56,7 @@ class TopologyWatch:
         while True:
             time.sleep(POLL_S)
             if (stamp := self._stamp()) != self._checked:
-                self._differs = False
+                self._found = None
                 try:
                     self._check(stamp)
                 except (OSError, ValueError) as error:  # or this node would keep the old topology for good
@@ -62,7 +69,7 @@ class TopologyWatch:
         check = subprocess.run(["nice", *command], capture_output=True, text=True)
         if check.returncode == 0:
             outline, self._checked = Outline.model_validate_json(check.stdout), stamp
-            self._differs = outline.fingerprint != self.fabric.fingerprint
+            self._found = outline.fingerprint
         else:
             log.error("keeping the old topology", reason=check.stderr.strip().rpartition("\n")[2])
             if check.returncode == 2:

@@ -32,7 +32,7 @@ def test_a_probe_is_shown_as_sent_and_as_last_seen(site, write, index, last_poin
     path = describe_probe(site.fabric, seal, probe_id)["route"] or ROUTED
     probe = Evidence(probe_id=str(probe_id), leg="probe", last_seen=None, next=None, path=path, last_point=last_point)
     firing = AlertEvent(switch="leaf-0-0", seq=1, state="firing", kind="loss", at=0, evidence=[probe])
-    as_sent, last_seen = rdpcap(BytesIO(capture_of(firing, {sent.first: seal}, site)))
+    as_sent, last_seen = rdpcap(BytesIO(capture_of(firing, {sent.first: seal}, {sent.plan.topology: site})))
     assert bytes(as_sent)[14:] == packets[index]
     if layers_left is None:
         assert (last_seen[TCP].flags, last_seen[TCP].dport) == ("RA", as_sent[TCP].sport)

@@ -22,14 +22,16 @@ REBUILT = (
 )
 
 
-def capture_of(firing: AlertEvent, seals: Mapping[int, Seal | None], site: Site) -> bytes | None:
-    """`seals` is by batch. None if no probe can be rebuilt."""
-    fabric, frames, rebuilt = site.fabric, list[pcapng.Frame](), 0
+def capture_of(firing: AlertEvent, seals: Mapping[int, Seal | None], sites: Mapping[int, Site]) -> bytes | None:
+    """`seals` is by batch, and `sites` by the topology of their plans. None if no probe can be rebuilt."""
+    frames, rebuilt = list[pcapng.Frame](), 0
     for probe in firing.evidence:
         probe_id = int(probe.probe_id)
         seal = seals[batch_of(probe_id)]
         plan = seal and Plan.decode(seal.intent.plan)
-        if seal and plan and not plan.is_old and plan.fits(fabric, site.graph) and _is_in(plan, probe_id):
+        if not (seal and plan and (site := sites.get(plan.topology))):
+            continue
+        if not plan.is_old and plan.fits(fabric := site.fabric, site.graph) and _is_in(plan, probe_id):
             packet = Writer(site, plan.prober).packet_as_sent(plan, probe_id)
             frames += _frames(probe, packet, describe_probe(fabric, seal, probe_id)["hops"], fabric)
             rebuilt += 1

@@ -20,6 +20,7 @@ from hopsight.console.wording import STALE
 from hopsight.inputs import BadInput
 from hopsight.lab_socket import LabError, ask_lab
 from hopsight.ledger.alert_state import Alert
+from hopsight.ledger.topologies import NOT_STORED
 from hopsight.records import batch_of
 
 STATIC = Path(__file__).with_name("static")
@@ -51,7 +52,10 @@ def with_console(app: FastAPI) -> FastAPI:
 
 
 async def _views(request: Request, node: Node) -> Views:
-    return Views(request.app.state.atlas, node.tracker.picture(), node.tracker.alerts, time.time())
+    state, picture = request.app.state, node.tracker.picture()
+    if state.atlas.fabric is not picture.fabric:
+        state.atlas = Atlas(picture.fabric)
+    return Views(state.atlas, picture, node.tracker.alerts, time.time())
 
 
 Moment = Annotated[Views, Depends(_views)]
@@ -134,12 +138,25 @@ async def alert_view(node: Node, views: WithPast, alert: NamedAlert) -> AlertVie
 def alert_capture(node: Node, alert: NamedAlert) -> Response:
     """The alert's probes at each mirror that saw them: rebuilt from the sealed plans, not captured."""
     from hopsight.console.web.evidence import capture_of  # loads the prober, which no other route needs
+    from hopsight.plan import Plan
     from hopsight.site import Site
 
     claim, config = alert.evidenced, node.config
     seals = {batch: node.history.find_seal(batch) for batch in {batch_of(int(p.probe_id)) for p in claim.evidence}}
-    if capture := capture_of(claim, seals, Site.of(node.fabric, config.promise, config.probing, config.secret())):
+    planned_under = {Plan.decode(seal.intent.plan).topology for seal in seals.values() if seal}
+    sites = {
+        fingerprint: Site.of(fabric, config.promise, config.probing, config.secret())
+        for fingerprint in planned_under
+        if (fabric := node.tracker.fabric_of(fingerprint))
+    }
+    if capture := capture_of(claim, seals, sites):
         return Response(capture, media_type=PCAPNG)
+    if planned_under - sites.keys():
+        raise HTTPException(404, f"its probes were {NOT_STORED}")
+    if sites:
+        raise HTTPException(404, "its probes were planned by an earlier version, or their prober never reported them")
+    if not seals:
+        raise HTTPException(404, "the alert lists no probes")
     raise HTTPException(404, "its probes have no outcome yet, which takes a few seconds, or are past their retention")
 
 
