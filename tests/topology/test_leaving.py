@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
 
@@ -77,15 +78,24 @@ def test_it_follows_one_that_has_gone(monkeypatch, trouble, within_s):
 
 
 def api_leaves_at(monkeypatch, site, trouble: str, for_s: float, quiet_s: float, then: int = 0) -> float:
-    """No view is published for `quiet_s`, and `then` one of a topology that differs by so much."""
-    now, left_at, view = 0.0, math.inf, None
+    return run_api(monkeypatch, site, trouble, for_s, quiet_s, then)[0]
+
+
+def run_api(monkeypatch, site, trouble: str, for_s: float, quiet_s: float, then: int, filed: int = 1) -> tuple[float, list[float]]:
+    """No view is published for `quiet_s`, and `then` one of the old topology (0) or the new (1). Returns when the
+    node first showed the new one, and each time at which it called the fleet blind."""
+    now, left_at, view, blind_at = 0.0, math.inf, None, []
+    both = [site.fabric, replace(site.fabric, tiers=["renamed", *site.fabric.tiers[1:]])]
+    fabrics = SimpleNamespace(filed=both[filed].fingerprint, in_use={each.fingerprint: each for each in both}.get)
 
     def pass_time(seconds: float, is_awake: bool = True) -> None:
         nonlocal now, left_at
         for _ in range(max(1, round(seconds / STEP_S))):
             now += STEP_S
-            if is_awake and now > AT and tracker.is_deserted():
+            if is_awake and now > AT and tracker.fabric is both[1]:
                 left_at = min(left_at, now - AT)
+            if is_awake and now > AT and tracker.picture().blind:
+                blind_at.append(now - AT)
         if now > END:
             tracker.stop()
 
@@ -97,7 +107,7 @@ def api_leaves_at(monkeypatch, site, trouble: str, for_s: float, quiet_s: float,
             pass_time(for_s, is_awake=trouble != "own pause")
         if not AT < now < AT + quiet_s:
             made = partial(Coverage, *np.zeros((2, len(site.fabric)), np.uint8), after_revision=int(now / STEP_S))
-            view = made(topology=site.fabric.fingerprint + then * (now > AT))
+            view = made(topology=both[then * (now > AT)].fingerprint)
         return Publication(int(now / STEP_S), view), 0
 
     lineage = SimpleNamespace(current=SimpleNamespace(id=0))
@@ -105,10 +115,10 @@ def api_leaves_at(monkeypatch, site, trouble: str, for_s: float, quiet_s: float,
     ledger.rollbacks = SimpleNamespace(check=lambda: lineage)
     history = SimpleNamespace(await_alerts=lambda _, seconds: pass_time(max(seconds, 0)))
     monkeypatch.setattr(tracking, "time", SimpleNamespace(monotonic=lambda: now, time=lambda: now))
-    tracker = tracking.Tracker(SimpleNamespace(probers=[]), site.fabric, ledger, history)
+    tracker = tracking.Tracker(SimpleNamespace(probers=[]), site.fabric, ledger, history, fabrics)
     monkeypatch.setattr(tracker._stopped, "wait", pass_time)
     tracker._run()
-    return left_at
+    return left_at, blind_at
 
 
 @pytest.mark.parametrize("trouble", ["no quorum", "slow read", "own pause"])
@@ -118,12 +128,22 @@ def test_an_api_node_stays_through_a_spell_without_the_ledger(monkeypatch, site,
 
 @pytest.mark.parametrize(
     ("for_s", "quiet_s", "within_s"),
-    [(0, END, STALE_AFTER_S), (5, 7, 7.5), (5, END, 6 + tracking.RECOVERY_S)],
-    ids=["the views stop", "another topology's view comes", "none comes after the ledger is back"],
+    [(5, 7, 7.5), (5, END, 6 + tracking.RECOVERY_S)],
+    ids=["another topology's view comes", "none comes after the ledger is back"],
 )
 def test_it_follows_the_localizers(monkeypatch, site, for_s, quiet_s, within_s):
     assert api_leaves_at(monkeypatch, site, "no quorum", for_s, quiet_s, then=1) <= within_s
 
 
-def test_an_api_node_stays_through_a_pause_of_the_only_localizer(monkeypatch, site):
-    assert api_leaves_at(monkeypatch, site, "no quorum", for_s=0, quiet_s=4) == math.inf
+@pytest.mark.parametrize("filed", [0, 1], ids=["it has the old file", "it has the new file"])
+@pytest.mark.parametrize("then", [0, 1], ids=["the only localizer was paused", "the localizers changed over"])
+@pytest.mark.parametrize("quiet_s", [2, 4, 20])
+def test_when_the_views_stop_an_api_node_is_blind_just_while_there_is_none(monkeypatch, site, quiet_s, then, filed):
+    """Until the next view comes the two causes look the same, so no choice of topology may depend on the silence."""
+    _, blind_at = run_api(monkeypatch, site, "no quorum", 0, quiet_s, then, filed)
+    assert max(blind_at, default=0) <= quiet_s + tracking.COVERAGE_POLL_S
+    assert set(np.arange(STALE_AFTER_S, quiet_s, STEP_S)) <= set(blind_at)
+
+
+def test_if_no_view_ever_comes_again_it_shows_its_own_file(monkeypatch, site):
+    assert api_leaves_at(monkeypatch, site, "no quorum", 0, END) <= tracking.RECOVERY_S + 1

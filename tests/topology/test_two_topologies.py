@@ -14,6 +14,22 @@ from hopsight.messages import ANALYZER, LOCALIZER, PROBER
 OLD, NEW = (7, 100.0), (5, 200.0)  # a topology's fingerprint, and its file's date
 
 
+def machines_in(tmp_path: Path, stack: ExitStack, count: int) -> Config:
+    port, machines = stack.enter_context(closing(Ports())).take, range(count)
+    (tmp_path / "secret").write_text("sixteen bytes, or a few more")
+    settings = {
+        "topology": "unused",
+        "secret_file": tmp_path / "secret",
+        "probers": {f"p{n}": {"mailbox": port(), "replies": 1, "gateway": 1} for n in machines},
+        "analyzers": {
+            f"a{n}": {"mailbox": port(), "localizer": port(), "capture": 1, "health": 1} for n in machines
+        },
+        "etcd": [1],
+        "apis": {"api": {"http": 1}},
+    }
+    return Config.model_validate(settings)
+
+
 @pytest.mark.parametrize(
     ("files", "goes_on"),
     [([OLD, NEW, NEW], NEW), ([NEW, OLD, OLD], OLD), ([OLD, NEW], NEW)],
@@ -21,19 +37,7 @@ OLD, NEW = (7, 100.0), (5, 200.0)  # a topology's fingerprint, and its file's da
 )
 def test_all_nodes_agree_on_which_stand_aside(tmp_path: Path, files: list[tuple], goes_on: tuple) -> None:
     with ExitStack() as stack:
-        port, machines = stack.enter_context(closing(Ports())).take, range(len(files))
-        (tmp_path / "secret").write_text("sixteen bytes, or a few more")
-        settings = {
-            "topology": "unused",
-            "secret_file": tmp_path / "secret",
-            "probers": {f"p{n}": {"mailbox": port(), "replies": 1, "gateway": 1} for n in machines},
-            "analyzers": {
-                f"a{n}": {"mailbox": port(), "localizer": port(), "capture": 1, "health": 1} for n in machines
-            },
-            "etcd": [1],
-            "apis": {"api": {"http": 1}},
-        }
-        config = Config.model_validate(settings)
+        config = machines_in(tmp_path, stack, len(files))
         nodes = {
             stack.enter_context(closing(Mailbox(config, role, name, *file))): file != goes_on
             for n, file in enumerate(files)
@@ -45,3 +49,32 @@ def test_all_nodes_agree_on_which_stand_aside(tmp_path: Path, files: list[tuple]
             for node in nodes:
                 node.collect()
             time.sleep(0.02)
+
+
+@pytest.mark.parametrize(
+    ("have_it", "awaited"),
+    [
+        ("p0 p1 p2", "a0 a1 a2"),
+        ("p0 p1 p2 a0", "a1 a2"),
+        ("p0 p1 a0 a1 a2", "p2"),
+        ("p0 p1 p2 a0 a1", ""),
+        ("p0 p1 p2 a0 a1 a2", ""),
+    ],
+)
+def test_a_prober_with_a_new_file_waits_for_the_other_probers_and_half_of_the_analyzers(tmp_path, have_it, awaited):
+    with ExitStack() as stack:
+        config = machines_in(tmp_path, stack, 3)
+        nodes = [
+            stack.enter_context(closing(Mailbox(config, role, name, *OLD)))
+            for n in range(3)
+            for role, name in ((PROBER, f"p{n}"), (ANALYZER, f"a{n}"), (LOCALIZER, f"a{n}"))
+        ]
+        assert nodes[0].lacking(NEW[0]), "an analyzer that it has not heard may come back with the old file"
+        deadline = time.monotonic() + 20
+        while any(len(nodes[0].live(role)) < 3 for role in (PROBER, ANALYZER, LOCALIZER)):
+            assert time.monotonic() < deadline
+            for node in nodes:
+                node.filed = (NEW if node.name in have_it else OLD)[0]
+                node.collect()
+            time.sleep(0.02)
+        assert {label.partition("/")[2] for label in nodes[0].lacking(NEW[0])} == set(awaited.split())

@@ -116,12 +116,14 @@ class Tracker:
         return self._lost | self._lost_between(before, self._history.alert_state(before))
 
     def with_past(self, alerts: AlertState, switch: str) -> AlertState:
-        """With the switch's alerts that had ended when this node started. Without the ledger there are only those
-        in memory, and the next picture is stale."""
+        """With the switch's alerts that had ended when this node started; its saved curve is loaded too. Without the
+        ledger there is only what is in memory, and the next picture is stale."""
         asked_at = time.monotonic()
         if self._has_quorum and self._read_at >= self._refused_at:
             try:
-                return self._history.alert_reader.with_past(alerts, switch)
+                alerts = self._history.alert_reader.with_past(alerts, switch)
+                if last := alerts.last.get(switch):
+                    self.curves.load(self._ledger.etcd, switch, last.fired.seq)
             except LedgerUnavailable:
                 self._refused_at = max(self._refused_at, asked_at)
         return alerts
@@ -132,7 +134,8 @@ class Tracker:
 
     def _catch_up(self) -> None:
         alerts = self.confirmed_alerts()
-        if lost := self._lost_between(self.alerts, alerts):
+        lost = self._lost_between(self.alerts, alerts)
+        if lost or alerts.cursor < self.alerts.cursor or alerts.lineage.last_loss != self.alerts.lineage.last_loss:
             self._lost, self.curves = self._lost | lost, Curves()  # a chart goes by its alert's `seq`
         self.alerts = alerts
 
@@ -158,7 +161,9 @@ class Tracker:
         """Leaves in the ledger what the next api node to start will need."""
         while not self._stopped.wait(SAVE_S):
             with suppress(LedgerUnavailable):
-                self._history.alert_reader.summarize(self.alerts)
+                alerts = self.alerts  # first, since its generation must be no newer than the curves
+                self._history.alert_reader.summarize(alerts)
+                self.curves.save(self._ledger.etcd, alerts.lineage.current.id)
 
     def _next_fabric(self, reading: Reading, now: float) -> Fabric | None:
         """That of a fresh view; or this node's own file, once the ledger has shown for a while that there is none."""
