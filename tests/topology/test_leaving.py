@@ -54,7 +54,7 @@ def node_leaves_at(monkeypatch, role: str, trouble: str, for_s: float) -> float:
 
     node = object.__new__(runtime.Node)
     node.mailbox = SimpleNamespace(label=own.label, live=own.live, awaits=lambda role: own.awaits(role, now))
-    node.topology, node.running = SimpleNamespace(outdated=False), True
+    node.topology, node.running = SimpleNamespace(outdated=False, filed=0), True
     vars(node).update(_role=role, _served=True, _wait=wait, _wind_up=leave)
     monkeypatch.setattr(runtime, "log", SimpleNamespace(info=lambda *_, **__: None))
     finished = None if role == LOCALIZER else lambda: not own.live(PROBER)
@@ -81,7 +81,9 @@ def api_leaves_at(monkeypatch, site, trouble: str, for_s: float, quiet_s: float,
     return run_api(monkeypatch, site, trouble, for_s, quiet_s, then)[0]
 
 
-def run_api(monkeypatch, site, trouble: str, for_s: float, quiet_s: float, then: int, filed: int = 1) -> tuple[float, list[float]]:
+def run_api(
+    monkeypatch, site, trouble: str, for_s: float, quiet_s: float, then: int, filed: int = 1
+) -> tuple[float, list[float]]:
     """No view is published for `quiet_s`, and `then` one of the old topology (0) or the new (1). Returns when the
     node first showed the new one, and each time at which it called the fleet blind."""
     now, left_at, view, blind_at = 0.0, math.inf, None, []

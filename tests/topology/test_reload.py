@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
+import httpx
 import pytest
 
 from hopsight.console.client import ApiUnavailable, Refused
@@ -29,7 +30,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 def until(holds: Callable[[], object], limit_s: float) -> None:
     deadline = time.monotonic() + limit_s
     while True:
-        with suppress(ApiUnavailable, Refused):
+        with suppress(ApiUnavailable, Refused, httpx.TransportError):
             if holds():
                 return
         assert time.monotonic() < deadline, "it never came true"
@@ -71,6 +72,19 @@ def test_nodes_refuse_a_broken_topology_and_take_up_one_that_numbers_everything_
     until(lambda: client.probe(old_probe).prober, 10)
     started_at = client.status().nodes["prober-0"]["started_at"]
 
+    def ask(path: str) -> httpx.Response:
+        return httpx.get(f"http://{cluster.addresses[0]}{path}", params={"switch": "tor-0-0", "seq": 1}, timeout=30)
+
+    def history() -> tuple:
+        """The numbers in these seals name other switches in the new topology."""
+        return client.probe(old_probe), ask("/console/alert.pcapng").status_code
+
+    def curve_start() -> float:
+        return min((point["start"] for point in ask("/console/alert").json()["curve"]), default=0)
+
+    until(lambda: history()[1] == 200 and len(ask("/console/alert").json()["curve"]) > 1, 20)
+    before, began_at = (client.probe(old_probe), 200), curve_start()
+
     cluster.config.topology.write_text('{"switches": [')
     until(lambda: "keeping the old topology" in (cluster.folder / "logs" / "prober-0.log").read_text(), 30)
     assert client.status().nodes["prober-0"]["started_at"] == started_at
@@ -82,11 +96,9 @@ def test_nodes_refuse_a_broken_topology_and_take_up_one_that_numbers_everything_
     until(lambda: client.switch(described.switches[0].name).tier == "renamed" and client.status().ready, 60)
     assert client.status().nodes["prober-0"]["started_at"] != started_at
     assert (cluster.nodes.process_groups(), cluster.nodes.crashed()) == (processes, [])
-    report = client.probe(old_probe)  # its seal's numbers would now name other switches, but the alert has names
-    (listed, *_) = (
-        probe for event in client.read_alerts() for probe in event.evidence if probe.probe_id == report.probe_id
-    )
-    assert (report.target, [hop.switch for hop in report.hops]) == (None, listed.path)
+    until(lambda: history() == before and curve_start() == began_at, 10)
+    cluster.nodes.restart(*cluster.config.apis)
+    until(lambda: client.status().ready and history() == before and abs(curve_start() - began_at) < 1, 60)
 
     since = client.alerts().cursor
     break_switch(cluster, "spine-1-1")
@@ -109,3 +121,30 @@ def test_an_alert_stays_open_when_its_tors_hosts_are_taken_out_of_the_topology(t
         until(lambda: cluster.client.switch("tor-1-1").reason == "left_out" and cluster.client.status().ready, 60)
         time.sleep(2)
         assert "resolved" not in [event.state for event in cluster.client.read_alerts()]
+
+
+def test_the_fleet_stays_watched_while_only_the_probers_have_the_new_file_and_the_api_node_needs_none(tmp_path) -> None:
+    scenario = Scenario(duration=1, fabric=SHAPE, cluster={"probers": 1, "analyzers": 1, "stores": 1, "apis": 1})
+    cluster, changed = Cluster(scenario, tmp_path), topology_of(scenario)
+    changed.switches[0].tier = "renamed"
+    for machine in ("prober", "analyzer", "api"):
+        (tmp_path / f"{machine}.json").write_text(cluster.config.topology.read_text())
+        (tmp_path / f"{machine}.yaml").write_text(cluster.config_path.read_text().replace("topology.", f"{machine}."))
+    spawn = cluster.nodes._spawn
+
+    def spawn_with_its_own_files(name: str, command: str) -> None:
+        machine = {"localizer": "analyzer", "store": "api"}.get(command, command)
+        cluster.nodes._config_path = tmp_path / f"{machine}.yaml"
+        spawn(name, command)
+
+    cluster.nodes._spawn = spawn_with_its_own_files
+    with cluster:
+        cluster.wait_until_ready()
+        (tmp_path / "prober.json").write_text(changed.model_dump_json())
+        until(lambda: " topology" in (tmp_path / "logs" / "prober-0.log").read_text(), 30)
+        break_switch(cluster, "tor-0-0")
+        assert next_alert(cluster, "").switch == "tor-0-0" and not cluster.client.status().blind
+
+        (tmp_path / "analyzer.json").write_text(changed.model_dump_json())
+        top = changed.switches[0].name
+        until(lambda: cluster.client.switch(top).tier == "renamed" and cluster.client.status().ready, 60)

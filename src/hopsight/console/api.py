@@ -26,7 +26,16 @@ from hopsight.console.late_requests import LateRequests
 from hopsight.console.notify.courier import Courier
 from hopsight.console.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.console.readers.followers import MAX_WAIT_S, MOST_EVENTS, Followers
-from hopsight.console.readers.turns import FROM_LEDGER, FROM_MEMORY, LISTS, LOOKUPS, NEWEST_PAGES, PAGES, PAST_ALERTS, PICTURES
+from hopsight.console.readers.turns import (
+    FROM_LEDGER,
+    FROM_MEMORY,
+    LISTS,
+    LOOKUPS,
+    NEWEST_PAGES,
+    PAGES,
+    PAST_ALERTS,
+    PICTURES,
+)
 from hopsight.console.readers.unsent import UnsentLimit
 from hopsight.console.schema import (
     AS_OF_HEADER,

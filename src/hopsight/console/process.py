@@ -74,9 +74,7 @@ def run(config: Config, name: str) -> None:
         tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology))
         couriers = couriers_for(config.notify, ledger, history, tracker)
         in_loop = AlertFeed(history), OutcomeFeed(history), LateRequests(ledger, tracker)
-        node = ApiNode(
-            name, config, history, tracker, archiver.start(config, ledger, name), ledger, couriers, *in_loop
-        )
+        node = ApiNode(name, config, history, tracker, archiver.start(config, ledger, name), ledger, couriers, *in_loop)
         stack.callback(node.alert_feed.close)
         stack.callback(node.archiver.stop)
         stack.callback(node.tracker.stop)
@@ -108,9 +106,7 @@ def run(config: Config, name: str) -> None:
             topology.fabric = tracker.fabric
             return config.path.read_bytes() != config_as_loaded
 
-        server = _Server(
-            settings, stack.close, must_start_over, node.late_requests
-        )
+        server = _Server(settings, stack.close, must_start_over, node.late_requests)
         server.run()
     if not server.should_exit:
         start_over(config)

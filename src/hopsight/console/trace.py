@@ -8,7 +8,9 @@ from hopsight.records import AlertEvent, Evidence, Seal
 from hopsight.topology.fabric import Fabric
 
 
-def trace(probe_id: int, seal: Seal | None, events: Iterable[AlertEvent], fabric_of: Callable[[int], Fabric | None]) -> ProbeReport | None:
+def trace(
+    probe_id: int, seal: Seal | None, events: Iterable[AlertEvent], fabric_of: Callable[[int], Fabric | None]
+) -> ProbeReport | None:
     """None if neither knows of the probe. An alert comes seconds before its probes' outcomes, and outlives them."""
     report = ProbeReport(probe_id=str(probe_id), outcome=None, marked=None, hops=[])
     if seal:

@@ -45,8 +45,10 @@ class LostAlert(NamedTuple):
 class Tracker:
     """One thread writes `alerts` and the reading, each as a whole new value, so readers need no lock."""
 
-    def __init__(self, config: Config, fabric: Fabric, ledger: Ledger, history: History, fabrics: Fabrics | None = None) -> None:
-        self._fabrics, self._viewed_at = fabrics, -math.inf  # when there was last a fresh view, of any topology
+    def __init__(
+        self, config: Config, fabric: Fabric, ledger: Ledger, history: History, fabrics: Fabrics | None = None
+    ) -> None:
+        self._fabrics, self._viewed_at = fabrics, -math.inf  # when the last fresh view was made, of any topology
         self.alerts = AlertState()
         self.curves = Curves()
         self.trouble: str | None = None  # what is wrong with the ledger, as a sentence for the operator
@@ -171,7 +173,7 @@ class Tracker:
             return None
         wanted = 0
         if (view := reading.coverage) and now - reading.made_after <= STALE_AFTER_S:
-            wanted, self._viewed_at = view.topology, now
+            wanted, self._viewed_at = view.topology, reading.made_after
         elif now - max(self._viewed_at, self._interrupted_at, self._refused_at) > RECOVERY_S:
             wanted = self._fabrics.filed
         return None if wanted in (0, self.fabric.fingerprint) else self._fabrics.in_use(wanted)

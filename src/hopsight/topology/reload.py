@@ -1,8 +1,8 @@
 """Taking up a new topology file while running.
 
 Every array and message is numbered by the topology, so a process changes over as a whole: it replaces itself
-with a fresh one, as after a crash. It does so only for a file that `hopsight check` has accepted. An api node keeps running
-instead: see `console/tracker.py`.
+with a fresh one, as after a crash. It does so only for a file that `hopsight check` has accepted.
+An api node keeps running instead: see `console/tracker.py`.
 """
 
 import os
