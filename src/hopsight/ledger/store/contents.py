@@ -12,7 +12,10 @@ CALL_S, READ_S = 1.0, 10.0
 SLOWEST_BYTES_PER_S = 10 * 2**20  # at which a database is summed, from a busy disk
 KEYS_PER_READ = 250
 MOST_READS = 32  # for each, etcd walks all the keys that follow, whatever the limit
-WITH_CHECKSUM = (keys.ALERT, keys.LATEST_ALERT, keys.OPEN, keys.SEAL, keys.COVERAGE, keys.MEMORY)
+WITH_CHECKSUM = (
+    *(keys.ALERT, keys.LATEST_ALERT, keys.ALERTS_OPEN, keys.ALERTS_INDEX, keys.CURVE),
+    *(keys.OPEN, keys.SEAL, keys.COVERAGE, keys.MEMORY, keys.TOPOLOGY),
+)
 
 
 def call_comparison(member: Member, key: bytes, occasion: str) -> None:
