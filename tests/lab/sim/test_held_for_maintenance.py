@@ -16,25 +16,25 @@ DROPS_ALL = {"kind": "loss", "switch": TOR, "rate": 1, "direction": "down"}
 RESTART = {"at": 11, "for": 1, "kind": "kill", "process": "analyzer-0"}
 
 
-def paged(*events: dict, analyzers: int = 1) -> list[str]:
+def paged(*events: dict) -> list[str]:
     fields = {"seed": 5130, "duration": WORK_ENDS_AT + PROMISE_S, "fabric": FABRIC, "noise": NOISE, "events": events}
-    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": analyzers}})).run()
+    record = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1}})).run()
     assert all(WORK_ENDS_AT < alert.seen_at < WORK_ENDS_AT + PROMISE_S for alert in record.firing)
     return [alert.switch for alert in record.firing]
 
 
 @pytest.mark.parametrize(
-    ("fault", "gear", "analyzers"),
+    ("fault", "gear"),
     [
-        pytest.param(DROPS_ALL | {"stage": "egress", "eats_mirror": True}, [], 3, id="a ToR cuts off its rack"),
-        pytest.param(DROPS_ALL, [], 1, id="a ToR copies all and drops it"),
-        pytest.param({"kind": "switch_down", "switch": TOR}, [NO_IP_IN_IP], 1, id="a ToR dies without IP-in-IP"),
-        pytest.param({"kind": "switch_down", "switch": SPINE}, [NO_IP_IN_IP], 1, id="a spine dies without IP-in-IP"),
+        pytest.param(DROPS_ALL | {"stage": "egress", "eats_mirror": True}, [], id="a ToR cuts off its rack"),
+        pytest.param(DROPS_ALL, [], id="a ToR copies all and drops it"),
+        pytest.param({"kind": "switch_down", "switch": TOR}, [NO_IP_IN_IP], id="a ToR dies without IP-in-IP"),
+        pytest.param({"kind": "switch_down", "switch": SPINE}, [NO_IP_IN_IP], id="a spine dies without IP-in-IP"),
     ],
 )
-def test_it_is_paged_when_its_maintenance_ends(fault: dict, gear: list[dict], analyzers: int) -> None:
+def test_it_is_paged_when_its_maintenance_ends(fault: dict, gear: list[dict]) -> None:
     work = {"at": 2, "for": WORK_ENDS_AT - 2, "kind": "maintenance", "switch": fault["switch"]}
-    assert paged(*gear, work, fault | {"at": BREAKS_AT}, RESTART, analyzers=analyzers) == [fault["switch"]]
+    assert paged(*gear, work, fault | {"at": BREAKS_AT}, RESTART) == [fault["switch"]]
 
 
 @pytest.mark.parametrize(("refuses_at", "off_at"), [(2, 7), (7, 2)])

@@ -33,9 +33,12 @@ def simulation_of(*events: dict) -> Simulation:
 
 
 def restore(simulation: Simulation, saved: list[AlertEvent], watch: Callable[[float, Picture], None]) -> None:
+    """To a backup from before any switch was watched. A later one would keep them in view."""
+
     def restore_or_watch(at: float, picture: Picture) -> None:
         if 4 <= at < 5:  # it leaves no view
             simulation.ledger._newest = Publication(simulation.ledger.read_coverage()[0].revision, None)
+            simulation.ledger._memories.clear()
             simulation.ledger._latest |= {event.switch: event for event in saved}
         elif 5 <= at < LASTS_S:
             watch(at, picture)
