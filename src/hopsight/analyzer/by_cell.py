@@ -2,8 +2,8 @@
 The losses keep the fleet's, since alerts list their paths.
 
 A cell of pods hears of the probes that were aimed at it, and of those that it ordered. The cells above the pods hear
-of the baseline, as sums, and of what is ordered for a switch above the racks; and of those probes' losses, if they may
-be theirs. Who hears of a probe never depends on what became of it, so each cell's counts and losses belong together.
+of the baseline, as sums, and of what is ordered for a switch above the racks. Who hears of a probe never depends on
+what became of it, so each cell's counts and losses belong together.
 """
 
 from collections import defaultdict
@@ -13,7 +13,7 @@ import numpy as np
 
 from hopsight.analyzer.evidence import Summarizer
 from hopsight.jit import inner, kernel, signed
-from hopsight.messages import CROSSING, DEAD_FLOW, SORTS, TALLIES, UNMARKED, Evidence, MirrorHealth
+from hopsight.messages import CROSSING, SORTS, TALLIES, Evidence, MirrorHealth
 from hopsight.plan import REPEAT, SWITCHES, Plan, join
 from hopsight.site import Site
 from hopsight.topology.folding import Folding, foldings_of
@@ -66,15 +66,15 @@ class EvidenceByCell:
     def _fold(self, cell: int, parts: list[Evidence]) -> Evidence:
         columns = zip(*(part[:4] for part in parts), strict=True)
         losses, crossings, looped, tallies = (join([*each]) if len(each) > 1 else each[0] for each in columns)
-        if cell < self._cells.uppers:
-            losses = _may_be_above(self._site.graph.level, self._site.fabric.levels - 2, losses)
         sorts = SORTS * self._site.classes
         crossings, looped, tallies = _fold_counts(self._tables[cell], sorts, crossings, looped, tallies)
         return Evidence(losses, crossings, looped, tallies, parts[0].age_s, parts[0].seconds)
 
     def health(self, health: MirrorHealth) -> dict[int, MirrorHealth]:
         """A NIC that has moved is told of to the cell that should have it. Its new ToR keeps the fleet's number."""
-        found, copies = {0: health}, health.copies.astype(float)
+        if len(self._cells) == 1:
+            return {0: health}
+        found, copies = {}, health.copies.astype(float)
         for cell, folding in enumerate(self._foldings):
             sums = np.bincount(folding.node_of[: len(copies)], copies).astype(health.copies.dtype)
             found[cell] = health._replace(copies=sums, moved=[])
@@ -170,24 +170,3 @@ def _fold_counts(tables, sorts, crossings, looped, tallies):
         node, what = divmod(signed(tally["key"]), TALLIES)
         tally["key"] = tables.node_of[node] * TALLIES + what
     return _summed(crossings), _summed(ports)["key"].copy(), _summed(tallies)
-
-
-@inner
-def _is_within_pod(level, leaf_level, loss):
-    """Whether its last copy is from a pod, and so were the next two hops. Only if both missed their copies can it have
-    been lost above."""
-    hop, outward = signed(loss["last"]) >> 1, signed(loss["outward_hops"])
-    if hop < 0 or hop + 2 >= loss["hops"] or loss["flags"] & (UNMARKED | DEAD_FLOW) == UNMARKED:
-        return False
-    if loss["nic"] >= 0:
-        return leaf_level <= hop < outward
-    path = loss["path"]
-    return min(level[path[hop]], level[path[hop + 1]], level[path[hop + 2]]) >= leaf_level
-
-
-@kernel
-def _may_be_above(level, leaf_level, losses):
-    is_so = np.zeros(len(losses), np.bool_)
-    for number, loss in enumerate(losses):
-        is_so[number] = not _is_within_pod(level, leaf_level, loss)
-    return losses[is_so]
