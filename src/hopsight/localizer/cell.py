@@ -190,9 +190,10 @@ class CellEdge(Edge):
         return pick(boosts, self._folding.owned[np.where(is_loopback, above, tors)])
 
     def _avoided(self, avoided: Avoided) -> Avoided:
-        """Only its own switches and their links. It sees too little of the others."""
-        graph, owned, ports = self._site.graph, self._folding.owned, np.array(avoided.ports, int)
-        ports = ports[owned[graph.owner[ports]] | owned[graph.peer[ports]]]
+        """Only its own switches and their links. It sees too little of the others, unless it is trying them."""
+        graph, owned, ports = self._site.graph, self._watch.trials.may_try, np.array(avoided.ports, int)
+        ends = np.array([graph.owner[ports], graph.peer[ports]])
+        ports = ports[owned[ends].any(axis=0) & ~self._folding.is_stand_in[ends].any(axis=0)]
         lists = ([node for node in nodes if owned[node]] for nodes in (avoided.switches, avoided.spared))
         return Avoided(tuple(self._ports[ports].tolist()), *(tuple(self._folding.nodes[it].tolist()) for it in lists))
 
@@ -206,4 +207,5 @@ class CellEdge(Edge):
             if notice.kind == "host_moved" and (tor := self._moved_to.get(notice.text.partition(" is under")[0])):
                 notices[at] = notice.model_copy(update={"switch": tor})
         changes: dict = {name: array[owned[: len(fabric)]] for name, array in arrays.items()}
+        changes["suspects"] = [suspect for suspect in view.suspects if owned[fabric.number[suspect.switch]]]
         return replace(view, notices=notices, topology=self._folding.fleet.fingerprint, **changes)

@@ -1,7 +1,7 @@
 """What a cell tells the others of its switches, and what it makes of their word.
 
-None of it is needed for a right answer: a fault in another cell is a rival in every proof, known or not. Knowing it
-saves time, and lets the switches beside it read healthy.
+A loud fault must not stay unknown: when copies go missing, some of its losses seem to be other switches'. So while a
+cell is not heard from, the others try its switches themselves, though they never name them.
 """
 
 import math
@@ -35,7 +35,12 @@ class Sharing:
         self._is_told = folding.owned & (self._graph.level < folding.fleet.levels - 1)
         self._heard: dict[int, tuple[Shared, float]] = {}
         self._nothing, self._told = Shared(folding.cell, [], [], [], [], []), dict[range, Shared]()
-        self._told_at, self._changes = -math.inf, 0
+        self._told_at, self._changes, self._checked_at = -math.inf, 0, math.inf
+        cells = folding.cells
+        self._cell_of = np.append(cells.of_switch[folding.switches], np.zeros(len(folding.fleet.prober_names), int))
+        # A cell of pods hears from another only when that has a fault.
+        self._expected = {*range(len(cells) if folding.cell < cells.uppers else cells.uppers)} - {folding.cell}
+        self._silent: set[int] = set()
 
     def news(self, far_ends: list[int], now: float) -> list[tuple[Shared, range]]:
         """Messages, and the cells for each. `far_ends` are those of its lossy links that no alert names."""
@@ -67,7 +72,7 @@ class Sharing:
         return [
             (message, to)
             for to, message in self._told.items()
-            if message != told.get(to, self._nothing) or (is_due and message != self._nothing)
+            if message != told.get(to, self._nothing) or (is_due and (message is shared or message.faults))
         ]
 
     def _in_fleet(self, fault: np.void) -> SharedFault:
@@ -88,6 +93,8 @@ class Sharing:
     def hear(self, shared: Shared, now: float) -> None:
         before, trials = self._heard.get(shared.cell, (self._nothing,))[0], self._watch.trials
         self._heard[shared.cell] = shared, now
+        if shared.cell in self._silent:
+            self._cover_for(self._silent - {shared.cell})
         old, new = ({fault.switch: fault for fault in word.faults} for word in (before, shared))
         for switch in sorted(switch for switch in old | new if old.get(switch) != new.get(switch)):
             node, fault = int(self._folding.node_of[switch]), new.get(switch)
@@ -100,9 +107,22 @@ class Sharing:
                 trials.take_referral(node, Aim(way, sort, int(self._ports_to(node, [peer])[0])), now)
 
     def forget_old(self, now: float) -> None:
+        """Call it at every tick. At first, the others get as long to be heard from as their word lasts."""
+        self._checked_at = min(self._checked_at, now + LIFE_S)
+        if now < self._checked_at + REPEAT_S / 2:
+            return
+        self._checked_at = now
         for cell in [cell for cell, (_, at) in self._heard.items() if now - at > LIFE_S]:
             self.hear(self._nothing._replace(cell=cell), now)
             del self._heard[cell]
+        if (silent := self._expected - self._heard.keys()) != self._silent:
+            self._cover_for(silent)
+
+    def _cover_for(self, cells: set[int]) -> None:
+        trials, self._silent = self._watch.trials, cells
+        trials.may_try = self._folding.owned | (np.isin(self._cell_of, [*cells]) & ~self._folding.is_stand_in)
+        for node in [node for node in trials if not trials.may_try[node]]:
+            trials.end(node)
 
     def _here(self, switches: set[int]) -> list[int]:
         """The numbers of those that this cell has as themselves."""

@@ -79,6 +79,7 @@ class Trials(dict[int, Trial]):
         self.area_of, self.is_crowded = _areas(evidence), self._site.scope.fleet_nodes > LARGE_FLEET
         self.changes = 0  # of what is known
         self.in_maintenance: Container[str] = ()
+        self.may_try = self._site.scope.owned.copy()  # and the nodes of other cells, while those are not heard from
         self.referred: dict[int, Aim] = {}  # other cells' switches that are to name a link
 
     def advance(self, now: float, is_review: bool) -> None:
@@ -173,7 +174,7 @@ class Trials(dict[int, Trial]):
     def _own_suspects(self, tier: int, since: float) -> Iterator[tuple[int, int, int]]:
         """Another cell's switch is tried there. Here what it seems to lose is taken for noise on its paths."""
         for node, way, cell in self._screen.suspects(tier, since):
-            if self._site.scope.owned[node]:
+            if self.may_try[node]:
                 yield node, way, cell
             else:
                 self._screen.clear(node, tier)
@@ -220,7 +221,7 @@ class Trials(dict[int, Trial]):
 
     def _suspect(self, node: int, aim: Aim, now: float) -> bool:
         """Whether that is news. A long count would hide a loss that has just begun, so it is counted afresh."""
-        if not self._site.scope.owned[node]:
+        if not self.may_try[node]:
             self.referred |= {node: aim} if aim.port != NONE else {}
             return False
         trial = self.get(node) or Trial(node, Stage.suspect, aim, now)
