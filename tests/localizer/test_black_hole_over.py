@@ -24,5 +24,5 @@ def test_a_standby_forgets_a_black_hole_when_the_alert_does(bench, monkeypatch, 
         told = {"state": "updated", "kind": kind, "severity": "critical", "loss": Loss.measured(50, 10_000)}
         writer._learn(AlertEvent(switch=TOR, seq=seq, at=0, **told))
         alerting.adopt(bench.now)
-        alerting.write(bench.now, in_charge=False)
+        alerting.write(bench.now, is_owner=False)
     assert forgotten == [bench.number[TOR]] * times

@@ -39,7 +39,7 @@ class Desk:
     def write(self) -> None:
         for _ in range(3):
             self._writer.tick(self.bench.now)
-            self._alerting.write(self.bench.now, in_charge=True)
+            self._alerting.write(self.bench.now, is_owner=True)
             while self._calls:
                 method, args, then = self._calls.pop(0)
                 then(getattr(self.ledger, method)(*args))

@@ -43,7 +43,7 @@ class Desk:
         for _ in bench.rounds(seconds):
             self._writer.tick(bench.now)
             self._alerting.adopt(bench.now)
-            self._alerting.write(bench.now, in_charge=True)
+            self._alerting.write(bench.now, is_owner=True)
             while self._calls:
                 method, args, then = self._calls.popleft()
                 if method == "append_alert":

@@ -100,8 +100,8 @@ def _audiences(level, cell_of, uppers, segments, traces):
             while turn + 1 < trace["hops"] and level[trace["path"][turn + 1]] > level[trace["path"][turn]]:
                 turn += 1
             target = trace["path"][turn if row["kind"] == SWITCHES else signed(trace["outward_hops"])]
-            is_for_tor = ordered_by >= uppers and level[target] == level[len(cell_of) - 1]
-            if is_for_tor or (row["purpose"] == REPEAT and ordered_by != NONE):
+            is_for_tor = row["kind"] != SWITCHES or level[row["first"]] == level[len(cell_of) - 1]
+            if (is_for_tor and ordered_by >= uppers) or (row["purpose"] == REPEAT and ordered_by != NONE):
                 found[filled] = ONLY - ordered_by
             elif row["purpose"] == REPEAT and row["kind"] == SWITCHES:
                 found[filled] = ON_ITS_PATH
