@@ -247,7 +247,7 @@ _REASONS = {
     Reason.not_probed: ("unobserved", "no prober is reporting on it"),
     Reason.mirror_lossy: ("partial", "too many of its copies are lost or late"),
     Reason.too_few_probes: ("partial", "too few probes have lately crossed it to keep the promise"),
-    Reason.hosts_not_answering: ("partial", "its hosts are overloaded or silent, so their ports are not tested"),
+    Reason.hosts_not_answering: ("partial", "its hosts' replies are late or missing, so their ports are not tested"),
     Reason.last_hop_loss: ("partial", "probes vanish between it and its hosts, and either could be the cause"),
     Reason.loss_not_located: ("partial", "probes vanish near it, and the evidence names no switch"),
     Reason.blind: ("unobserved", "hopsight cannot reach its ledger, has no fresh analysis, or hears nothing back"),
@@ -260,6 +260,7 @@ _REASONS = {
 
 
 CUT_OFF = "no reply reaches it, so the others probe its racks; check its links"  # of a `prober_loss` notice
+PORT_MEMORY_S = 30.0  # chosen: the counts of each host's port fade over this long
 
 
 class Notice(BaseModel):
@@ -267,6 +268,8 @@ class Notice(BaseModel):
 
     kind: Literal[
         "hosts_overloaded",
+        "slow_replies",
+        "host_port_silent",
         "hosts_silent",
         "hosts_off",
         "host_moved",
@@ -282,6 +285,14 @@ class Notice(BaseModel):
     ]
     switch: str  # the prober's name for `prober_loss`, and empty for `blind`
     text: str
+    since: float | None = None  # when it began, by the wall clock of the localizer that first gave it
+    peer: str | None = None  # the far end of a shut link, or the host that has moved
+    ports: dict[str, str] = {}  # if it is about single hosts: the address of each such NIC, and its host
+
+    @property
+    def subject(self) -> tuple[str, str, str]:
+        """The same for as long as it lasts. A switch has a notice for each shut link, and each host that has moved."""
+        return self.kind, self.switch, self.text * (self.kind in ("link_shut", "host_moved"))
 
 
 class Suspect(BaseModel):
@@ -313,6 +324,9 @@ class Coverage:
     clean_s: dict[str, float] = field(default_factory=dict)  # for each open alert, how long it has been seen clean
     suspects: list[Suspect] = field(default_factory=list)
     untested: list[str] = field(default_factory=list)  # what `healthy` says nothing about, in sentences
+    # float32, or empty: for each ToR, the most that any of its hosts' ports can lately have lost, but for those that
+    # a notice names; 1 if that is not known.
+    port_floors: np.ndarray = field(default_factory=lambda: np.zeros(0, np.float32), kw_only=True)
     # Whether each switch's mirror worked for as long as it was seen to pass probes.
     mirrored: np.ndarray = field(default_factory=lambda: np.zeros(0, bool))
     standing: list[str] = field(default_factory=list)  # the open alerts that are not in doubt: see `Alerting.standing`

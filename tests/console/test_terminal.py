@@ -1,11 +1,13 @@
 """What the on-call commands print, and where they send the token."""
 
 import getpass
+import json
 import os
 import socket
 import subprocess
 import sys
 import threading
+import time
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -58,6 +60,23 @@ def test_a_notice_names_its_switch(desk, client):
     desk.until(lambda: client.coverage().notices)
     (line,) = (line for line in hopsight(desk, "alerts").stdout.splitlines() if notice.text in line)
     assert "tor-1-3" in line
+
+
+def test_a_notice_has_the_time_at_which_it_began_and_is_in_the_json_of_those_who_ask(desk, client):
+    notice = Notice(kind="last_hop_loss", switch="tor-1-3", text="old news", since=time.time() - 2 * 86400)
+    desk.view = replace(desk.view, notices=[notice])
+    desk.until(lambda: client.coverage().notices == [notice])
+    (line,) = (line for line in hopsight(desk, "alerts").stdout.splitlines() if notice.text in line)
+    assert line.startswith(time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(notice.since)))
+    assert all("seq" in json.loads(line) for line in hopsight(desk, "alerts", "--json").stdout.splitlines())
+    last = hopsight(desk, "alerts", "--json", "--notices").stdout.splitlines()[-1]
+    assert json.loads(last) == {"notice": notice.model_dump()}
+
+
+def test_a_follower_of_json_is_told_when_a_notice_ends(capsys):
+    notice = Notice(kind="last_hop_loss", switch="tor", text="", since=1)
+    display.NoticeChanges([notice], as_json=True).show(SimpleNamespace(stale=False, blind=False, notices=[]))
+    assert json.loads(capsys.readouterr().out) == {"notice_over": notice.model_dump()}
 
 
 @pytest.mark.parametrize("reason", ["last_hop_loss", "congested", "masked", "mirror_lossy", "hosts_not_answering"])

@@ -20,10 +20,10 @@ def noticed(bench) -> set[tuple[str, str]]:
 
 
 def report(bench, silent_nics: tuple[int, ...] = (), answered: float = 1, slow: float = 0) -> None:
-    """One round of the baseline, in which TOR's hosts alone are in trouble."""
-    fabric = bench.site.fabric
-    hosts = np.tile(np.array([[1000, 1000, 0]], np.int32), (len(fabric) - fabric.first_tor, 1))
-    hosts[bench.number[TOR] - fabric.first_tor] = 1000, 1000 * answered, 1000 * slow
+    """One round of the baseline, in which TOR's hosts alone are in trouble. Slow replies are one host's, after 1 s."""
+    fabric, to_slow = bench.site.fabric, 250 * (slow > 0)
+    hosts = np.tile(np.array([[1000, 1000, 0, 0, 0, 0]], np.int32), (len(fabric) - fabric.first_tor, 1))
+    hosts[bench.number[TOR] - fabric.first_tor] = 1000, 1000 * answered, 1000 * slow, to_slow, 1000 * to_slow, 0
     racks, loopbacks = np.ones((len(hosts), bench.site.classes, 2), np.float32), np.zeros(0, messages.COUNT)
     baseline = messages.Baseline(0.125, 0, racks, loopbacks, hosts, np.array(silent_nics, np.int32), False, {})
     bench.watch.read("prober-0", baseline, bench.now)
@@ -85,6 +85,7 @@ def test_loss_on_links_is_not_called_ambiguous_while_the_tors_policers_are_overr
     bench.watch.trials[node] = Trial(node, Stage.suspect, aim, 0, lead=lead, wait=Wait.rival, promising_since=bench.now)
     for _ in bench.rounds(4):
         report(bench)
+    bench.watch.trials[node].lost_at = bench.now
     tors = [bench.number[f"tor-1-{rack}"] for rack in range(overrun)]
     bench.evidence.policers.policed_at[LOOPBACKS, tors] = bench.now - 1
     assert (("ambiguous_loss", "leaf-1-1") in noticed(bench)) == is_noticed
@@ -188,6 +189,7 @@ def test_loss_at_a_tor_with_no_mirror_is_noticed_though_its_trial_begins_again(
         trial.wait, trial.rival = Wait.rival, node
         for _ in bench.rounds(seconds):
             report(bench)
+            trial.lost_at = bench.now
             bench.watch.trials.update({node: trial} if is_losing else {})
             found |= noticed(bench)
             bench.watch.trials.clear()

@@ -42,6 +42,7 @@ _STYLES = {
     "unobserved": "magenta",
     "faulty": "bold red",
     "notice": "cyan",
+    "notice update": "cyan",
     "notice over": "green",
     "suspect": "yellow",
     "at its worst": "red",
@@ -77,7 +78,7 @@ def show_going_back(as_json: bool = False) -> None:
 
 
 def show_json(answer: BaseModel) -> None:
-    print(answer.model_dump_json(), flush=True)
+    print(answer.model_dump_json() + "\n", end="", flush=True)
 
 
 def show_event(event: AlertEvent) -> None:
@@ -100,35 +101,41 @@ def _show_worst(alert: Alert) -> None:
         say(_clock(worst.at), _state("at its worst", 14), describe_harm(worst))
 
 
-def show_notice(notice: Notice, word: str = "notice") -> None:
-    say(_clock(time.time()), _state(word, 14), notice.text, notice.switch and f" (at {notice.switch})")
-
-
-def _subject(notice: Notice) -> tuple[str, ...]:
-    """A switch has a notice for each link that is shut, and for each host that has moved."""
-    return notice.kind, notice.switch, *[notice.text] * (notice.kind in ("link_shut", "host_moved"))
+def show_notice(notice: Notice, word: str = "notice", as_json: bool = False) -> None:
+    """With the time at which it began, unless it is said to have changed or to be over."""
+    if as_json:
+        # One write, since alerts are printed by another thread.
+        print(json.dumps({word.replace(" ", "_"): notice.model_dump()}) + "\n", end="", flush=True)
+        return
+    at = notice.since if notice.since is not None and word == "notice" else time.time()
+    day = time.strftime("%Y-%m-%d ", time.localtime(at))
+    when = Text.assemble((day * (day != time.strftime("%Y-%m-%d ")), "dim"), _clock(at))
+    say(when, _state(word, 14), notice.text, notice.switch and f" (at {notice.switch})")
 
 
 class NoticeChanges:
-    """Prints each notice when it begins and when it ends. Losing touch is one too, and ends no other."""
+    """Prints each notice when it begins, when it names other servers, and when it ends. Losing touch is one too, and
+    ends no other."""
 
-    def __init__(self, shown: Iterable[Notice] = ()) -> None:
-        self._shown = {_subject(notice): notice for notice in shown}
+    def __init__(self, shown: Iterable[Notice] = (), as_json: bool = False) -> None:
+        self._shown, self._as_json = {notice.subject: notice for notice in shown}, as_json
 
     def show(self, coverage: CoverageReport | None) -> None:
         """None if no api node answers."""
         if coverage and not coverage.stale:
-            now = {_subject(notice): notice for notice in coverage.notices}
+            now = {notice.subject: notice for notice in coverage.notices}
             if coverage.blind:  # with every prober gone, no localizer says so
-                now.setdefault(("blind", ""), Notice(kind="blind", switch="", text=BLIND))
+                now.setdefault(("blind", "", ""), Notice(kind="blind", switch="", text=BLIND))
         else:
             text = STALE if coverage else "No api node answers."
-            now = self._shown | {("blind", ""): Notice(kind="blind", switch="", text=text)}
+            now = self._shown | {("blind", "", ""): Notice(kind="blind", switch="", text=text)}
         for key in sorted(self._shown.keys() - now.keys()):
-            show_notice(self._shown[key], "notice over")
+            show_notice(self._shown[key], "notice over", self._as_json)
         for key, notice in sorted(now.items()):
-            if key not in self._shown or (notice.kind in ("hosts_off", "hosts_silent") and notice != self._shown[key]):
-                show_notice(notice)
+            if not (before := self._shown.get(key)):
+                show_notice(notice, "notice", self._as_json)
+            elif notice.ports != before.ports or (notice.kind in ("hosts_off", "hosts_silent") and notice != before):
+                show_notice(notice, "notice update", self._as_json)
         self._shown = now
 
 
@@ -156,8 +163,6 @@ def _show_probes(event: Part) -> None:
 
 def show_blind_spots(open_events: int, coverage: CoverageReport) -> None:
     """An empty list of alerts is good news only for the switches that are watched."""
-    for notice in coverage.notices:
-        show_notice(notice)
     for suspect in coverage.suspects:
         say(_clock(time.time()), _state("suspect", 14), f"{suspect.switch}: {suspect.text}")
     if not open_events:

@@ -82,17 +82,24 @@ def alerts(
     apis: Apis = None,
     config_file: ConfigFile = LOCAL_CONFIG,
     as_json: AsJson = False,
+    notices: Annotated[
+        bool, typer.Option("--notices", help='With --json, print the notices too, each as {"notice": ...}.')
+    ] = False,
 ) -> None:
-    """List the open alerts, worst first."""
+    """List the open alerts, worst first, and the notices."""
     from hopsight.cli import display
 
     with connect(apis, config_file) as client:
         page = client.alerts()
         _show_listing(page.events, as_json)
-        if not as_json:
-            display.show_blind_spots(len(page.events), coverage := client.coverage())
+        if notices or not as_json:  # a program that asks only for JSON takes every line for an alert event
+            coverage = client.coverage()
+            for notice in coverage.notices:
+                display.show_notice(notice, as_json=as_json)
+            if not as_json:
+                display.show_blind_spots(len(page.events), coverage)
             if follow:
-                threading.Thread(target=_follow_notices, args=(client, coverage.notices), daemon=True).start()
+                threading.Thread(target=_follow_notices, args=(client, coverage.notices, as_json), daemon=True).start()
         if follow:
             _follow_alerts(client, page.cursor, as_json)
 
@@ -126,11 +133,11 @@ def _follow_alerts(client: "Client", cursor: str, as_json: bool) -> None:
         cursor = page.cursor
 
 
-def _follow_notices(client: "Client", shown: list["Notice"]) -> None:
+def _follow_notices(client: "Client", shown: list["Notice"], as_json: bool) -> None:
     from hopsight.cli import display
     from hopsight.console.client import ApiUnavailable, Refused
 
-    changes = display.NoticeChanges(shown)
+    changes = display.NoticeChanges(shown, as_json)
     while True:
         time.sleep(NOTICES_EVERY_S)
         try:

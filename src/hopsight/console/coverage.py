@@ -219,6 +219,15 @@ class Picture:
             stale=self.stale,
         )
 
+    def worst_floor(self, switches: list[int]) -> float:
+        """The least one-way loss that the probes were enough to show at all of those."""
+        return float(self._view.floors[switches].max())
+
+    def port_floor(self, tor: int) -> float:
+        """The bound on loss at each of its hosts' ports that no notice names; 1 if there is none."""
+        is_measured = len(self._view.port_floors) and not self.blind and STATES[self._states[tor]] != "unobserved"
+        return float(f"{self._view.port_floors[tor]:.2g}") if is_measured else 1
+
     def left_out(self, switch: str) -> SwitchCoverage:
         said = {"coverage": "unobserved", "reason": LEFT_OUT, "why": WHY_LEFT_OUT, "floor": 1, "stale": self.stale}
         return SwitchCoverage.model_validate({"switch": switch, "tier": "", "pod": ""} | said)

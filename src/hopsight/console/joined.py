@@ -5,13 +5,18 @@ from itertools import chain
 
 import numpy as np
 
-from hopsight.records import Coverage, Reason, Tally
+from hopsight.records import Coverage, Notice, Reason, Tally
 from hopsight.topology.cells import Cells
 
 Counters = dict[str, float]
 
 # The fields that have an entry for each switch, and what stands there for a switch whose cell has no view.
-BY_SWITCH = {"reasons": np.uint8(Reason.blind), "floors": np.float32(1), "mirrored": np.False_}
+BY_SWITCH = {
+    "reasons": np.uint8(Reason.blind),
+    "floors": np.float32(1),
+    "port_floors": np.float32(1),
+    "mirrored": np.False_,
+}
 
 
 def joined(views: Mapping[int, Coverage], cells: Cells, topology: int) -> Coverage:
@@ -23,7 +28,11 @@ def joined(views: Mapping[int, Coverage], cells: Cells, topology: int) -> Covera
             if len(entries := getattr(view, name)):
                 array[switches] = entries
     parts = views.values()
-    notices = {(notice.kind, notice.switch, notice.text): notice for view in parts for notice in view.notices}
+    notices: dict[tuple[str, ...], Notice] = {}
+    for notice in chain.from_iterable(view.notices for view in parts):
+        first = notices.setdefault(notice.subject, notice)
+        if (notice.since or 0) < (first.since or 0):
+            notices[notice.subject] = notice
     return Coverage(
         notices=list(notices.values()),  # each cell may have the same to say of a prober
         nodes=_newest_counters(parts),

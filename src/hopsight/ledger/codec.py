@@ -79,7 +79,7 @@ def encode_coverage(coverage: Coverage) -> bytes:
     tallies, date = (coverage.rechecks, coverage.peers), (coverage.after_revision, coverage.after_s)
     doubts = [suspect.model_dump() for suspect in coverage.suspects], coverage.untested
     rest = coverage.topology, *date, coverage.clean_s, *doubts, coverage.mirrored.tobytes(), ()
-    newest = coverage.standing, coverage.gaps, (), coverage.cell_size
+    newest = coverage.standing, coverage.gaps, (), coverage.cell_size, coverage.port_floors.astype("<f2").tobytes()
     return pack(reasons, floors, notices, coverage.nodes, *tallies, *rest, *newest)
 
 
@@ -91,7 +91,8 @@ def off_in_old_view(data: bytes) -> list[str]:
 def decode_coverage(data: bytes) -> Coverage:
     reasons, floors, notices, nodes, rechecks, peers, topology, revision, after_s, *rest = unpack(data)
     clean_s, suspects, untested, *newer = rest  # an older version's view lacks the last
-    mirrored, _, standing, gaps, _, cell_size = newer + [b"", [], list(clean_s), {}, [], 0][len(newer) :]
+    lacking = [b"", [], list(clean_s), {}, [], 0, b""][len(newer) :]
+    mirrored, _, standing, gaps, _, cell_size, port_floors = newer + lacking
     return Coverage(
         np.frombuffer(reasons, np.uint8),
         np.frombuffer(floors, "<f4"),
@@ -109,4 +110,5 @@ def decode_coverage(data: bytes) -> Coverage:
         standing,
         {switch: tuple(seconds) for switch, seconds in gaps.items()},
         cell_size=cell_size,
+        port_floors=np.frombuffer(port_floors, "<f2").astype(np.float32),
     )

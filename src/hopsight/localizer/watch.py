@@ -54,6 +54,7 @@ class Watch:
         marked = np.reshape(by_way, (site.nodes, WAYS, site.classes, 2, 2, 2))
         self.screen.review(marked, now)
         self.bounds.add_probes(baselines.counts, marked, now)
+        self.surveyor.notices.review(now)
         by_way[:] = baselines.counts[:] = 0
         baselines.review(now)
         self.surveyor.lossy_links.review(now)

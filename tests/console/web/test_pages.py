@@ -101,7 +101,7 @@ def test_search_answers_for_one_server_until_the_api_hangs(page, desk):
     page.goto(f"http://{desk.addresses[0]}")
     search(page, "HOST-1-3")
     page.get_by_role("link", name="host-1-3-1").click()
-    expect(page.locator(".answer")).to_contain_text("No. Every switch")
+    expect(page.locator(".answer")).to_contain_text("No fault was found, within these bounds")
     desk.supervisor.pause("api-0")
     try:
         expect(page.locator(".answer")).to_contain_text("cannot say", timeout=3500)

@@ -4,10 +4,11 @@ from scipy.stats import chi2
 
 from hopsight.console.coverage import Picture, Reading
 from hopsight.console.curves import MOST_POINTS, Curves
-from hopsight.console.web.atlas import Atlas, dotted
+from hopsight.console.web.atlas import Atlas
 from hopsight.console.web.views import Views, ladders_of
 from hopsight.ledger.alert_state import AlertState
 from hopsight.records import AlertEvent, Coverage, Evidence, Loss, Notice, Reason, Tally
+from hopsight.topology.names import dotted
 
 NOTHING = np.zeros(0)
 

@@ -10,6 +10,7 @@ import numpy as np
 
 from hopsight.console.web.schema import Match, Nic, Pod, Row
 from hopsight.topology.fabric import Fabric
+from hopsight.topology.names import dotted, interface_of_nic, number_hosts
 
 MOST_MATCHES = 20
 
@@ -19,8 +20,7 @@ class Atlas:
         self.fabric = fabric
         shown = fabric.names, fabric.tiers, fabric.pods, fabric.left_out
         self.version = hashlib.sha256(repr(shown).encode()).hexdigest()[:12]
-        self._hosts = {host: number for number, host in enumerate(dict.fromkeys(fabric.nic_host))}
-        self._nic_host = np.array([self._hosts[host] for host in fabric.nic_host], np.int32)
+        self._hosts, self._nic_host = number_hosts(fabric)
         # Each as one string, so that a search of 200,000 names is no loop in Python.
         self._spellings = {"switch": _lines(fabric.names), "host": _lines(self._hosts)}
         self._names = {"switch": fabric.names, "host": list(self._hosts)}
@@ -47,8 +47,12 @@ class Atlas:
     def nics_of(self, host: str) -> list[Nic]:
         fabric = self.fabric
         return [
-            Nic(address=dotted(fabric.nic_address[nic]), switch=fabric.names[fabric.nic_switch[nic]])
-            for nic in np.flatnonzero(self._nic_host == self._hosts.get(host, -1))
+            Nic(
+                address=dotted(fabric.nic_address[nic]),
+                switch=fabric.names[fabric.nic_switch[nic]],
+                interface=interface_of_nic(fabric, nic),
+            )
+            for nic in np.flatnonzero(self._nic_host == self._hosts.get(host, -1)).tolist()
         ]
 
     def switches_over(self, tors: Iterable[str]) -> list[int]:
@@ -73,10 +77,6 @@ class Atlas:
             found.append(("probe", text, not found))
         found.sort(key=lambda match: not match[2])
         return [Match.model_validate({"kind": k, "name": name, "exact": e}) for k, name, e in found[:MOST_MATCHES]]
-
-
-def dotted(address: np.uint32) -> str:
-    return str(ipaddress.IPv4Address(int(address)))
 
 
 def _lines(names: Iterable[str]) -> str:

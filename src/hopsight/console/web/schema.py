@@ -142,17 +142,21 @@ class SwitchView(SwitchCoverage):
 class Nic(BaseModel):
     address: str
     switch: str
+    interface: str = Field("", description="the switch's port that it is plugged into")
+    floor: float = Field(1, description="the most that its link can lately have lost; 1 if that was not measured")
+    notice: str | None = Field(None, description="the kind of the notice that names it")
 
 
 class HostView(BaseModel):
     stale: Stale
     host: str
-    verdict: Literal["network", "maybe", "hosts", "unknown", "clear"]
+    verdict: Literal["network", "port", "maybe", "hosts", "unknown", "clear"]
     answer: str = Field(description="to the question: is it the network?")
     nics: list[Nic]
     alerts: list[AlertLine] = Field(description="open on its ToRs or above them")
     notices: list[Notice]
     gaps: list[SwitchCoverage] = Field(description="some of the switches on its paths that are not fully watched")
+    untested: Untested
 
 
 class Match(BaseModel):

@@ -6,7 +6,8 @@ from itertools import zip_longest
 from hopsight.console.coverage import Picture
 from hopsight.console.curves import Curves
 from hopsight.console.trace import outward_hops
-from hopsight.console.web.atlas import Atlas, dotted
+from hopsight.console.web import host as host_page
+from hopsight.console.web.atlas import Atlas
 from hopsight.console.web.schema import (
     AlertLine,
     AlertView,
@@ -30,19 +31,13 @@ from hopsight.console.wording import (
 )
 from hopsight.ledger.alert_state import CLAIMS, Alert, AlertState
 from hopsight.records import AlertEvent, Evidence, Loss, Reason
+from hopsight.topology.names import dotted
 
 CLAIMED = {"kind", "direction", "chip", "peer", "interface", "traffic_class", "large_packets", "loss", "ruled_out"}
 FIRST_LETTER, MOST_GAPS = ord("a"), 20
 MEANINGS = {
     chr(FIRST_LETTER + reason): Meaning.model_validate({"coverage": reason.coverage, "why": reason.sentence})
     for reason in Reason
-}
-ANSWERS = {
-    "network": "Very likely. The switch that it is plugged into has an open alert.",
-    "maybe": "It may be. Some of its traffic crosses a switch that has an open alert.",
-    "hosts": "No switch on its paths has an alert, but the servers in its rack are off, or are not answering promptly.",
-    "unknown": "hopsight cannot say. It knows of no fault on this server's paths, but does not see them all well.",
-    "clear": "No. Every switch above it is watched, and none has an alert.",
 }
 
 
@@ -122,20 +117,23 @@ class Views:
         above = [self.alerts.last[names[switch]] for switch in over if names[switch] in self.alerts.open]
         # A fault on another server's port is not this one's.
         alerts = [a for a in above if any(p.peer in (None, host) or p.peer in numbers for p in a.claim.all_parts)]
-        notices = [notice for notice in self.picture.notices if notice.switch in tors]
+        notices, alerted = host_page.notices_about(self.picture, nics), {alert.claim.switch for alert in alerts}
+        nics = [host_page.measured(self.picture, numbers[n.switch], n, notices, n.switch in alerted) for n in nics]
         gaps = [switch for switch in over if self.picture.reasons[switch] not in (Reason.watched, Reason.alert_open)]
         applies = {
             "unknown": self.picture.stale,
             "network": any(alert.claim.switch in tors for alert in alerts),
+            "port": host_page.has_bad_port(nics),
             "maybe": alerts,
-            "hosts": any(notice.kind.startswith("hosts_") for notice in notices),
+            "hosts": any(notice.kind in host_page.OF_HOSTS for notice in notices),
         }
         otherwise = "unknown" if gaps or notices or len(alerts) < len(above) else "clear"
         verdict = next((verdict for verdict, holds in applies.items() if holds), otherwise)
         shown = [self.picture.switch(switch) for switch in gaps[:MOST_GAPS]]
         parts = {"nics": nics, "alerts": [self._line(alert) for alert in alerts], "notices": notices, "gaps": shown}
-        answer = {"stale": self.picture.stale, "host": host, "verdict": verdict, "answer": ANSWERS[verdict]}
-        return HostView.model_validate(answer | parts)
+        text = host_page.answer(verdict, nics, notices, self.picture.worst_floor(over))
+        answer = {"stale": self.picture.stale, "host": host, "verdict": verdict, "answer": text}
+        return HostView.model_validate(answer | parts | {"untested": host_page.UNTESTED + self.picture.untested})
 
     def _line(self, alert: Alert) -> AlertLine:
         fired, claim, taken = alert.fired, alert.claim, alert.acknowledgement

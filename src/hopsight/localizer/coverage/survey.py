@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.localizer.coverage.healthy import LossBounds, best_of, is_bounded, is_disputed
 from hopsight.localizer.coverage.lossy_links import LossyLinks
-from hopsight.localizer.coverage.notices import Notices
+from hopsight.localizer.coverage.notices.notices import Notices
 from hopsight.localizer.evidence.baseline import ANSWERING_SHARE, MUTE_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.links import State
@@ -19,14 +19,13 @@ from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, FEW, HEALTHY_ODDS, LOUD, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.messages import MirrorHealth
 from hopsight.plan import Avoided
-from hopsight.records import Coverage, Notice, Reason, Suspect, Tally
-from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, ports_of
+from hopsight.records import Coverage, Reason, Suspect, Tally
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
 BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
-MOST_NOTICES = 1000
+MOST_WATCHES = 1000
 BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
 STOPPED = "hopsight is blind: no prober is sending, and it can alert on nothing. `hopsight status` says why."
-DOUBTS = "last_hop_loss", "unobserved_loss", "ambiguous_loss"
 CURABLE = Reason.watched, Reason.too_few_probes, Reason.loss_not_located  # by more probes
 UNOBSERVED = np.array([reason.coverage == "unobserved" for reason in Reason])
 
@@ -38,13 +37,13 @@ class Surveyor:
         self._has_chips = np.bincount(self._site.graph.owner, self._site.graph.chip)[: len(self._site.fabric)] > 0
         self._unwatched_at, self._lossy_at = self._silent_at.copy(), self._silent_at.copy()
         self._was_lossy = np.zeros(self._site.nodes, bool)  # in the last view
-        self._inherited: list[tuple[str, int, str]] = []
+        self._were_off: set[int] = set()  # likewise
         self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
         self.unseen_s: dict[int, float] = {}  # for each trial before this began: the gaps in its clean spell
         self.restart_s = 0.0  # taken for such a gap, if this process is new and no other has been in charge meanwhile
         self.far_ends: list[int] = []  # of lossy links that no alert names
-        self.notices, self.lossy_links = Notices(evidence, trials), LossyLinks(evidence, now)
+        self.notices, self.lossy_links = Notices(evidence, trials, now), LossyLinks(evidence, now)
         self.watched: list[tuple[int, int, int]] = []  # see `Dispatcher.orders`
 
     def hear(self, analyzer: str, health: MirrorHealth, now: float) -> None:
@@ -65,6 +64,7 @@ class Surveyor:
         """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
         that had not been located keeps its notice until there has been time to see it again."""
         number, is_new = self._site.fabric.number, now - self._started_at < SILENT_S
+        self.notices.take_over(view.notices, now)
         for name, seconds in view.clean_s.items():
             if (trial := self._trials.get(number.get(name, -1))) and not trial.is_promising:
                 # A standby knows only of the time since it began, and in that it must not have seen the fault.
@@ -75,8 +75,6 @@ class Surveyor:
                         gaps = trial.clean_s - own_s * (not is_new), unseen_s
                     trial.gaps = gaps if gaps[1] else trial.gaps
         self.restart_s = 0.0
-        if is_new and view.topology == self._site.fabric.fingerprint:
-            self._inherited = [(n.kind, number[n.switch], n.text) for n in view.notices if n.kind in DOUBTS]
 
     def blindness(self, now: float) -> str | None:
         baselines = self._evidence.baselines.fresh(now).values()
@@ -100,8 +98,7 @@ class Surveyor:
         if (is_shown != may_be_lossy).any():
             reasons = self._reasons(odds, clean, is_shown, alerted, maintenance, now)
         self._lossy_at[is_lossy], self._was_lossy = now, is_lossy
-        found = [("blind", -1, why)] if (why := self.blindness(now)) else self.notices.of(reasons, now)
-        found = [*dict.fromkeys([*found, *self._inherited * (now - self._started_at < WINDOW_S + SILENT_S)])]
+        notices, port_floors = self.notices.of(reasons, self.blindness(now), now)
         # A ToR that drops all for its hosts now and then looks like hosts that fall silent, whose probes count for
         # nothing. More probes would not tell the two apart, so this comes after the watches are chosen.
         of_tors, was_mute = reasons[site.fabric.first_tor :], now - self._evidence.baselines.muted_at < WINDOW_S
@@ -112,7 +109,8 @@ class Surveyor:
             np.where(UNOBSERVED[reasons] | (reasons == Reason.loss_not_located), 1, floors.clip(max=1)).astype(
                 np.float32
             ),
-            [Notice(kind=kind, switch=site.name_of(n) * (n >= 0), text=text) for kind, n, text in found][:MOST_NOTICES],
+            notices,
+            port_floors=port_floors,
             rechecks={site.name_of(n): Tally(*trials.tally_of(trials[n]).tolist()) for n in alerted if n in trials},
             clean_s={site.name_of(node): trials[node].clean_s for node in alerted if node in trials},
             gaps={site.name_of(n): trials[n].gaps for n in alerted if n in trials and trials[n].has_gaps},
@@ -208,7 +206,16 @@ class Surveyor:
         were_off = evidence.links.were_off * (now - self._started_at < SILENT_S)  # lest another restart forget them
         away = (node for node in unreachable if not is_heard[node] and evidence.is_away(node, now))
         away = (node for node in away if evidence.is_shown_off(node, now))
-        return sorted({*away, *(node for node in were_off if not is_heard[node])})
+        away = (node for node in away if node in self._were_off or self._would_show_dying(node))
+        self._were_off = {*away, *(node for node in were_off if not is_heard[node])}
+        return sorted(self._were_off)
+
+    def _would_show_dying(self, node: int) -> bool:
+        """A switch is off, and not dead, if no routed probe dies on its way to it. That is known only while a switch
+        above it copies most of them."""
+        graph, shares = self._site.graph, self._evidence.mirrors.shares
+        above = graph.peer[ports_of(graph, node, UPPER)]
+        return bool(graph.level[node] == 0 or shares[above, 0, ANY_COPY].min() < LOSSY_SHARE / 2)
 
     def _probed_since(self) -> np.ndarray:
         """For each switch. The first probe may have come a little after the start, or the last view without any."""
@@ -231,7 +238,7 @@ class Surveyor:
             is_wanted |= (self._bounds.outlook() > -1.5 * needed) & (odds[1] > -2 * needed)
         is_wanted &= (~UNOBSERVED[reasons] & (reasons != Reason.alert_open) & (ripe > 0))[:, None, None]
         tests = np.argwhere(is_wanted)[
-            np.argsort(np.where(best > -needed, best, 1e4 - best)[is_wanted], kind="stable")[:MOST_NOTICES]
+            np.argsort(np.where(best > -needed, best, 1e4 - best)[is_wanted], kind="stable")[:MOST_WATCHES]
         ]
         ways = np.where(tests[:, 0] < self._site.fabric.first_tor, ACROSS, np.array([DOWN, DOWN, BOUNCE])[tests[:, 2]])
         watches = list(zip(tests[:, 0].tolist(), ways.tolist(), tests[:, 1].tolist(), strict=True))

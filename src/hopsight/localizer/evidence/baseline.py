@@ -9,7 +9,7 @@ from hopsight.jit import hot, signed
 from hopsight.localizer.evidence.lapses import Lapses
 from hopsight.localizer.tuning import ENOUGH, RECENT_S, SILENT_S
 from hopsight.messages import LARGE, SORTS, Baseline
-from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, SENT
+from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, HOST_COLUMNS, SENT
 from hopsight.prober.tuning import UNHEARD_S
 from hopsight.rates import lean_pace
 from hopsight.site import Site
@@ -53,7 +53,7 @@ class Baselines:
         self.resumed_at = self._probed_at = -math.inf  # when the baseline last began after a gap; its last report
         self.lapses = Lapses(site.fabric)
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
-        self.hosts = np.zeros((len(site.fabric) - site.fabric.first_tor, 3))  # as in Baseline, fading
+        self.hosts = np.zeros((len(site.fabric) - site.fabric.first_tor, HOST_COLUMNS))  # as in Baseline, fading
         # For each rack: of the probes that get to its ToR just now, the share whose loss would be told from a slow or
         # silent host. After a stall, hosts answer promptly for seconds before their late replies have all come.
         self.telling = np.ones(len(self.hosts))
@@ -68,6 +68,7 @@ class Baselines:
         self.answered_at = np.full(site.nodes, -np.inf)  # for each ToR: its rack has answered many that were sent since
         self.is_probed = np.zeros(site.nodes, bool)
         self.passing = 1.0  # the share of routed probes that get past dead switches, both ways
+        self.boosted = np.zeros(site.nodes)  # of the probes in `counts` that are for its hosts, those of boosts
         self.looped = np.zeros(site.nodes)  # loopbacks a second
         # By node, way, class and size: a second; and the loopbacks and the probes to its own hosts, since last cleared.
         self.rates, self.counts = np.zeros((2, site.nodes, WAYS, site.classes, 2), np.float32)
@@ -87,7 +88,7 @@ class Baselines:
                 if now - self._probed_at > SILENT_S / 2:
                     self.resumed_at = now - baseline.seconds + baseline.idle_s
                 self._probed_at = now
-            self.hosts[racks] += baseline.hosts * (not baseline.deaf)
+            self.hosts[racks, : baseline.hosts.shape[1]] += baseline.hosts * (not baseline.deaf)
             self.late_reply_at[self._tors][racks][baseline.hosts[:, ANSWERED_SLOWLY] > 0] = now
             self.counts.ravel()[baseline.loopbacks["key"]] += baseline.loopbacks["probes"]
             self.counts[self._tors][racks, DOWN] += baseline.racks
@@ -128,7 +129,7 @@ class Baselines:
 
     def note_boosts(self, crossings: np.ndarray, screened: np.ndarray) -> None:
         """Adds the probes that can have been answered to `counts`, and to the screen's counts of the same shape."""
-        _add_boosts(crossings, self.hosts, self._tors.start, self.counts, screened)
+        _add_boosts(crossings, self.hosts, self._tors.start, self.counts, screened, self.boosted)
 
     def fresh(self, now: float) -> dict[str, Baseline]:
         return {name: baseline for name, (at, baseline) in self._latest.items() if now - at < SILENT_S / 2}
@@ -186,14 +187,7 @@ class Baselines:
     def is_slow(self) -> np.ndarray:
         return self.is_short_of_replies() | self.has_late_replies()
 
-    def is_overloaded(self, strays: np.ndarray) -> np.ndarray:
-        """A fault near the probers leaves every rack short of replies, and then one busy host is not enough. `strays`
-        is the share of each rack's NICs that are really in another; their late replies come in bursts."""
-        answered, slow = (self.hosts[:, what] / (self.hosts[:, SENT] + 1) for what in (ANSWERED, ANSWERED_SLOWLY))
-        is_own = (answered < ANSWERING_SHARE * np.median(answered)) | (slow > 1 - ANSWERING_SHARE)
-        return self.is_short_of_replies() & (slow > SLOW_SHARE + 2 * strays) & is_own
-
-    def is_unheard(self, nics: np.ndarray) -> np.ndarray:
+    def is_unheard(self, nics: np.ndarray | slice) -> np.ndarray:
         """For a second or more."""
         return self._unheard_s[nics] > 0
 
@@ -214,11 +208,12 @@ class Baselines:
 
 
 @hot
-def _add_boosts(crossings, hosts, first_tor, counts, screened):
+def _add_boosts(crossings, hosts, first_tor, counts, screened, boosted):
     for crossing in crossings:
         rest, cell = divmod(signed(crossing["key"]), SORTS * counts.shape[2])
         node, way = divmod(rest, WAYS)
         if 0 <= node - first_tor < len(hosts):
             probes = crossing["probes"] * hosts[node - first_tor, ANSWERED] / (hosts[node - first_tor, SENT] + 1)
             counts[node, way, cell // SORTS, cell & LARGE] += probes
+            boosted[node] += probes * (way == DOWN)
             screened[node, way, cell // SORTS, cell & LARGE] += probes

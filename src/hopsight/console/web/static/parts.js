@@ -39,7 +39,8 @@ export const alertRows = (lines) =>
 const subject = ({ kind, switch: name }) => name && (kind === "prober_loss" ? h("span.name", name) : link("switch", name));
 
 export const noticeRows = (notices) =>
-  h("ul.rows", notices.map((notice) => h("li", subject(notice), h("span", notice.text))));
+  h("ul.rows", notices.map((notice) =>
+    h("li", subject(notice), h("div", h("p", notice.text), notice.since && quiet(`Since ${moment(notice.since)}`)))));
 
 export const untestedRows = (untested) => untested.length > 0 && [
   h("h3", "Healthy says nothing of"), h("ul.rows", untested.map((text) => h("li", capital(text))))];

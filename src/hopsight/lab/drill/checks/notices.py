@@ -20,6 +20,8 @@ NOTICE_OF = {
     "maintenance": "maintenance",
     "decap_limit": "decap_limited",
 }
+LATE = ["hosts_overloaded", "slow_replies"]
+LONG_QUEUE_MS = 5  # a prober gives a reply at least this long
 MOST = 0.5  # a port that drops more than this may be taken for a silent host
 
 
@@ -37,7 +39,7 @@ def notices_true(record: Record) -> Iterator[str]:
         for notice in _made_true(record, episode):
             spans[notice].append((episode.start, downtime.deadline(episode.end, AFTERMATH_S)))
     always = {("host_moved", tor) for tor in record.misplaced_racks}
-    always |= {("hosts_overloaded", tor) for tor in record.layout.tiers["tor"] if record.scenario.noise.busy_hosts}
+    always |= {(kind, tor) for kind in LATE for tor in record.layout.tiers["tor"] if record.scenario.noise.busy_hosts}
     for reading in record.coverage:
         for notice in sorted(reading.notices - always):
             if (now := reading.seen_at) >= 0 and not any(start <= now <= end for start, end in spans[notice]):
@@ -69,7 +71,7 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     own = [NOTICE_OF[spec.kind]] if spec.kind in NOTICE_OF else []
     beside = []
     if spec.kind in HOSTS_LOSE:
-        own += ["hosts_silent", "last_hop_loss"] + ["hosts_overloaded"] * (spec.kind in ("host_stall", "host_policer"))
+        own += ["hosts_silent", "last_hop_loss"] + LATE * (spec.kind in ("host_stall", "host_policer"))
         own += ["hosts_off"] * (
             spec.kind in ("host_down", "host_firewall") and not record.scenario.fabric.mirror_egress
         )
@@ -77,10 +79,14 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
         own, beside = [*own, "hosts_silent"], ["link_shut"]
     elif episode in record.alertable:
         own, beside = ["last_hop_loss"], ["unobserved_loss", "ambiguous_loss"]
-        own += ["hosts_off", "hosts_silent"] * (spec.kind != "congestion" and _silences_hosts(record, episode))
+        if spec.kind != "congestion" and _silences_hosts(record, episode):
+            own += ["hosts_off", "hosts_silent", "host_port_silent"]
     near = layout.around(episode.switches) if beside else ()
     notices = {(kind, end) for kind in own for end in (episode.ends if spec.kind == "link_down" else episode.switches)}
     notices |= {(kind, switch) for kind in beside for switch in near}
+    if spec.kind == "congestion" and spec.queue_ms >= LONG_QUEUE_MS:
+        behind = episode.switches.union(*map(layout.below, episode.switches))
+        notices |= {("slow_replies", tor) for tor in behind.intersection(layout.tiers["tor"])}
     return notices | ({("prober_loss", spec.peer)} if layout.tier_of(episode.peer or "") == "prober" else set())
 
 

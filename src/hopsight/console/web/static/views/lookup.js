@@ -8,12 +8,18 @@ import { capital, percent } from "../words.js";
 
 const OUTCOMES = {
   answered: "It was answered in time.",
-  host_timeout: "It reached its server, which answered late or not at all. That is not the network.",
+  host_timeout: "It got to its server's port, and no reply came back from there in time: the cause is the server, or its own link.",
   network_timeout: "It, or its reply, was lost in the network.",
   insufficient_evidence: "No reply came, and the copies do not show why.",
 };
+const PORT_NOTICES = {
+  hosts_off: "Nothing leaves the switch for it",
+  hosts_silent: "No answer",
+  host_port_silent: "No answer, though another of its ports answers",
+  last_hop_loss: "Loses probes",
+};
 const BY_NUMBER = new Intl.Collator("en", { numeric: true }).compare;
-const VERDICT_MARKS = { network: "faulty", maybe: "faulty", hosts: "partial", unknown: "unobserved", clear: "healthy" };
+const VERDICT_MARKS = { network: "faulty", port: "partial", maybe: "faulty", hosts: "partial", unknown: "unobserved", clear: "healthy" };
 
 /** A view with no form in it, so it can be worked out afresh at each draw. */
 function plainView(title, source, content, isFinal) {
@@ -55,6 +61,11 @@ export const switchView = (name) => plainView(name, withQuery("console/switch", 
   ];
 });
 
+function portState(world, { notice, floor }) {
+  if (notice && !world.stale) return h("strong", PORT_NOTICES[notice]);
+  return h("span.quiet", floor < 1 && !world.stale ? `Lost under ${percent(floor)}` : "Not measured, at present");
+}
+
 export const hostView = (name) => plainView(name, withQuery("console/host", { name }), (world, host) => {
   const [verdict, answer] = world.stale ? ["unknown", "hopsight cannot say: this page is stale."] : [host.verdict, host.answer];
   return [
@@ -63,8 +74,9 @@ export const hostView = (name) => plainView(name, withQuery("console/host", { na
     host.gaps.length > 0 && card("Not fully seen on its paths",
       h("ul.rows", host.gaps.map((gap) => h("li", markedSwitch(world)(gap.switch), capital(gap.why))))),
     card("Its ports",
-      h("ul.rows", host.nics.map((nic) => h("li", h("span.name", nic.address), "on", markedSwitch(world)(nic.switch)))),
-      quiet("Host trouble is reported by the rack. A port that drops everything looks like a server that is off.")),
+      h("ul.rows", host.nics.map((nic) =>
+        h("li", h("span.name", nic.address), "on", markedSwitch(world)(nic.switch), h("span", nic.interface), portState(world, nic))))),
+    card("Not tested", h("ul.rows", host.untested.map((text) => h("li", capital(text))))),
   ];
 });
 

@@ -79,9 +79,9 @@ const suspectsCard = ({ overview: { suspects } }) => suspects.length > 0 && card
 function hostTrouble(world) {
   const notices = world.overview.notices.filter(isAboutHosts);
   return h("section.card.hosts",
-    h("div.heading", h("h2", "Host trouble"), quiet("Not a network fault")),
+    h("div.heading", h("h2", "Servers and their links"), quiet("No switch is shown to be at fault")),
     noticeRows(notices),
-    !notices.length && quiet(world.sighted ? "No rack's servers are overloaded, silent or off." : "Unknown."));
+    !notices.length && quiet(world.sighted ? "No server is silent, no rack is overloaded, and no server's link is seen to lose probes." : "Unknown."));
 }
 
 export function overviewView() {

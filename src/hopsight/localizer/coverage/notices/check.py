@@ -1,0 +1,159 @@
+"""The one check before a notice. A finding is told only while all of these hold:
+
+1. Its source has just measured it. That nothing speaks against a cause is no finding.
+2. No rival, which would give the same measurements, has lately been seen at its switch.
+3. It has lasted as long as its kind asks.
+
+Once told, it stays through a gap in its findings, so that chance does not make it flap. Only evidence against it ends
+it sooner.
+"""
+
+import math
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from hopsight.localizer.tuning import ACTIVE_S, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.records import Notice
+from hopsight.site import Site
+from hopsight.topology.graph import NONE
+from hopsight.topology.names import dotted
+
+RELEARN_S = WINDOW_S + SILENT_S  # derived: a localizer that has just started finds any lasting loss again by then
+STEADY_S = 14.0  # chosen: the gap for trouble whose end would show at once, by a reply or a loopback that passes
+SAME_TROUBLE_S = 60.0  # chosen: what is found again so soon after a takeover keeps the time at which it began
+
+
+class Finding(NamedTuple):
+    kind: str
+    node: int
+    text: str
+    peer: int = NONE  # as in `Graph.peer`
+    nics: tuple[int, ...] = ()  # if it is about single hosts
+    since: float = math.inf  # if its source knows that it began before it was first reported
+
+
+class Source(Protocol):
+    def find(self, now: float) -> Iterator[Finding]: ...
+
+    def refutes(self, finding: Finding, now: float) -> bool:
+        """Of one that it no longer reports: whether it is shown to be over, or to have another cause."""
+        ...
+
+
+class Rival(IntEnum):
+    """What can make one switch look as if it had another kind of trouble."""
+
+    heavy_loss = 0  # it is known to drop most probes
+    no_copies = 1
+    lossy_mirror = 2  # it loses most of its copies
+    out_of_reach = 3  # of loopbacks
+    no_decap = 4  # it ends no IP-in-IP
+    new_loss_above = 5  # a switch above began to lose much. Replies that it took, and lack a copy, seem lost at hosts
+    routed_round = 6  # routing went round it. Probes whose first copies are missing then seem to die there
+    missing_copies = 7  # most, to a policer or to loss. Routed probes may then die on its links unseen
+
+
+class Rule(NamedTuple):
+    lasts_s: float = 0.0
+    gap_s: float = ACTIVE_S
+    rivals: tuple[tuple[Rival, float], ...] = ()  # each with the seconds for which it must have been gone
+    is_inherited: bool = False  # by a new localizer, until it has had time to find it again
+
+
+SILENCE_RIVALS = (Rival.heavy_loss, SILENT_S), (Rival.no_copies, SILENT_S)
+RULES = {  # the most urgent first
+    "blind": Rule(gap_s=0),
+    "prober_loss": Rule(),
+    "ambiguous_loss": Rule(lasts_s=SILENT_S, is_inherited=True),
+    "unobserved_loss": Rule(
+        lasts_s=SILENT_S, gap_s=SILENT_S, rivals=((Rival.routed_round, STEADY_S),), is_inherited=True
+    ),
+    "last_hop_loss": Rule(gap_s=WINDOW_S, rivals=((Rival.new_loss_above, ACTIVE_S),), is_inherited=True),
+    "host_port_silent": Rule(gap_s=STEADY_S, rivals=SILENCE_RIVALS),
+    "maintenance": Rule(gap_s=0),
+    "out_of_service": Rule(),
+    "link_shut": Rule(gap_s=STEADY_S, rivals=((Rival.missing_copies, RECENT_S),)),
+    "decap_limited": Rule(gap_s=STEADY_S),
+    "host_moved": Rule(gap_s=0),
+    "hosts_overloaded": Rule(),
+    "slow_replies": Rule(lasts_s=SILENT_S),  # a long stall's first replies are its least late
+    "hosts_silent": Rule(gap_s=STEADY_S, rivals=SILENCE_RIVALS),
+    "hosts_off": Rule(gap_s=STEADY_S, rivals=(*SILENCE_RIVALS, (Rival.lossy_mirror, ACTIVE_S))),
+}
+URGENCY = {kind: place for place, kind in enumerate(RULES)}
+
+
+@dataclass(slots=True)
+class Spell:
+    """The findings of one trouble, with no long gap between them."""
+
+    source: Source
+    finding: Finding  # the latest
+    since: float
+    until: float
+    began: float | None = None  # by the wall clock, once it is told
+    notice: Notice | None = None  # kept for as long as its finding stays the same
+
+
+class Check:
+    def __init__(self, site: Site, now: float) -> None:
+        self._site, self._started_at = site, now
+        self.rival_at = np.full((len(Rival), site.nodes), -np.inf)  # when each was last seen at each node
+        self._spells: dict[tuple[str, int, int], Spell] = {}
+        self._inherited: dict[tuple[str, str, str], Notice] = {}  # from the last localizer, and not found again yet
+        self._inherited_at = -math.inf
+
+    def take_over(self, notices: Iterable[Notice], now: float) -> None:
+        fabric, self._inherited_at = self._site.fabric, now
+        ours = (n for n in notices if n.switch in fabric.number or n.switch in ("", *fabric.prober_names))
+        self._inherited |= {notice.subject: notice for notice in ours}
+        for spell in self._spells.values():
+            spell.notice = None
+
+    def review(self, sources: Iterable[Source], now: float) -> list[Spell]:
+        """Those that are to be told, the most urgent first."""
+        spells = {key: s for key, s in self._spells.items() if now - s.until <= max(RULES[key[0]].gap_s, SILENT_S)}
+        found = set()
+        for source in sources:
+            for finding in source.find(now):
+                key, rivals = (finding.kind, finding.node, finding.peer), RULES[finding.kind].rivals
+                if key in found or any(now - self.rival_at.item(rival, finding.node) < s for rival, s in rivals):
+                    continue
+                found.add(key)
+                if not (spell := spells.get(key)):
+                    spell = spells[key] = Spell(source, finding, now, now)
+                elif finding != spell.finding:
+                    spell.source, spell.finding, spell.notice = source, finding, None
+                spell.since, spell.until = min(spell.since, finding.since), now
+        for key in spells.keys() - found:
+            if now - spells[key].until >= RULES[key[0]].gap_s or spells[key].source.refutes(spells[key].finding, now):
+                del spells[key]
+        self._spells = spells
+        told = (spell for key, spell in spells.items() if spell.until - spell.since >= RULES[key[0]].lasts_s)
+        return sorted(told, key=lambda spell: (URGENCY[spell.finding.kind], spell.finding.node))
+
+    def notices(self, told: list[Spell], now: float) -> list[Notice]:
+        """One for each, and after them those that are still inherited."""
+        if now - self._inherited_at > SAME_TROUBLE_S:
+            self._inherited.clear()
+        notices = [spell.notice or self._word(spell) for spell in told]
+        is_new = now - self._started_at < RELEARN_S
+        return notices + [notice for notice in self._inherited.values() if is_new and RULES[notice.kind].is_inherited]
+
+    def _word(self, spell: Spell) -> Notice:
+        site, finding = self._site, spell.finding
+        notice = spell.notice = Notice(
+            kind=finding.kind,
+            switch=site.name_of(finding.node) if finding.node != NONE else "",
+            text=finding.text,
+            peer=site.name_of(finding.peer) if finding.peer != NONE else None,
+            ports={dotted(site.fabric.nic_address[nic]): site.fabric.nic_host[nic] for nic in finding.nics},
+        )
+        before = self._inherited.pop(notice.subject, notice)
+        notice.since = spell.began = before.since or spell.began or time.time()
+        return notice

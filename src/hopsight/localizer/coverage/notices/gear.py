@@ -1,0 +1,95 @@
+"""Sound gear that passes nothing: shut links, switches that are off, and switches that end no IP-in-IP."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from hopsight.localizer.coverage.notices.check import Finding, Rival
+from hopsight.localizer.coverage.notices.spans import spans
+from hopsight.localizer.evidence.baseline import MUTE_SHARE
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.tuning import ACTIVE_S, SHUT_S, SILENT_S
+from hopsight.records import Reason
+from hopsight.topology.graph import LOWER, NONE, ports_of
+
+LEAST_TRIES = 8  # chosen: reviews in which loopbacks died on a link. A prober that is short of CPU sheds those tests
+NEARLY_ALL = 0.75  # chosen: a fault that drops this share may spare only the smallest packets, and so no loopback
+
+
+class Gear:
+    def __init__(self, evidence: Evidence, rival_at: np.ndarray, reasons: np.ndarray) -> None:
+        self._site, self._evidence, self._rival_at, self._reasons = evidence.site, evidence, rival_at, reasons
+
+    def find(self, now: float) -> Iterator[Finding]:
+        for node in np.flatnonzero(self._reasons == Reason.maintenance).tolist():
+            yield Finding("maintenance", node, Reason.maintenance.sentence)
+        for node in np.flatnonzero(self._reasons == Reason.out_of_service).tolist():
+            yield Finding("out_of_service", node, "all of its links are shut, and routing goes round it")
+        for node in self._without_decap(now).tolist():
+            yield Finding("decap_limited", node, "it does not end IP-in-IP, so its east-west traffic is untested")
+        for upper, lower in self._shut_links(now).T.tolist():
+            text = f"its link to {self._site.name_of(lower)} is shut, and routing goes round it"
+            yield Finding("link_shut", upper, text, lower)
+
+    def refutes(self, finding: Finding, now: float) -> bool:
+        evidence, graph, node = self._evidence, self._site.graph, finding.node
+        if finding.kind == "link_shut":
+            ports = np.array(ports_of(graph, node, LOWER))
+            port = ports[graph.peer[ports] == finding.peer][0]
+            states = evidence.links.table["state"][[port, graph.far_port[port]]]
+            is_faulty = self._rival_at[Rival.heavy_loss, [node, finding.peer]].max() == now
+            return bool(states.max() != State.shut or is_faulty)
+        if finding.kind == "decap_limited":
+            return bool(self._latest(np.array([node]), "passed_at")[0] > now - SILENT_S)
+        return bool(evidence.mirrors.is_heard(now, node)) or self._reasons[node] in (
+            Reason.maintenance,
+            Reason.alert_open,
+        )
+
+    def _latest(self, nodes: np.ndarray, event: str, inwards: bool = False) -> np.ndarray:
+        """For each switch, the last such event on any link that leaves it, or enters it. Hosts' ports do not count."""
+        graph, (each, which) = self._site.graph, np.unique(nodes, return_inverse=True)
+        ports, firsts = spans(graph.sides[2 * each], graph.sides[2 * each + 2])
+        times = self._evidence.links.table[event][graph.far_port[ports] if inwards else ports]
+        return np.maximum.reduceat(np.where(graph.far_port[ports] != NONE, times, 0), firsts)[which]
+
+    def _without_decap(self, now: float) -> np.ndarray:
+        """Loopbacks must be seen to reach the switch, since those that die above say nothing of it; and routed probes
+        must pass it."""
+        evidence, fabric = self._evidence, self._site.fabric
+        nodes = np.array([node for node in evidence.refusing if node < len(fabric)], int)
+        if not len(nodes):
+            return nodes
+        is_mute = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies(MUTE_SHARE))
+        shown_at, passed_at, dead_at = (self._latest(nodes, event) for event in ("shown_at", "passed_at", "dead_at"))
+        faults = evidence.known.faults[nodes]
+        is_faulty = (faults["rate"] > NEARLY_ALL) & (faults["port"] == NONE) & (passed_at > 0)
+        is_shown = (shown_at > now - ACTIVE_S) & ~is_mute[nodes] & evidence.mirrors.is_heard(now)[nodes]
+        return nodes[is_shown & ~is_faulty & (np.maximum(passed_at, dead_at + SILENT_S) < now - SILENT_S)]
+
+    def _shut_links(self, now: float) -> np.ndarray:
+        """Their upper ends, and their lower ends. Loopbacks must keep dying on the link while they pass the other
+        links of both its ends, which a policer at either would stop too."""
+        evidence, graph, rival_at = self._evidence, self._site.graph, self._rival_at
+        ports = evidence.links.having(State.shut)
+        ports = ports[np.maximum(graph.owner[ports], graph.peer[ports]) < len(self._site.fabric)]
+        ends, link = np.array([graph.owner[ports], graph.peer[ports]]), evidence.links.table[ports]
+        if not len(ports):
+            return ends
+        back, (nodes, peers) = evidence.links.table[graph.far_port[ports]], ends
+        # The links of a switch that was dead are not all tried again in the moment of its return.
+        hindered_at = (
+            rival_at[Rival.no_decap, nodes],
+            rival_at[Rival.out_of_reach, peers],
+            *rival_at[Rival.heavy_loss, ends],
+        )
+        since = np.max([link["died_at"], back["passed_at"], *hindered_at], axis=0)
+        is_policed = now - evidence.policers.policed_at[LOOPBACKS, nodes] < 2 * ACTIVE_S
+        is_shut = link["shown_at"] > np.maximum(since + SILENT_S * (1 + is_policed), now - ACTIVE_S)
+        is_shut &= evidence.links.tries[ports] >= LEAST_TRIES
+        is_shut &= np.maximum(link["dead_at"], back["dead_at"]) <= now - 2 * ACTIVE_S
+        ends, since = ends[:, is_shut], since[is_shut]
+        others_at = np.minimum(self._latest(ends[0], "passed_at"), self._latest(ends[1], "passed_at", inwards=True))
+        return np.sort(ends[:, others_at > since + SHUT_S], axis=0)

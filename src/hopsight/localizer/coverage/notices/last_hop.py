@@ -1,0 +1,106 @@
+"""Loss between a ToR and its hosts, where no copy shows which of them it is: in the whole rack, or at single ports."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from hopsight.jit import hot, signed
+from hopsight.localizer.coverage.notices.check import Finding
+from hopsight.localizer.coverage.notices.hosts import name_ports
+from hopsight.localizer.coverage.notices.ports import PortLoss
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import unnamed_rate
+from hopsight.localizer.evidence.losses import HOST
+from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.places import PROBES, WAY
+from hopsight.localizer.evidence.policers import REPLIES
+from hopsight.localizer.tuning import KNOWN_MARGIN, QUIET_SHARE, SILENT_S
+from hopsight.messages import DELIVERED, SLOW_HOST, UNDELIVERED, UNMARKED, WHOLE_RUN
+from hopsight.records import Reason
+from hopsight.topology.graph import DOWN
+
+MISSING_MARGIN = 4  # chosen: a reply's copies may all be missing so many times as often as their mean says
+EXCESS = 4  # chosen: marked losses in SILENT_S, beyond those of quiet loss, that are more than chance
+
+
+class LastHop:
+    def __init__(
+        self, evidence: Evidence, reasons: np.ndarray, strays: Callable[[], dict[int, int]], now: float
+    ) -> None:
+        self._site, self._evidence, self._reasons, self._strays = evidence.site, evidence, reasons, strays
+        self.ports, self._faded_at = PortLoss(evidence, now), -math.inf
+        self._with_lossy_ports: set[int] = set()  # the ToRs, at the last look
+        self._at_hosts = np.zeros((self._site.nodes, 2))  # fading: marked runs lost at its hosts; probes sent to them
+        # For each switch, by how many those losses exceed quiet loss: as they fade, and since they last did not.
+        self._lately, self._excess = np.zeros((2, len(self._site.fabric)))
+        self._leapt_at = np.full(len(self._site.fabric), -np.inf)  # when they last did so all at once
+
+    def add(self, rows: np.ndarray) -> None:
+        evidence, quiet = self._evidence, QUIET_SHARE * self._site.promise.loss
+        _count_at_hosts(evidence.known, rows, evidence.mirrors.shares, quiet, self._at_hosts)
+        self.ports.add(rows)
+
+    def find(self, now: float) -> Iterator[Finding]:
+        fabric, strays, by_tor = self._site.fabric, self._strays(), defaultdict[int, dict[int, float]](dict)
+        for nic, rate in zip(*(column.tolist() for column in self.ports.lossy()), strict=True):
+            if nic not in strays and not self._is_explained(nic):
+                by_tor[int(fabric.nic_switch[nic])][nic] = rate
+        self._with_lossy_ports = {*by_tor}
+        for tor, rates in by_tor.items():
+            low, high = (f"{float(f'{100 * rate:.1g}'):g}%" for rate in (min(rates.values()), max(rates.values())))
+            share, ports = low if low == high else f"{low} to {high}", name_ports(fabric, tuple(rates))
+            text = f"about {share} of probes vanish between it and {ports}: at its port, in the cable, or in the server"
+            yield Finding("last_hop_loss", tor, text, nics=tuple(rates))
+        for tor in np.flatnonzero(self._reasons == Reason.last_hop_loss).tolist():
+            yield Finding("last_hop_loss", tor, Reason.last_hop_loss.sentence)
+
+    def refutes(self, finding: Finding, now: float) -> bool:
+        if finding.nics:  # a port's test ends only on evidence, so it needs no more time
+            return finding.node not in self._with_lossy_ports
+        return self._reasons[finding.node] in (Reason.alert_open, Reason.maintenance)
+
+    def _is_explained(self, nic: int) -> bool:
+        """By a fault that has been proved at that port, or by hosts that limit their replies."""
+        evidence, tor = self._evidence, self._site.fabric.nic_switch[nic]
+        is_proved = (
+            evidence.known.faults["rate"][tor] and evidence.known.faults["port"][tor] == self._site.graph.nic_port[nic]
+        )
+        return bool(is_proved or np.isfinite(evidence.policers.limits[REPLIES, tor]))
+
+    def in_whole_rack(self, now: float) -> np.ndarray:
+        """For each switch, whether its hosts together lose more than quiet loss.
+
+        When a loud fault begins above it, the replies that lack its copy are told of at once, and
+        those that make up for them only at a second look. So a sudden excess must last."""
+        places, seconds, self._faded_at = self._evidence.places, min(now - self._faded_at, SILENT_S), now
+        self._at_hosts[:, 1] += seconds * places.rates(places.first[:-1] + WAY + DOWN, now)[..., PROBES].sum(axis=1)
+        news = self._beyond_quiet() - self._lately
+        self._leapt_at[(news > EXCESS / 2) & (self._lately < EXCESS / 2)] = now
+        for counts in (self._at_hosts, self._evidence.mirrors.tallies[:, DELIVERED : UNDELIVERED + 1]):
+            counts *= math.exp(-seconds / SILENT_S)
+        self._lately, if_due = self._beyond_quiet(), self._site.promise.loss * self._at_hosts[: len(news), 1]
+        # With few probes the promised loss takes too few in so short a time, and a cumulative sum must tell.
+        self._excess = (self._excess + news).clip(0, 2 * EXCESS) * (if_due < 2 * EXCESS) * (if_due > 1 / EXCESS)
+        is_beyond = (self._lately > EXCESS) | ((self._excess > EXCESS - 1) & (self._lately > EXCESS / 2))
+        return np.asarray(is_beyond & (now - self._leapt_at > SILENT_S / 2))
+
+    def _beyond_quiet(self) -> np.ndarray:
+        lost, probed = self._at_hosts[: len(self._site.fabric)].T
+        return np.asarray(lost - QUIET_SHARE * self._site.promise.loss * probed)
+
+
+@hot
+def _count_at_hosts(known, rows, shares, quiet, at_hosts):
+    """Less the replies that were lost further on, and only seem not to have left their hosts since copies are
+    missing. Where known faults leave such copies too, each counts for so little that the sum is above the `quiet` rate
+    only if the hosts' own share is."""
+    for row in rows:
+        loss, tor = row["loss"], row["path"][row["loss"]["outward_hops"]]["node"]
+        if loss["nic"] >= 0 and loss["flags"] < SLOW_HOST and not loss["flags"] & UNMARKED:
+            hops_back, missing = row["seen_at"] - signed(loss["outward_hops"]), shares[tor, 0, ANY_COPY]
+            own = quiet / (quiet + KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row)))
+            at_hosts[tor, 0] += loss["events"] * own * (row["path"][row["seen_at"]]["weights"][HOST] == 1)
+            apart = loss["events"] if loss["flags"] & WHOLE_RUN else loss["probes"]  # each may lack its copies alone
+            at_hosts[tor, 0] -= apart * (hops_back > 0) * min(MISSING_MARGIN * missing ** max(hops_back, 1), 1.0)

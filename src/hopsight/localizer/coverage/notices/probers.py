@@ -1,0 +1,95 @@
+"""Probers that lose probes themselves."""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from hopsight.jit import hot
+from hopsight.localizer.coverage.notices.check import Finding
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.inference.proof import Wait
+from hopsight.localizer.search.trial import Trial
+from hopsight.localizer.search.trials import Trials
+from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LOUD, SILENT_S
+from hopsight.messages import SCATTERED, UNMARKED
+from hopsight.records import CUT_OFF
+from hopsight.topology.graph import NONE, UPPER
+
+TIMES_THE_OTHERS = 3  # chosen: a prober's losses count only beyond so many times the mean of the others'
+BEYOND_CHANCE = 4  # chosen: losses by way of one border
+
+
+class Probers:
+    def __init__(self, evidence: Evidence, trials: Trials) -> None:
+        self._site, self._evidence, self._trials, self._faded_at = evidence.site, evidence, trials, -math.inf
+        # Fading: the loopbacks that each prober lost to each border and back, from amid their runs as no policer would.
+        self._bounced = np.zeros((len(self._site.fabric.prober_names), np.count_nonzero(self._site.fabric.level == 0)))
+        self._at_top = np.zeros((self._bounced.shape[1], 2))  # from and until when each border seemed to lose theirs
+        self.alone_at = np.full(self._site.nodes, -np.inf)  # when it last lost probes with no sound prober beside it
+
+    def add(self, rows: np.ndarray) -> None:
+        _count_bounced(rows, self._bounced)
+
+    def find(self, now: float) -> Iterator[Finding]:
+        """Where the borders' mirrors are too lossy for a proof, it is enough to lose far more than the other probers
+        do, by way of several borders. A prober's trial has all of them bounce the same probes."""
+        fabric, baselines, bounced = self._site.fabric, self._evidence.baselines.fresh(now), self._bounced
+        fade, self._faded_at = math.exp(-min(now - self._faded_at, SILENT_S) / ACTIVE_S), now
+        bounced *= min(fade, 2 * ENOUGH / (bounced.sum() + 1))  # or heavy loss would linger
+        if self._do_all_top_switches_lose(now):
+            self.alone_at[[len(fabric) + fabric.prober_names.index(name) for name in baselines]] = now
+        for node, lost in enumerate(bounced, len(fabric)):
+            excess = np.sort(lost - TIMES_THE_OTHERS * (bounced.sum(axis=0) - lost) / max(len(bounced) - 1, 1))
+            if (trial := self._trials.get(node)) and self._is_alone_in_losing(trial, lost, now):
+                self.alone_at[node] = now
+            own, has_peers = baselines.get(self._site.name_of(node)), len(baselines) == len(bounced) > 1
+            if own and own.deaf and not len(own.racks):
+                yield Finding("prober_loss", node, CUT_OFF)
+            elif text := self._evidence.baselines.own_drops(self._site.name_of(node), now):
+                yield Finding("prober_loss", node, text)
+            elif trial and trial.fault is not None and trial.is_active(now):
+                text = f"its own NIC or machine loses about {trial.fault['rate']:.2%} of probes"
+                yield Finding("prober_loss", node, text)
+            elif has_peers and excess.sum() > 2 * BEYOND_CHANCE and excess[:-1].sum() > BEYOND_CHANCE / 2:
+                yield Finding("prober_loss", node, "its own NIC or machine loses probes")
+            elif self.alone_at[node] == now:
+                text = "probes are lost alike on all its links, likely by its own NIC or machine"
+                yield Finding("prober_loss", node, text)
+
+    def refutes(self, finding: Finding, now: float) -> bool:
+        """A prober says in every report whether it is cut off."""
+        return finding.text == CUT_OFF
+
+    def _do_all_top_switches_lose(self, now: float) -> bool:
+        """Much, on their links to the probers, and none of them can be told from the probers."""
+        for top in range(len(self._at_top)):
+            trial = self._trials.get(top)
+            if (
+                trial
+                and trial.fault is None
+                and trial.lead is not None
+                and trial.lead["rate"] > LOUD
+                and trial.is_doubted
+                and trial.aim.side == UPPER
+            ):
+                since, until = self._at_top[top]
+                self._at_top[top] = since if now - until < SILENT_S else now, now
+        since, until = self._at_top.T
+        return bool(len(since) > 1 and (until - since > SILENT_S / 2).all() and (now - until < SILENT_S / 2).all())
+
+    def _is_alone_in_losing(self, trial: Trial, bounced: np.ndarray, now: float) -> bool:
+        """With no other prober to clear the borders, its only rival is that all of them lose alike on their links to
+        it. No proof can rule that out."""
+        is_stuck = trial.wait is Wait.rival and trial.rival == NONE and now - trial.promising_since > SILENT_S
+        is_alike = np.count_nonzero(bounced > max(BEYOND_CHANCE, bounced.max() / BEYOND_CHANCE)) > 1
+        is_explained = self._evidence.known.faults["rate"][: len(bounced)].any()
+        return bool(len(self._evidence.baselines.fresh(now)) == 1 and is_stuck and is_alike and not is_explained)
+
+
+@hot
+def _count_bounced(rows, bounced):
+    for row in rows:
+        loss = row["loss"]
+        if loss["hops"] == 1 and loss["flags"] & SCATTERED and not loss["flags"] & UNMARKED:
+            bounced[loss["prober"], loss["path"][0]] += loss["events"]
