@@ -15,6 +15,19 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "hopsight has no quorum, no fresh analysis, no prober, or no replies or copies, so no switch is watched."}
 
+  - name: cells that no api node sees are paged for
+    interval: 1m
+    input_series:
+      - {series: 'hopsight_blind{instance="a"}', values: 0 0 0 0 0}
+      - {series: 'hopsight_unwatched_cells{instance="a"}', values: 0 0 0 2 2}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HopsightBlind, exp_alerts: []}
+      - eval_time: 4m
+        alertname: HopsightBlind
+        exp_alerts:
+          - exp_labels: {severity: critical, extent: some_cells}
+            exp_annotations: {summary: "2 cells have no fresh analysis, so their switches are not watched. `hopsight status` names them."}
+
   - name: a dead prober that two api nodes report is one alert
     interval: 1m
     input_series:
