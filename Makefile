@@ -6,11 +6,6 @@ INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no
 # On every core, unlike pip. A node that may not write its own bytecode would otherwise take three times as long to load.
 BYTECODE := $(BIN)/python -m compileall -qq -j 0 .venv/lib src || true
 
-# Many tests run a whole cluster against the clock, so each worker gets ten cores.
-TEST_WORKERS ?= $(shell expr $$(nproc) / 10)
-# Its hosts load every core, the other workers' too.
-ALONE := tests/lab/linux/test_linux_clos.py
-
 .PHONY: setup runtime demo lint test bench score chaos audit promises fuzz linux-lab netbox store-failures store-search
 
 setup: runtime .venv/dev-installed
@@ -28,9 +23,7 @@ lint: .venv/dev-installed
 	$(BIN)/lint-imports
 
 test: setup lint
-	$(BIN)/pytest $(ALONE)
-	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --ignore tests/lab/sim --ignore $(ALONE)
-	$(BIN)/pytest --numprocesses auto --dist worksteal tests/lab/sim
+	$(BIN)/pytest --all-cores
 
 bench: runtime
 	@$(BIN)/hopsight drill drills/bench.yaml --out out/bench

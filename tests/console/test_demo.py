@@ -14,6 +14,7 @@ import hopsight
 
 
 @pytest.mark.cluster
+@pytest.mark.cores(6)
 def test_the_demo_names_the_switch_traces_its_evidence_and_ctrl_c_leaves_nothing(tmp_path, still_running):
     command = [sys.executable, "-m", "hopsight"]
     there = {"cwd": tmp_path, "text": True, "env": os.environ | {"PYTHONPATH": str(Path(hopsight.__file__).parents[1])}}

@@ -73,6 +73,7 @@ def test_any_ground_truth_is_the_same_after_packing(tmp_path: Path, rows: int) -
 
 
 @pytest.mark.cluster
+@pytest.mark.cores(8)
 def test_every_promise_holds_while_a_machine_joins_and_another_is_lost(tmp_path: Path) -> None:
     scenario = yaml.safe_load(FIRST.read_text()) | {"cluster": {"probers": 3, "analyzers": 3}, "record": {"sample": 7}}
     scenario["events"] += [{"at": 14, "for": 5, "kind": "kill", "process": node} for node in ("prober-0", "analyzer-0")]

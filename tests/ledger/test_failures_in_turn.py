@@ -8,7 +8,7 @@ from hopsight.lab.stores import trial
 from hopsight.lab.stores.clients import Clients
 from hopsight.ledger.transport import CallFailed
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.cores(4)]
 
 PLANS = {
     "no store goes on alone beside a paused one": (

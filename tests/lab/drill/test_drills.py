@@ -18,6 +18,7 @@ def drill(*arguments: object) -> subprocess.CompletedProcess[str]:
 
 
 @pytest.mark.cluster
+@pytest.mark.cores(8)
 def test_the_first_drill_keeps_every_promise(tmp_path):
     finished = drill(DRILLS / "first.yaml", "--out", tmp_path, "--seed", 5)
     assert finished.returncode == 0, finished.stdout + finished.stderr
@@ -28,6 +29,7 @@ def test_the_first_drill_keeps_every_promise(tmp_path):
 
 
 @pytest.mark.cluster
+@pytest.mark.cores(8)
 def test_a_drill_runs_on_a_topology_file_and_keeps_a_copy_of_it(tmp_path):
     finished = drill(DRILLS / "from-a-file.yaml", "--out", tmp_path)
     assert finished.returncode == 0, finished.stdout + finished.stderr

@@ -11,6 +11,7 @@ OBSTACLE = namespaces.missing(clos.PROGRAMS)
 
 
 @pytest.mark.cluster
+@pytest.mark.cores(8)
 @pytest.mark.skipif(bool(OBSTACLE), reason=f"no Linux Clos here: {OBSTACLE}")
 def test_a_lossy_spine_is_named_in_time_and_troubled_hosts_raise_no_alert(tmp_path: Path) -> None:
     out = tmp_path / "lab"

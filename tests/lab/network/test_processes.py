@@ -21,7 +21,7 @@ from hopsight.lab.scenario import parse_event
 from hopsight.lab_socket import LabError
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.cores(8)]
 
 
 class Outside:

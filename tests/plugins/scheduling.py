@@ -1,0 +1,162 @@
+"""A pytest plugin: with `--all-cores` the suite is one run that fills the machine, longest tests first.
+
+Tests on real processes mostly wait, but fail if they wait for a core. Simulations need all the CPU time that they can
+get, and do not care when. So there are two workers for each core. A timed worker leases cores of its own for each test.
+A background worker runs simulations at idle priority, in whatever time those leave. See journal/test-schedule.md.
+"""
+
+import json
+import os
+import tempfile
+from collections import Counter
+from collections.abc import Generator
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+from core_leases import CoreLease, pin
+from xdist.remote import Producer
+from xdist.scheduler import LoadScopeScheduling
+from xdist.workermanage import WorkerController
+
+DURATIONS = Path(__file__).parents[1] / "durations.json"
+SHORT_S = 5  # a test that takes less is not recorded
+IN_VIRTUAL_TIME = ("tests/lab/sim/", "tests/localizer/")
+# For a test marked `cluster` but not `cores`: with stores and api nodes only; and if its module starts a whole Cluster.
+FEW_NODES_CORES, ALL_NODES_CORES = 2, 4
+
+
+class Needs(NamedTuple):
+    group: str  # tests that share a costly set-up run together, on one worker
+    cores: int  # 0 to run in the background
+
+
+def needs_of(item: pytest.Function) -> Needs:
+    fixtures = (fixture for same_name in item._fixtureinfo.name2fixturedefs.values() for fixture in same_name)
+    is_shared = any(fixture.scope == "module" for fixture in fixtures) or any(
+        hasattr(type(value), "cache_info") and value.__module__ == item.module.__name__
+        for value in vars(item.module).values()
+    )
+    group = item.nodeid.split("::")[0] if is_shared else item.nodeid
+    if marker := item.get_closest_marker("cores"):
+        return Needs(group, marker.args[0])
+    if item.get_closest_marker("cluster"):
+        return Needs(group, ALL_NODES_CORES if hasattr(item.module, "Cluster") else FEW_NODES_CORES)
+    return Needs(group, 0 if item.nodeid.startswith(IN_VIRTUAL_TIME) else 1)
+
+
+def cores_by_group(needs: dict[str, Needs]) -> dict[str, int]:
+    """The most that any test of each group needs."""
+    return dict(sorted(needs.values()))
+
+
+def is_background(worker: str) -> bool:
+    return int(worker.removeprefix("gw")) % 2 == 1
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--all-cores", action="store_true", help="run on every core, longest tests first")
+    parser.addoption("--record-durations", action="store_true", help=f"with --all-cores, rewrite {DURATIONS.name}")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_cmdline_main(config: pytest.Config) -> Generator[None, object, object]:
+    if config.option.all_cores and not hasattr(config, "workerinput"):
+        config.option.numprocesses = 2 * len(os.sched_getaffinity(0))
+        config.option.maxworkerrestart = "0"  # a replacement might be of the other kind
+    return (yield)
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    if config.option.all_cores:
+        config.pluginmanager.register(Worker(config) if hasattr(config, "workerinput") else Controller(config))
+
+
+class Worker:
+    def __init__(self, config: pytest.Config) -> None:
+        self._name, self._folder = config.workerinput["workerid"], Path(config.workerinput["schedule"])
+        self._lease = CoreLease(self._folder, os.sched_getaffinity(0))
+
+    @pytest.hookimpl(tryfirst=True)
+    def pytest_collection_finish(self, session: pytest.Session) -> None:
+        """The controller collects nothing, so it learns what the tests need from the first worker."""
+        self._needs = {item.nodeid: needs_of(item) for item in session.items}
+        self._cores = cores_by_group(self._needs)
+        if self._name == "gw0":
+            (self._folder / "needs.json").write_text(json.dumps(self._needs))
+        if is_background(self._name):
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+
+    @pytest.hookimpl(wrapper=True)
+    def pytest_runtest_protocol(self, item: pytest.Item, nextitem: pytest.Item | None) -> Generator[None, bool, bool]:
+        group = self._needs[item.nodeid].group
+        if self._cores[group] and not self._lease.held:
+            self._lease.take(self._cores[group])
+            pin(self._lease.held)
+        try:
+            return (yield)
+        finally:
+            if nextitem is None or self._needs[nextitem.nodeid].group != group:
+                self._lease.release()
+
+
+class Controller:
+    def __init__(self, config: pytest.Config) -> None:
+        self._folder, self._seconds = tempfile.TemporaryDirectory(prefix="hopsight-tests-"), Counter[str]()
+        config.add_cleanup(self._folder.cleanup)
+
+    def pytest_configure_node(self, node: WorkerController) -> None:
+        node.workerinput["schedule"] = self._folder.name
+
+    def pytest_xdist_make_scheduler(self, config: pytest.Config, log: Producer) -> "LongestFirst":
+        self._scheduler = LongestFirst(config, log, Path(self._folder.name))
+        return self._scheduler
+
+    def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
+        self._seconds[self._scheduler.needs[report.nodeid].group] += report.duration
+
+    def pytest_sessionfinish(self, session: pytest.Session) -> None:
+        if session.config.option.record_durations:
+            long = {group: round(seconds) for group, seconds in sorted(self._seconds.items()) if seconds >= SHORT_S}
+            DURATIONS.write_text(json.dumps(long, indent=0) + "\n")
+
+
+class LongestFirst(LoadScopeScheduling):
+    """Hands each worker the costliest group that is left for its kind."""
+
+    def __init__(self, config: pytest.Config, log: Producer, folder: Path) -> None:
+        super().__init__(config, log)
+        self._folder, self._seconds = folder, json.loads(DURATIONS.read_text())
+
+    @cached_property
+    def needs(self) -> dict[str, Needs]:
+        return {test: Needs(*needs) for test, needs in json.loads((self._folder / "needs.json").read_text()).items()}
+
+    @cached_property
+    def _queues(self) -> dict[bool, list[str]]:
+        """The background workers' groups and the timed workers', each with its next at the end."""
+        cores = cores_by_group(self.needs)
+        groups = sorted(cores, key=lambda group: self._seconds.get(group, SHORT_S) * max(1, cores[group]))
+        return {background: [g for g in groups if (cores[g] == 0) == background] for background in (True, False)}
+
+    def _split_scope(self, nodeid: str) -> str:
+        return self.needs[nodeid].group
+
+    def schedule(self) -> None:
+        if self.collection is None and self._check_nodes_have_same_collection():
+            self.collection = next(iter(self.registered_collections.values()))
+            for test in self.collection:
+                self.workqueue.setdefault(self._split_scope(test), {})[test] = False
+            # A worker starts a test only once it has the next one too.
+            for node in self.nodes + self.nodes[::-1]:
+                self._reschedule(node)
+
+    def _reschedule(self, node: WorkerController) -> None:
+        if node.shutting_down or self._pending_of(self.assigned_work[node]) >= 2:
+            return
+        if queue := self._queues[is_background(node.gateway.id)]:
+            self.workqueue.move_to_end(queue.pop(), last=False)
+            self._assign_work_unit(node)
+        else:
+            node.shutdown()
