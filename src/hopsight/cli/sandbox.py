@@ -20,6 +20,7 @@ from hopsight.lab.cluster import Cluster, NotReady
 from hopsight.lab.fabric_file import FabricFile
 from hopsight.lab.scenario import HostTrouble, Noise, Scenario, Shape, SwitchFault
 from hopsight.lab_socket import LabError
+from hopsight.ledger.store.node import find_program
 from hopsight.supervisor import Supervisor
 
 SMALL_FABRIC = Scenario(
@@ -47,6 +48,7 @@ def on_topology(file: Path) -> Scenario:
 @contextmanager
 def running(scenario: Scenario) -> Iterator[Cluster]:
     """Ready for use. Exits 2 if it does not come up."""
+    find_program("etcd")  # before the minutes that compiling may take
     try:
         with display.waiting("compiling the hot loops; only the first time is slow"):
             compile_all()

@@ -36,7 +36,7 @@ from hopsight.ledger.room import Compactor
 from hopsight.ledger.topologies import TopologyArchiver
 
 SEALS_PER_FILE = 8192
-SEALS_PER_TRIM = (MAX_TXN_OPS - 2) // 2
+SEALS_PER_TRIM = (MAX_TXN_OPS - 1) // 2
 SEGMENTS_PER_EXPIRY = 16
 CHECKS_PER_FILE = 6
 FOUNDING_CHECK_S = 0.5

@@ -19,7 +19,8 @@ rpc: Any = rpc_pb2
 Message = Any
 Choice = tuple[Sequence[Message], Sequence[Message]]  # conditions, and what to do if they all hold
 
-MAX_TXN_OPS = 128  # etcd's default, which a cluster that someone else runs may well have
+# etcd's default, which a cluster that someone else runs may well have, less the two that `Etcd.txn` adds.
+MAX_TXN_OPS = 128 - 2
 GIVE_UP_S = 2.0
 # A write that reached a paused leader is never refused, only unanswered, so the first waits are short.
 # Later ones are longer, so that stores that are merely slow are not sent it too often.
@@ -28,6 +29,7 @@ ELECTION_POLL_S = 0.025
 SILENT_S = 5.0  # then a connection is replaced: a proxy acknowledges what it is sent even if it has lost the far side
 LEASE_S = 2  # as long as a call is tried. etcd looks for expired leases twice a second
 LEASED_KEY = b"hopsight/leased"
+ABSENT_KEY = b"hopsight/nothing"  # never put
 # Clients act on the values under this, and write them back to every store. So each ends with a checksum.
 CHECKED = b"hopsight/checked/"
 GENERATION_KEY = CHECKED + b"generation"
@@ -189,9 +191,10 @@ class Etcd:
 
     def txn(self, when: Sequence[Message], then: Sequence[Message], otherwise: Sequence[Message] = ()) -> Message:
         """It also reads the generation, so that every client is a witness to what was confirmed: see `rollback`."""
-        also = get(GENERATION_KEY)
-        reply = self._sound_reply(rpc.TxnRequest(compare=when, success=[*then, also], failure=[*otherwise, also]))
-        generation = b"".join(stored.value for stored in reply.responses.pop().response_range.kvs)
+        also = through_the_log(), get(GENERATION_KEY)
+        reply = self._sound_reply(rpc.TxnRequest(compare=when, success=[*then, *also], failure=[*otherwise, *also]))
+        generation = b"".join(stored.value for stored in reply.responses[-1].response_range.kvs)
+        del reply.responses[-len(also) :]
         with self._seeing:
             self.seen[generation] = max(self.seen.get(generation, 0), reply.header.revision)
         return reply
@@ -267,6 +270,12 @@ def delete(key: bytes) -> Message:
 
 def delete_under(prefix: bytes, start: bytes | None = None) -> Message:
     return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=start or prefix, range_end=end_of(prefix)))
+
+
+def through_the_log() -> Message:
+    """Changes nothing, but makes etcd commit its transaction as it would a write. etcd's own way to confirm a read lets
+    a leader that was paused and deposed answer with old values, before 3.4.42: see journal/bugs/B-G9.md."""
+    return delete(ABSENT_KEY)
 
 
 def written(key: bytes, times: int) -> Message:

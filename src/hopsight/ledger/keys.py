@@ -5,7 +5,7 @@ A counter has no value: its count is the number of times that it was put, which 
 
 from collections.abc import Sequence
 
-from hopsight.ledger.etcd import CHECKED, GENERATION_KEY, Message, with_checksum, without_checksum
+from hopsight.ledger.etcd import ABSENT_KEY, CHECKED, GENERATION_KEY, Message, with_checksum, without_checksum
 
 LAST_EPOCH = CHECKED + b"last-epoch"  # that was given or skipped
 EPOCH_COUNTER = b"hopsight/epochs"  # this and the next are only read: their sum was the last while all were long
@@ -54,7 +54,7 @@ GENERATION = GENERATION_KEY  # the ID of the present one: see lineage.py
 GENERATION_OCCASION = b"hopsight/generation-occasion"  # the recovery for which the stores last began one
 LINEAGE = CHECKED + b"lineage/"  # ID -> Generation, as JSON
 LOST = b"hopsight/lost"  # the last LostWrites, as JSON
-NOTHING = b"hopsight/nothing"  # never put
+NOTHING = ABSENT_KEY
 
 
 def digits(number: int) -> bytes:

@@ -14,7 +14,7 @@ from hopsight.inputs import BadInput
 from hopsight.ledger import archive_format, epochs, keys
 from hopsight.ledger.archive import Archive, ArchiveUnavailable, Hole
 from hopsight.ledger.disk import hand_over, make_folder, sync
-from hopsight.ledger.etcd import LedgerUnavailable, Member, rpc
+from hopsight.ledger.etcd import LedgerUnavailable, Member, rpc, through_the_log
 from hopsight.ledger.rollback import note_loss
 from hopsight.ledger.store import comparison, contents, database
 from hopsight.ledger.store.disks import Copy, Disks, new_generation
@@ -74,7 +74,7 @@ def _refuse_unless_sound(config: Config, members: dict[str, Member], name: str) 
 
 
 def _download(member: Member, file: Path) -> None:
-    member.call("KV/Range", rpc.RangeRequest(key=keys.NOTHING), READ_S)  # it answers only once it has caught up
+    member.call("KV/Txn", rpc.TxnRequest(success=[through_the_log()]), READ_S)  # it answers only once it has caught up
     checksum, last = hashlib.sha256(), b""
     with open(file, "wb", opener=lambda path, flags: os.open(path, flags, 0o600)) as output:
         for reply in member.stream("Maintenance/Snapshot", rpc.SnapshotRequest(), SNAPSHOT_S):
@@ -178,7 +178,7 @@ def _next_generation(reports: list[Report], disks: Disks, file: Path) -> int:
     """Later than any that we can learn of, since this machine's clock may be behind."""
     known = [max(report.generation, report.committed[0]) for report in reports]
     known += [Copy(path).generation for path in (disks.in_use, disks.aside, disks.restored)]
-    with contextlib.suppress(database.Unreadable):  # etcdctl will say what is wrong with it
+    with contextlib.suppress(database.Unreadable):  # unpacking will say what is wrong with it
         known += [contents.generation_in(entry) for entry in database.entries(file) if entry.key == keys.RECOVERED]
     return max(new_generation(), max(known) + UNSEEN_GENERATIONS)
 
@@ -202,7 +202,8 @@ def _with_all_here(config: Config, name: str) -> Config:
 def _unpack(config: Config, name: str, file: Path, data_dir: Path, generation: int) -> None:
     flags = {"data-dir": data_dir, "name": name, "initial-cluster": initial_cluster(config)}
     flags |= {"initial-advertise-peer-urls": peer_url(config, name), "initial-cluster-token": generation}
-    command = [find_program("etcdctl"), "snapshot", "restore", *(f"--{k}={v}" for k, v in flags.items())]
+    program = find_program("etcdutl", "etcdctl")  # etcd 3.4 has only the second, and from 3.6 only the first restores
+    command = [program, "snapshot", "restore", *(f"--{k}={v}" for k, v in flags.items())]
     command += ["--", str(file)]
     result = subprocess.run(command, capture_output=True, text=True, env=etcd_environment() | {"ETCDCTL_API": "3"})
     if result.returncode:

@@ -45,13 +45,17 @@ FLAGS = {
 }
 
 
-def find_program(name: str) -> str:
-    """etcd or etcdctl."""
-    variable, project_tools = f"HOPSIGHT_{name.upper()}", Path(__file__).parents[4] / ".tools"
-    program = shutil.which(os.environ.get(variable, name)) or shutil.which(name, path=project_tools)
-    if program is None:
-        raise BadInput(f"{name}: not found on PATH, in ${variable} or in .tools/; `make setup` fetches it")
-    return program
+def find_program(*names: str) -> str:
+    """The first of these programs of etcd's that its variable names; or else that is on PATH; or else in .tools/."""
+    variables, project_tools = [f"HOPSIGHT_{name.upper()}" for name in names], Path(__file__).parents[4] / ".tools"
+    chosen = [os.environ[variable] for variable in variables if variable in os.environ]
+    found = [*map(shutil.which, chosen or names), *(shutil.which(name, path=project_tools) for name in names)]
+    if program := next(filter(None, found), None):
+        return program
+    raise BadInput(
+        f"{' or '.join(names)}: not found on PATH, in ${' or $'.join(variables)} or in .tools/; install etcd 3.4 or "
+        "later, as with `apt-get install etcd-server etcd-client`, or run `make setup` in a checkout"
+    )
 
 
 def etcd_environment() -> dict[str, str]:
