@@ -5,6 +5,7 @@ get, and do not care when. So there are two workers for each core. A timed worke
 A background worker runs simulations at idle priority, in whatever time those leave. See journal/test-schedule.md.
 """
 
+import gc
 import json
 import os
 import tempfile
@@ -87,6 +88,7 @@ class Worker:
             (self._folder / "needs.json").write_text(json.dumps(self._needs))
         if is_background(self._name):
             os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+            gc.freeze()
 
     @pytest.hookimpl(wrapper=True)
     def pytest_runtest_protocol(self, item: pytest.Item, nextitem: pytest.Item | None) -> Generator[None, bool, bool]:
@@ -99,6 +101,8 @@ class Worker:
         finally:
             if nextitem is None or self._needs[nextitem.nodeid].group != group:
                 self._lease.release()
+            if is_background(self._name):
+                gc.collect()  # a simulation's cycles hold hundreds of megabytes, in too few objects to set this off
 
 
 class Controller:

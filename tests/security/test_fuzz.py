@@ -10,6 +10,7 @@ FUZZER = Path(__file__).parents[2] / "benchmarks" / "fuzz_parsers.py"
 
 
 @pytest.mark.cluster
+@pytest.mark.cores(1)
 def test_the_parsers_survive_spoilt_input_with_bounds_checking_on():
     ran = subprocess.run([sys.executable, FUZZER, "--inputs", "60000"], capture_output=True, text=True)
     assert ran.returncode == 0, ran.stderr
