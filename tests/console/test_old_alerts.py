@@ -12,6 +12,7 @@ import pytest
 from hopsight.config import load_config
 from hopsight.ledger import codec, keys
 from hopsight.ledger.alert_state import AlertState
+from hopsight.ledger.alert_summaries import AlertSummaries
 from hopsight.ledger.etcd import delete_under, put, written
 from hopsight.ledger.history import History
 from hopsight.ledger.lineage import Generation, Lineage
@@ -95,6 +96,11 @@ def test_and_so_are_each_switchs_past_ones(running_desk, history, feed, has_inde
         running_desk.ledger.etcd.write(delete_under(keys.ALERTS_INDEX))
     for switch in [*whole.last, "tor-1-7"]:
         assert history.alert_reader.with_past(alerts, switch).alerts_of(switch) == whole.alerts_of(switch)
+
+
+def test_alerts_that_ended_lately_are_there_though_a_page_has_just_been_filled(running_desk, feed):
+    ends = {event.switch for event in feed[500:1000] if event.state == "resolved"}
+    assert ends <= AlertSummaries(running_desk.ledger.etcd, Lineage()).open_at(1001, recent=990).last.keys()
 
 
 def test_an_alert_that_ended_unseen_before_a_recovery_is_not_called_lost(history, feed):

@@ -6,6 +6,7 @@ somebody asks about their switch, or about a probe that they list.
 
 import functools
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import replace
@@ -17,6 +18,7 @@ from hopsight.ledger.lineage import Lineage
 from hopsight.records import AlertEvent
 
 PAST_ANY_END = 10**15  # a position from which to read where the feed ends, and no event
+RECENT_S = 3600.0  # chosen: longer than Alertmanager is reminded of an alert that has ended
 CACHED_SWITCHES = 256  # an open page of the console asks about its switch a few times a second
 
 
@@ -26,6 +28,7 @@ class AlertReader:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger, self._summaries = ledger, AlertSummaries(ledger.etcd, Lineage())
         self._loading, self._loaded = threading.Lock(), AlertState()
+        self._was_empty = False  # the feed, so its first events take one read, as later ones do
         self._summarized: tuple[AlertSummaries, int] | None = None  # and up to which page
 
     def state(self, known: AlertState) -> AlertState:
@@ -35,15 +38,16 @@ class AlertReader:
                 if known is self._loaded:
                     _, end, lineage = self._ledger.alert_news(PAST_ANY_END)
                     self._summaries = AlertSummaries(self._ledger.etcd, lineage)
-                    self._loaded = self._summaries.open_at(end)
+                    self._loaded = self._summaries.open_at(end, time.time() - RECENT_S)
             known = self._loaded
         return alerts
 
     def _brought_up_to_date(self, known: AlertState) -> AlertState | None:
         """None if that takes more than one read, or the ledger may have lost some of what is known."""
         if not known.cursor:
-            _, end, lineage = self._ledger.alert_news(PAST_ANY_END)
-            return None if end else AlertState(lineage=lineage)
+            events, end, lineage = self._ledger.alert_news(0 if self._was_empty else PAST_ANY_END)
+            self._was_empty |= not end
+            return AlertState(lineage=lineage).followed_by(events) if len(events) == end else None
         events, end, lineage = self._ledger.alert_news(known.cursor - 1)
         went_back = not (events and known.ends_with(events[0]))  # an etcd that has no guards
         if went_back or lineage.current != known.lineage.current or known.cursor + len(events) - 1 < end:

@@ -5,6 +5,7 @@ open at its end are, and an index of its own events by switch and by probe. Both
 api node writes those that are missing, and they go back with the feed in a restore.
 """
 
+import math
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -43,9 +44,12 @@ class AlertSummaries:
         self._indexes: list[_Index] = []  # of the first pages, as far as they have been needed
         self._summarizing, self._indexing = threading.Lock(), threading.Lock()
 
-    def open_at(self, position: int) -> AlertState:
-        """The alerts that were open after that position, and any that ended since the last full page before it."""
+    def open_at(self, position: int, recent: float = math.inf) -> AlertState:
+        """The alerts that were open after that position, and any that ended since the last full page before it.
+        If that page was filled after the time `recent`, those that ended in it are there too."""
         start = max(position - 1, 0) // PAGE * PAGE
+        if start and next(self.events_at([start])).at > recent:
+            start -= PAGE
         positions = sorted(at for own in self._open_after(start).values() for at in own)
         events = [*self.events_at(positions), *map(codec.decode_alert, self._stored_between(start, position))]
         positions += range(start + 1, position + 1)

@@ -31,6 +31,7 @@ from hopsight.console.notify.courier import FIRST_RETRY_S, REQUEST_S, Courier
 from hopsight.console.tracker import Tracker
 from hopsight.console.wording import describe_congestion, describe_event, describe_fault, describe_growth
 from hopsight.ledger.alert_state import CLAIMS, Alert, AlertState
+from hopsight.ledger.alert_summaries import PAGE
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd import GIVE_UP_S
 from hopsight.ledger.history import History
@@ -148,6 +149,9 @@ class AlertmanagerCourier(Courier):
         """The switches whose alert at the peer is newer than what the ledger has gone back to."""
         if not (loss := alerts.lineage.last_loss):
             return set()
+        if alerts.cursor > PAGE:  # so an alert that is not in memory may have ended before this node started
+            for switch in {alert["labels"].get("switch") for alert in _named(FAULT, held)}.difference(alerts.last):
+                alerts = self._history.alert_reader.with_past(alerts, switch)
         now, (known, stepped_at) = time.monotonic(), self._stepped
         lost = {alert["labels"].get("switch") for alert in _named(FAULT, held) if self._is_lost(alerts, alert, loss)}
         if known != loss.id:
