@@ -20,7 +20,7 @@ from hopsight.topology.folding import Folding, foldings_of
 from hopsight.topology.graph import LOWER, NONE, Graph, port_towards, side_of
 
 # A run's audience is a cell's number, for that cell and all those above the pods; or one of these.
-ON_ITS_PATH = -1  # the repeat of a loopback, which may have visited several cells' pods
+ON_ITS_PATH = -1  # the repeat of a loopback, for each cell that it visited
 # Less a cell's number, for that cell alone. Most of what it orders is for its ToRs, and of no use to the cells above.
 # And no other cell has counted the unmarked probes that it orders.
 ONLY = -2
@@ -48,7 +48,8 @@ class EvidenceByCell:
         if len(cells) == 1:
             found = {0: self._summarizer.evidence(plan, traces, *look)}
         else:
-            audiences = _audiences(self._site.graph.level, cells.of_switch, cells.uppers, plan.segments, traces)
+            tables = self._site.graph.level, cells.of_switch, cells.is_sampled
+            audiences = _audiences(*tables, cells.uppers, plan.segments, traces)
             found = self._share_out(self._summarizer.by_audience(audiences, plan, traces, *look))
         return {cell: evidence for cell, evidence in found.items() if len(evidence.losses) or len(evidence.tallies)}
 
@@ -56,19 +57,18 @@ class EvidenceByCell:
         uppers, parts = range(self._cells.uppers), defaultdict[int, list[Evidence]](list)
         for audience, part in by_audience.items():
             if audience == ON_ITS_PATH:
-                cells = self._cells.of_switch[part.losses["path"]]
-                for cell in np.unique(cells[cells >= len(uppers)]).tolist():
-                    parts[cell].append(part._replace(losses=part.losses.compress((cells == cell).any(axis=1))))
-            for cell in [ONLY - audience] if audience <= ONLY else {*uppers, max(audience, 0)}:
-                parts[cell].append(part)
-        return {cell: self._fold(cell, own) for cell, own in parts.items()}
+                for cell, losses in _by_cell_on_path(self._cells.of_switch, len(self._cells), part.losses):
+                    parts[cell].append(Evidence(losses, *part[1:]))
+            else:
+                for cell in [ONLY - audience] if audience <= ONLY else {*uppers, audience}:
+                    parts[cell].append(part)
+        return {cell: self._fold(cell, joined(own)) for cell, own in parts.items()}
 
-    def _fold(self, cell: int, parts: list[Evidence]) -> Evidence:
-        columns = zip(*(part[:4] for part in parts), strict=True)
-        losses, crossings, looped, tallies = (join([*each]) if len(each) > 1 else each[0] for each in columns)
-        sorts = SORTS * self._site.classes
-        crossings, looped, tallies = _fold_counts(self._tables[cell], sorts, crossings, looped, tallies)
-        return Evidence(losses, crossings, looped, tallies, parts[0].age_s, parts[0].seconds)
+    def _fold(self, cell: int, look: Evidence) -> Evidence:
+        if not len(look.crossings) + len(look.looped) + len(look.tallies):
+            return look
+        crossings, looped, tallies = _fold_counts(self._tables[cell], SORTS * self._site.classes, *look[1:4])
+        return Evidence(look.losses, crossings, looped, tallies, look.age_s, look.seconds)
 
     def health(self, health: MirrorHealth) -> dict[int, MirrorHealth]:
         """A NIC that has moved is told of to the cell that should have it. Its new ToR keeps the fleet's number."""
@@ -84,6 +84,14 @@ class EvidenceByCell:
         return found
 
 
+def joined(looks: list[Evidence]) -> Evidence:
+    """With the times of the first."""
+    if len(looks) == 1:
+        return looks[0]
+    losses, crossings, looped, tallies = (join([*each]) for each in zip(*(look[:4] for look in looks), strict=True))
+    return Evidence(losses, crossings, looped, tallies, looks[0].age_s, looks[0].seconds)
+
+
 def _tables_of(folding: Folding, is_upper: bool) -> Tables:
     graph, by_port = folding.graph, folding.owned | (not is_upper)
     by_port[graph.peer[folding.owned[graph.owner] & (graph.far_port != NONE)]] = True
@@ -91,7 +99,7 @@ def _tables_of(folding: Folding, is_upper: bool) -> Tables:
 
 
 @kernel
-def _audiences(level, cell_of, uppers, segments, traces):
+def _audiences(level, cell_of, is_sampled, uppers, segments, traces):
     found, filled, start = np.zeros(len(traces), np.int32), 0, 0
     for row in segments:
         ordered_by = signed(row["ordered_by"])
@@ -105,10 +113,21 @@ def _audiences(level, cell_of, uppers, segments, traces):
                 found[filled] = ONLY - ordered_by
             elif row["purpose"] == REPEAT and row["kind"] == SWITCHES:
                 found[filled] = ON_ITS_PATH
+            elif row["kind"] != SWITCHES and ordered_by == NONE and not is_sampled[target]:
+                found[filled] = ONLY - cell_of[target]
             else:
                 found[filled] = ordered_by if ordered_by >= uppers else cell_of[target] * (cell_of[target] >= uppers)
             filled, start = filled + 1, start + row["run"]
     return found[:filled]
+
+
+@kernel
+def _by_cell_on_path(cell_of, cells, losses):
+    is_on_path = np.zeros((cells, len(losses)), np.bool_)
+    for number, loss in enumerate(losses):
+        for switch in loss["path"][: loss["hops"]]:
+            is_on_path[cell_of[switch], number] = True
+    return [(cell, losses[is_on_path[cell]]) for cell in range(cells) if is_on_path[cell].any()]
 
 
 @inner
@@ -139,7 +158,7 @@ def _crossing_in_cell(tables, sorts, key):
 
 
 @kernel
-def _summed(counts):
+def summed(counts):
     """One row for each key but NONE, in the order in which they first come."""
     size, filled = 16, 0
     while size < 2 * len(counts):
@@ -169,4 +188,4 @@ def _fold_counts(tables, sorts, crossings, looped, tallies):
     for tally in tallies:
         node, what = divmod(signed(tally["key"]), TALLIES)
         tally["key"] = tables.node_of[node] * TALLIES + what
-    return _summed(crossings), _summed(ports)["key"].copy(), _summed(tallies)
+    return summed(crossings), summed(ports)["key"].copy(), summed(tallies)

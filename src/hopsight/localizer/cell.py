@@ -6,11 +6,12 @@ from dataclasses import replace
 
 import numpy as np
 
+from hopsight.localizer.merging import merged
 from hopsight.localizer.sharing import Sharing
 from hopsight.localizer.true_paths import TruePaths
-from hopsight.localizer.tuning import FULL_RATE
+from hopsight.localizer.tuning import FULL_RATE, RECENT_S
 from hopsight.localizer.watch import Watch
-from hopsight.messages import Evidence, MirrorHealth, Orders
+from hopsight.messages import ANALYZER, Evidence, MirrorHealth, Orders
 from hopsight.plan import NICS, RACKS, SWITCHES, Avoided, Routing, join, pick
 from hopsight.records import Coverage
 from hopsight.shared import Shared
@@ -103,7 +104,13 @@ class CellEdge(Edge):
         self._watch, self._sharing = watch, Sharing(watch, self._folding, self._paths.faults)
 
     def read(self, letters: list[tuple[str, tuple]], now: float) -> list[tuple[str, tuple]]:
-        found = []
+        found, small, is_upper = list[tuple[str, tuple]](), [], self._folding.cell < self._folding.cells.uppers
+        for sender, message in letters:
+            if isinstance(message, Evidence) and message.seconds < RECENT_S and (is_upper or not len(message.tallies)):
+                small.append(message)
+            else:
+                found.append((sender, message))
+        letters, found = found + [(ANALYZER, look) for look in merged(small)], []
         for sender, message in letters:
             match message:
                 case Evidence(losses) if len(losses):
@@ -158,7 +165,7 @@ class CellEdge(Edge):
         )
         baselines = self._watch.evidence.baselines.fresh(now)
         racks = {name: len(baselines[name].racks) for name in orders.probers if name in baselines}
-        if sum(racks.values()) < np.count_nonzero(owned_racks):
+        if not 0 < np.count_nonzero(owned_racks) <= sum(racks.values()):
             racks = {}
         found = {name: orders for name in orders.probers if racks.get(name) != 0}
         if orders.avoided != self._reminded[0] or now >= self._reminded[1] + REMINDER_S:
@@ -204,7 +211,7 @@ class CellEdge(Edge):
         # A notice that names no switch here is a prober's, and the probers are the last nodes.
         notices = [it for it in view.notices if it.kind == "blind" or owned[fabric.number.get(it.switch, -1)]]
         for at, notice in enumerate(notices if self._moved_to else ()):
-            if notice.kind == "host_moved" and (tor := self._moved_to.get(notice.text.partition(" is under")[0])):
+            if notice.kind == "host_moved" and (tor := self._moved_to.get(notice.peer or "")):
                 notices[at] = notice.model_copy(update={"switch": tor})
         changes: dict = {name: array[owned[: len(fabric)]] for name, array in arrays.items()}
         changes["suspects"] = [suspect for suspect in view.suspects if owned[fabric.number[suspect.switch]]]

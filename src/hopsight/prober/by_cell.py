@@ -42,11 +42,12 @@ class ReportsByCell:
         order = np.argsort(of_key, kind="stable")
         loopbacks, starts = pick(baseline.loopbacks, order), np.searchsorted(of_key[order], np.arange(len(cells) + 1))
         racks = baseline.first_rack + np.arange(len(baseline.racks))
+        sampled = racks[cells.is_sampled[self._site.fabric.first_tor + racks]]
         with_racks, without = {*self._cell_of_rack[racks].tolist()}, self._of_racks(0, baseline, racks[:0])
         for cell, folding in enumerate(self._foldings):
             part, counts = without, loopbacks[starts[cell] : starts[cell + 1]]
             if cell < cells.uppers:
-                part, counts = self._of_racks(cell, baseline, racks), loopbacks
+                part, counts = self._of_racks(cell, baseline, sampled), loopbacks
             elif cell in with_racks:
                 part = self._of_racks(cell, baseline, racks[self._cell_of_rack[racks] == cell])
                 counts = join([loopbacks[: starts[cells.uppers]], counts])

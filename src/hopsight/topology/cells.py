@@ -5,12 +5,15 @@ or the borders; or all that is above the pods, if that is little. Only the wirin
 count, so every node works out the same cells, and pods that are added at the end of the file change only the last.
 """
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
 
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import Graph
+
+RACKS_HEARD_ABOVE = 5000  # chosen: so many give each of 384 spines thirteen times the probes that a ToR gets
 
 
 @dataclass(frozen=True)
@@ -20,6 +23,7 @@ class Cells:
     names: list[str]  # each is called after its first switch
     of_switch: np.ndarray  # int32
     uppers: int  # how many are above the pods; 0 if the whole fabric is one cell
+    is_sampled: np.ndarray  # for each switch: a ToR of whose hosts' steady probes the cells above the pods hear too
 
     def __len__(self) -> int:
         return len(self.names)
@@ -37,8 +41,10 @@ def divide(fabric: Fabric, graph: Graph, size: int | None) -> Cells:
     """Into cells of at most `size` switches, unless one pod or plane has more. A cell above the pods counts the leaves
     that it links to as well. A fabric of that size or less is one cell, and so is one with nothing above its leaves."""
     switches, leaf_level = len(fabric), fabric.levels - 2
+    is_sampled = np.zeros(switches, bool)
+    is_sampled[fabric.first_tor :: math.ceil((switches - fabric.first_tor) / RACKS_HEARD_ABOVE)] = True
     if size is None or switches <= size or leaf_level == 0:
-        return Cells(fabric.names[:1], np.zeros(switches, np.int32), 0)
+        return Cells(fabric.names[:1], np.zeros(switches, np.int32), 0, is_sampled)
     is_link = (graph.owner < graph.peer) & (graph.peer < switches)
     upper, lower = graph.owner[is_link], graph.peer[is_link]
     in_pod, to_leaf = fabric.level[upper] == leaf_level, fabric.level[lower] == leaf_level
@@ -48,7 +54,7 @@ def divide(fabric: Fabric, graph: Graph, size: int | None) -> Cells:
         first[is_spine] = _packed(_first_joined(switches, upper[to_leaf], lower[to_leaf]), in_plane, size)[is_spine]
     firsts, of_switch = np.unique(first, return_inverse=True)
     uppers = int(np.count_nonzero(fabric.level[firsts] < leaf_level))
-    return Cells([fabric.names[switch] for switch in firsts.tolist()], of_switch.astype(np.int32), uppers)
+    return Cells([fabric.names[switch] for switch in firsts.tolist()], of_switch.astype(np.int32), uppers, is_sampled)
 
 
 def _first_joined(switches: int, upper: np.ndarray, lower: np.ndarray) -> np.ndarray:
