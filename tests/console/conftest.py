@@ -60,7 +60,8 @@ class Desk:
 
     def healthy_view(self) -> Coverage:
         nodes = {"prober-0": {"started_at": 1.0, "probes_sent": 1234.0}, "analyzer-0": {"started_at": 1.0}}
-        return Coverage(np.zeros(len(self.fabric), np.uint8), np.full(len(self.fabric), 5e-4, np.float32), [], nodes)
+        floors = np.full(len(self.fabric), 5e-4, np.float32)
+        return Coverage(np.zeros(len(self.fabric), np.uint8), floors, [], nodes, port_floors=8 * floors)
 
     def append(self, switch: str, state: str = "firing", loss: float = 0.001, **fields: object) -> AlertEvent:
         last = self.ledger.latest_alerts().get(switch)

@@ -21,7 +21,7 @@ def noticed(bench) -> set[tuple[str, str]]:
 
 def report(bench, silent_nics: tuple[int, ...] = (), answered: float = 1, slow: float = 0) -> None:
     """One round of the baseline, in which TOR's hosts alone are in trouble. Slow replies are one host's, after 1 s."""
-    fabric, to_slow = bench.site.fabric, 250 * (slow > 0)
+    fabric, to_slow = bench.site.fabric, 1000 // bench.site.fabric.rack_start[1] * (slow > 0)
     hosts = np.tile(np.array([[1000, 1000, 0, 0, 0, 0]], np.int32), (len(fabric) - fabric.first_tor, 1))
     hosts[bench.number[TOR] - fabric.first_tor] = 1000, 1000 * answered, 1000 * slow, to_slow, 1000 * to_slow, 0
     racks, loopbacks = np.ones((len(hosts), bench.site.classes, 2), np.float32), np.zeros(0, messages.COUNT)
@@ -194,3 +194,52 @@ def test_loss_at_a_tor_with_no_mirror_is_noticed_though_its_trial_begins_again(
             found |= noticed(bench)
             bench.watch.trials.clear()
     assert (("unobserved_loss", TOR) in found) == is_noticed
+
+
+def test_a_trials_old_losses_are_no_notice(bench) -> None:
+    node, lead = bench.number["leaf-1-1"], np.zeros(1, FAULT)[0]
+    lead["node"], lead["rate"], lead["events"] = node, 0.01, 100
+    stuck = {"lead": lead, "wait": Wait.rival, "promising_since": bench.now, "lost_at": bench.now}
+    bench.watch.trials[node] = Trial(node, Stage.suspect, Aim(DOWN, 0, side=LOWER), 0, **stuck)
+    for _ in bench.rounds(5):
+        report(bench)
+        assert not noticed(bench)
+
+
+def test_no_loss_is_put_on_a_switch_that_routing_has_just_gone_round(bench) -> None:
+    bench.missing[TOR], node, fault = 1, bench.number[TOR], np.zeros(1, FAULT)[0]
+    for _ in bench.rounds(1):
+        report(bench)
+    fault["node"], fault["rate"], bench.evidence.avoided_at[node] = node, 0.1, bench.now
+    followed = {"fault": fault, "lost_at": bench.now, "was_seen": True}
+    bench.watch.trials[node] = Trial(node, Stage.followed, Aim(DOWN, 0), bench.now, **followed)
+    assert not noticed(bench)
+
+
+@pytest.mark.parametrize(("missing", "is_noticed"), [(0, True), (0.55, False)])
+def test_a_switch_is_called_off_only_if_the_mirrors_above_would_show_probes_dying(bench, missing, is_noticed) -> None:
+    spine, found = "spine-1-0", set()
+    bench.missing |= {spine: 1, "border-*": missing}
+    bench.drop(spine, 1, eats_copy=True)
+    for _ in bench.rounds(7):
+        bench.send(bench.loopbacks("tor-1-1"), 100, run=2)
+        bench.send([route for route in bench.to_hosts("tor-1-1") if spine not in route], 100, run=2)
+        found |= noticed(bench)
+    assert (("out_of_service", spine) in found) == is_noticed
+
+
+def test_a_notice_outlives_a_gap_in_its_evidence_and_ends_at_once_when_it_is_refuted(bench) -> None:
+    assert of_a_silent_host(bench, 6) == {("hosts_off", TOR)}
+    bench.missing[TOR] = 1
+    for _ in bench.rounds(8):
+        report(bench, (first_nic(bench),))
+        assert noticed(bench) == {("hosts_off", TOR)}
+    report(bench)
+    assert not noticed(bench)
+
+
+def test_a_rack_that_is_short_of_replies_is_not_called_overloaded_for_one_slow_host_of_eight(new_bench) -> None:
+    bench = new_bench(hosts_per_tor=8)
+    for _ in bench.rounds(4):
+        report(bench, answered=0.4, slow=0.3)
+    assert not noticed(bench)

@@ -37,7 +37,7 @@ def test_a_sound_host_gets_its_bounds_and_what_is_untested_in_place_of_a_no():
 
 
 def test_no_bound_is_given_that_was_not_measured():
-    assert "could not be measured" in page("gpu4", port_floor=1).answer
+    assert page("gpu4", port_floor=1).verdict == "unknown"
     assert {nic.floor for nic in page("gpu4", age_s=60).nics} == {1}
 
 

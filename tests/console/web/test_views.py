@@ -46,7 +46,12 @@ def test_the_layout_has_every_switch_once_and_the_top_has_every_server_under_it(
 def test_is_it_the_network(site, alerting, silent, overloaded, age_s, verdict):
     fabric = site.fabric
     notices = [Notice(kind="hosts_overloaded", switch=tor, text="") for tor in overloaded]
-    view = Coverage(np.zeros(len(fabric), np.uint8), np.zeros(len(fabric), np.float32), notices)
+    view = Coverage(
+        np.zeros(len(fabric), np.uint8),
+        np.zeros(len(fabric), np.float32),
+        notices,
+        port_floors=np.full(len(fabric), 0.004),
+    )
     view.reasons[[fabric.number[name] for name in silent]] = Reason.mirror_silent
     alerts = AlertState().followed_by(
         [AlertEvent(switch=s, seq=1, state="firing", kind="loss", at=0) for s in alerting]

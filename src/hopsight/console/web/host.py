@@ -51,10 +51,10 @@ def answer(verdict: str, nics: list[Nic], notices: list[Notice], switch_floor: f
     if verdict != "clear":
         return ANSWERS[verdict]
     links, floor = "links" if len(nics) > 1 else "link", max(nic.floor for nic in nics)
-    own = f"lost under {_percent(floor)} over about {PORT_MEMORY_S:.0f} s" if floor < 1 else "could not be measured"
     return (
         "No fault was found, within these bounds. Every switch above it is healthy, with probes enough to show "
-        f"{_percent(switch_floor)} loss one way. Its own {links} {own}. Less loss than that is not ruled out."
+        f"{_percent(switch_floor)} loss one way. Its own {links} lost under {_percent(floor)} over about "
+        f"{PORT_MEMORY_S:.0f} s. Less loss than that is not ruled out."
     )
 
 

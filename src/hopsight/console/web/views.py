@@ -127,7 +127,8 @@ class Views:
             "maybe": alerts,
             "hosts": any(notice.kind in host_page.OF_HOSTS for notice in notices),
         }
-        otherwise = "unknown" if gaps or notices or len(alerts) < len(above) else "clear"
+        is_measured = all(nic.floor < 1 for nic in nics)
+        otherwise = "unknown" if gaps or notices or not is_measured or len(alerts) < len(above) else "clear"
         verdict = next((verdict for verdict, holds in applies.items() if holds), otherwise)
         shown = [self.picture.switch(switch) for switch in gaps[:MOST_GAPS]]
         parts = {"nics": nics, "alerts": [self._line(alert) for alert in alerts], "notices": notices, "gaps": shown}

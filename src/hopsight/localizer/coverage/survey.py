@@ -258,6 +258,7 @@ class Surveyor:
         untested = [
             "traffic between the hosts of one rack",
             "large packets as they enter a ToR from a host, since a reset is small",
+            "loss that spares packets of up to 1,200 bytes, since a large loopback shrinks to that on its way",
             "the ports of hosts that are off, and links that are shut",
             f"classes of traffic other than {', '.join(self._site.probing.classes)}",
         ]

@@ -13,6 +13,8 @@ import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import cache, partial
+from operator import attrgetter
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -56,6 +58,7 @@ class Rival(IntEnum):
     new_loss_above = 5  # a switch above began to lose much. Replies that it took, and lack a copy, seem lost at hosts
     routed_round = 6  # routing went round it. Probes whose first copies are missing then seem to die there
     missing_copies = 7  # most, to a policer or to loss. Routed probes may then die on its links unseen
+    only_slow_hosts = 8  # no loopback gets to it, and its hosts answer late. Then nothing shows if its copies are lost
 
 
 class Rule(NamedTuple):
@@ -69,7 +72,7 @@ SILENCE_RIVALS = (Rival.heavy_loss, SILENT_S), (Rival.no_copies, SILENT_S)
 RULES = {  # the most urgent first
     "blind": Rule(gap_s=0),
     "prober_loss": Rule(),
-    "ambiguous_loss": Rule(lasts_s=SILENT_S, is_inherited=True),
+    "ambiguous_loss": Rule(lasts_s=SILENT_S, rivals=((Rival.only_slow_hosts, STEADY_S),), is_inherited=True),
     "unobserved_loss": Rule(
         lasts_s=SILENT_S, gap_s=SILENT_S, rivals=((Rival.routed_round, STEADY_S),), is_inherited=True
     ),
@@ -96,6 +99,8 @@ class Spell:
     finding: Finding  # the latest
     since: float
     until: float
+    rank: tuple[int, int]
+    is_told: bool = False
     began: float | None = None  # by the wall clock, once it is told
     notice: Notice | None = None  # kept for as long as its finding stays the same
 
@@ -106,7 +111,7 @@ class Check:
         self.rival_at = np.full((len(Rival), site.nodes), -np.inf)  # when each was last seen at each node
         self._spells: dict[tuple[str, int, int], Spell] = {}
         self._inherited: dict[tuple[str, str, str], Notice] = {}  # from the last localizer, and not found again yet
-        self._inherited_at = -math.inf
+        self._inherited_at = self._reviewed_at = -math.inf
 
     def take_over(self, notices: Iterable[Notice], now: float) -> None:
         fabric, self._inherited_at = self._site.fabric, now
@@ -117,25 +122,33 @@ class Check:
 
     def review(self, sources: Iterable[Source], now: float) -> list[Spell]:
         """Those that are to be told, the most urgent first."""
-        spells = {key: s for key, s in self._spells.items() if now - s.until <= max(RULES[key[0]].gap_s, SILENT_S)}
-        found = set()
+        spells, found, ruled_out = self._spells, set(), cache(partial(self._with_rivals, now=now))
+        if now - self._reviewed_at > SILENT_S:  # another localizer was in charge, and may have seen them end
+            spells.clear()
+        self._reviewed_at = now
         for source in sources:
             for finding in source.find(now):
-                key, rivals = (finding.kind, finding.node, finding.peer), RULES[finding.kind].rivals
-                if key in found or any(now - self.rival_at.item(rival, finding.node) < s for rival, s in rivals):
+                key = finding.kind, finding.node, finding.peer
+                if key in found or finding.node in ruled_out(finding.kind):
                     continue
                 found.add(key)
                 if not (spell := spells.get(key)):
-                    spell = spells[key] = Spell(source, finding, now, now)
+                    spell = spells[key] = Spell(source, finding, now, now, (URGENCY[finding.kind], finding.node))
                 elif finding != spell.finding:
-                    spell.source, spell.finding, spell.notice = source, finding, None
-                spell.since, spell.until = min(spell.since, finding.since), now
+                    spell.finding, spell.notice = finding, None
+                spell.until = now
+                if not spell.is_told:
+                    spell.since = min(spell.since, finding.since)
+                    spell.is_told = now - spell.since >= RULES[finding.kind].lasts_s
         for key in spells.keys() - found:
             if now - spells[key].until >= RULES[key[0]].gap_s or spells[key].source.refutes(spells[key].finding, now):
                 del spells[key]
-        self._spells = spells
-        told = (spell for key, spell in spells.items() if spell.until - spell.since >= RULES[key[0]].lasts_s)
-        return sorted(told, key=lambda spell: (URGENCY[spell.finding.kind], spell.finding.node))
+        return sorted((spell for spell in spells.values() if spell.is_told), key=attrgetter("rank"))
+
+    def _with_rivals(self, kind: str, now: float) -> set[int]:
+        """The nodes at which a finding of that kind proves nothing just now."""
+        rivals = RULES[kind].rivals
+        return {n for rival, gone_s in rivals for n in np.flatnonzero(self.rival_at[rival] > now - gone_s).tolist()}
 
     def notices(self, told: list[Spell], now: float) -> list[Notice]:
         """One for each, and after them those that are still inherited."""

@@ -1,7 +1,7 @@
 """Hosts that are slow, silent or in another rack. A host is blamed only for what its link or a queue cannot cause."""
 
 from collections.abc import Iterator
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 
 import numpy as np
 
@@ -14,7 +14,8 @@ from hopsight.prober.losses import LOOPBACKS_MS, SENT, SLOW_MS, TO_SLOW
 from hopsight.topology.fabric import EGRESS_NONE, Fabric
 from hopsight.topology.names import interface_of_nic, number_hosts
 
-MOST_NAMED, TEXTS_KEPT = 4, 4096  # hosts in one text
+MOST_NAMED = 4  # hosts in one text
+FINDINGS_KEPT = 1 << 14  # most stay the same for hours, and wording one is most of its cost
 SLOW_NICS = 0.2  # chosen: of a rack's. Fewer do not explain why it is short of replies; loss on the way may
 LONGEST_QUEUE_MS = 300  # chosen: no switch is thought to hold a packet for longer
 WAKING_S = 2 * SILENT_S  # derived: a host that has just come on may stall for as long as any other
@@ -28,6 +29,7 @@ SILENCES = (  # a kind of notice, and what it says
     ("host_port_silent", "no reply from {}, which answers on another port: this port, its cable or the NIC is down"),
 )
 OFF, REACHED, UNSEEN, ONE_PORT = range(len(SILENCES))
+KINDS = np.array([kind for kind, _ in SILENCES])
 
 
 def name_ports(fabric: Fabric, nics: tuple[int, ...]) -> str:
@@ -36,15 +38,22 @@ def name_ports(fabric: Fabric, nics: tuple[int, ...]) -> str:
     return named + f" and {len(nics) - MOST_NAMED} more" * (len(nics) > MOST_NAMED)
 
 
+def _of_silent_ports(fabric: Fabric, key: int, nics: tuple[int, ...]) -> Finding:
+    tor, silence = divmod(key, len(SILENCES))
+    kind, text = SILENCES[silence]
+    return Finding(kind, tor, text.format(name_ports(fabric, nics)), nics=nics)
+
+
 class Hosts:
     def __init__(self, evidence: Evidence) -> None:
         self._site, self._evidence, fabric = evidence.site, evidence, evidence.site.fabric
         self.moved: dict[
             str, list[tuple[int, int]]
         ] = {}  # NICs and the ToRs they are under, as each analyzer last said
-        # For each NIC, when it was last in any finding; found off; and silent with all the others of its host.
-        self._found_at, self._off_at, self._all_silent_at = np.full((3, len(fabric.nic_host)), -np.inf)
-        self._text = lru_cache(TEXTS_KEPT)(lambda silence, nics: SILENCES[silence][1].format(name_ports(fabric, nics)))
+        # For each NIC, when it was last found off, and silent with all the others of its host; and how it last was.
+        self._off_at, self._all_silent_at = np.full((2, len(fabric.nic_host)), -np.inf)
+        self._silence = np.zeros(len(fabric.nic_host), np.int8)
+        self._finding = lru_cache(FINDINGS_KEPT)(partial(_of_silent_ports, fabric))
         self._overloaded: set[int] = set()  # the ToRs, at the last look
 
     def strays(self) -> dict[int, int]:
@@ -67,7 +76,7 @@ class Hosts:
             has_strays = finding.node in self._site.fabric.nic_switch[[*self.strays()]]
             return has_strays or finding.node in self._overloaded
         nics = np.array(finding.nics)
-        is_over = ~self._evidence.baselines.is_unheard(nics) | (self._found_at[nics] == now)
+        is_over = ~self._evidence.baselines.is_unheard(nics) | (KINDS[self._silence[nics]] != finding.kind)
         return bool(is_over.any() or (finding.kind == "hosts_off" and self._is_reached(nics, now).any()))
 
     def _slow_racks(self, strays: dict[int, int]) -> Iterator[Finding]:
@@ -119,11 +128,10 @@ class Hosts:
         keys = tors * len(SILENCES) + np.select([is_one_port, is_off, has_egress], [ONE_PORT, OFF, REACHED], UNSEEN)
         found = np.flatnonzero(is_off | is_silent)
         found = found[np.argsort(keys[found], kind="stable")]
-        self._found_at[nics[found]], listed = now, nics[found].tolist()
+        self._silence[nics[found]], listed = keys[found] % len(SILENCES), tuple(nics[found].tolist())
         groups = np.unique(keys[found], return_index=True, return_counts=True)
         for key, first, count in zip(*(column.tolist() for column in groups), strict=True):
-            (tor, silence), own = divmod(key, len(SILENCES)), tuple(listed[first : first + count])
-            yield Finding(SILENCES[silence][0], tor, self._text(silence, own), nics=own)
+            yield self._finding(key, listed[first : first + count])
 
     @cached_property
     def _by_host(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:

@@ -14,6 +14,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import LOUD, RECENT_S
+from hopsight.prober.losses import SENT, TO_SLOW
 from hopsight.records import Notice
 from hopsight.topology.graph import NONE, UPPER
 
@@ -60,7 +61,10 @@ class Notices:
     def _note_rivals(self, now: float) -> None:
         evidence, was_below_loss = self._evidence, self._is_below_loss
         self._is_below_loss = evidence.known.beside[:, UPPER] > LOUD
+        hosts = evidence.baselines.hosts
+        slow = self._site.fabric.first_tor + np.flatnonzero(2 * hosts[:, TO_SLOW] > hosts[:, SENT])
         for rival, nodes in (
+            (Rival.only_slow_hosts, slow[~evidence.can_loop[slow]]),
             (Rival.heavy_loss, evidence.known.faults["rate"] > 0.5),
             (Rival.no_copies, ~evidence.mirrors.is_heard(now)),
             (Rival.lossy_mirror, evidence.mirrors.shares[:, 0, LONE_COPY] > 0.5),
