@@ -21,7 +21,7 @@ fingerprint is live; API nodes wait until they are blind. A half-finished rollou
 - Letters carry the fingerprint, and are dropped if it differs, so such a peer is not even live.
 - Coverage carries it. The old check, by length alone, would have passed a reordering.
 - Plans carry it, so `trace` and SQL give no target for an old probe rather than a wrong one. Keeping old topologies
-  in the ledger would restore those; not done.
+  in the ledger would restore those; that came [later](stored-topologies.md), with another order of changing.
 - An alert's recheck flows are addresses. Flows that are gone are dropped, and a tour through the switch is added,
   since new hashing may take the rest elsewhere.
 

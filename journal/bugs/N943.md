@@ -1,13 +1,16 @@
 # N943: In a staged change of topology, a pause of the only localizer makes the api nodes change over too soon
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/topology/test_leaving.py::test_an_api_node_stays_through_a_pause_of_the_only_localizer`
+- **Test:** `tests/topology/test_leaving.py::test_when_the_views_stop_an_api_node_is_blind_just_while_there_is_none`
 - **Found by:** a tester of the fix of [N941](N941.md), on real processes
-- **Known issue:** With only one analyzer, if it pauses for 2 s or more while the api nodes have a new topology file and the probers do not, the api nodes read blind and page `HopsightBlind` until the probers get the file. Alerts still go out. Give the api nodes the file last.
 
 **How it showed.** Twice in two runs, with pauses of 2.2 and 3 s. With three analyzers, a pause of one moved nobody.
 
 **Cause.** While the ledger answers, an api node leaves as soon as the view is stale. That is also how it follows an ordinary change.
 
-**What is left.** To wait 10 s, or for another topology's view. The api nodes would then follow an ordinary change later. That was not tried.
+**Fix.** An api node no longer guesses why the views have stopped. It shows the topology of whichever view comes next, which it reads from the ledger:
+see [stored-topologies.md](../stored-topologies.md).
+
+**The tests.** One wanted the node to leave within 3 s of the last view, and another wanted it to stay through a pause of 4 s. Their inputs were the same until then.
+The new test runs both, with either file at the api node, and requires that it reads blind while there is no view and at no other time.

@@ -4,7 +4,9 @@ import base64
 import itertools
 import json
 import random
+import ssl
 from collections.abc import Callable, Iterator
+from functools import cache
 from types import SimpleNamespace
 
 import pytest
@@ -88,7 +90,8 @@ class Run:
 
 
 @pytest.fixture
-def run(tmp_path):
+def run(tmp_path, monkeypatch):
+    monkeypatch.setattr(ssl, "create_default_context", cache(ssl.create_default_context))  # or it is most of a run
     (tmp_path / "secret").write_bytes(b"whsec_" + base64.b64encode(bytes(32)))
     hook = Webhook.model_validate({"url": "http://127.0.0.1:1", "secret_file": tmp_path / "secret"})
 
