@@ -243,3 +243,13 @@ def test_a_rack_that_is_short_of_replies_is_not_called_overloaded_for_one_slow_h
     for _ in bench.rounds(4):
         report(bench, answered=0.4, slow=0.3)
     assert not noticed(bench)
+
+
+def test_a_host_with_one_dead_port_is_not_called_off_after_a_pause_of_its_prober(new_bench) -> None:
+    bench = new_bench(nics_per_host=2)
+    for _ in bench.rounds(1):
+        report(bench)
+    assert of_a_silent_host(bench, 6) == {("host_port_silent", TOR)}
+    for _ in bench.rounds(2.5):
+        assert noticed(bench) == {("host_port_silent", TOR)}
+    assert of_a_silent_host(bench, 2) == {("host_port_silent", TOR)}

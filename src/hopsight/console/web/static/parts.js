@@ -45,4 +45,4 @@ export const noticeRows = (notices) =>
 export const untestedRows = (untested) => untested.length > 0 && [
   h("h3", "Healthy says nothing of"), h("ul.rows", untested.map((text) => h("li", capital(text))))];
 
-export const isAboutHosts = (notice) => notice.kind.startsWith("host");
+export const isAboutHosts = ({ kind }) => kind.startsWith("host") || kind === "last_hop_loss";

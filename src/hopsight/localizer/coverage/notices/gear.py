@@ -62,7 +62,8 @@ class Gear:
         nodes = np.array([node for node in evidence.refusing if node < len(fabric)], int)
         if not len(nodes):
             return nodes
-        is_mute = np.append(np.zeros(fabric.first_tor, bool), evidence.baselines.is_short_of_replies(MUTE_SHARE))
+        is_mute = evidence.baselines.is_short_of_replies(MUTE_SHARE) & ~evidence.baselines.has_late_replies()
+        is_mute = np.append(np.zeros(fabric.first_tor, bool), is_mute)
         shown_at, passed_at, dead_at = (self._latest(nodes, event) for event in ("shown_at", "passed_at", "dead_at"))
         faults = evidence.known.faults[nodes]
         is_faulty = (faults["rate"] > NEARLY_ALL) & (faults["port"] == NONE) & (passed_at > 0)

@@ -5,7 +5,7 @@ from functools import cached_property, lru_cache, partial
 
 import numpy as np
 
-from hopsight.localizer.coverage.notices.check import Finding
+from hopsight.localizer.coverage.notices.check import STEADY_S, Finding
 from hopsight.localizer.coverage.notices.spans import spans
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.tuning import ACTIVE_S, SILENT_S
@@ -50,9 +50,9 @@ class Hosts:
         self.moved: dict[
             str, list[tuple[int, int]]
         ] = {}  # NICs and the ToRs they are under, as each analyzer last said
-        # For each NIC, when it was last found off, and silent with all the others of its host; and how it last was.
-        self._off_at, self._all_silent_at = np.full((2, len(fabric.nic_host)), -np.inf)
-        self._silence = np.zeros(len(fabric.nic_host), np.int8)
+        # When each NIC was last found off; silent with all the others of its host; and silent while one answered.
+        self._off_at, self._all_silent_at, self._alone_at = np.full((3, len(fabric.nic_host)), -np.inf)
+        self._silence = np.zeros(len(fabric.nic_host), np.int8)  # in its last finding
         self._finding = lru_cache(FINDINGS_KEPT)(partial(_of_silent_ports, fabric))
         self._overloaded: set[int] = set()  # the ToRs, at the last look
 
@@ -98,7 +98,7 @@ class Hosts:
                     "hosts_overloaded", tor, f"{late}, which is too long for a queue; loss there is found slowly"
                 )
             elif 2 * looped_ms > own_ms:
-                text = f"{late}, and so are some probes that visit no host: suspect a queue on the way, or the prober"
+                text = f"{late}, and so do some probes that visit no host: suspect a queue on the way, or the prober"
                 yield Finding("slow_replies", tor, text)
             else:
                 yield Finding("slow_replies", tor, f"{late}: the hosts may be the cause, or a queue on the way")
@@ -123,8 +123,9 @@ class Hosts:
         )
         is_off = is_probed & has_egress & ~is_reached & (undelivered > 2 * np.bincount(tors, ~is_reached)[tors])
         is_silent = is_probed & is_sure & (~has_egress | (is_reached & (self._off_at[nics] < now - WAKING_S)))
-        self._off_at[nics[is_off]] = self._all_silent_at[nics[~self._answers_elsewhere(nics)]] = now
-        is_one_port = is_sure & (self._all_silent_at[nics] < now - WAKING_S)
+        self._off_at[nics[is_off]] = now
+        self._note_other_ports(nics, now)
+        is_one_port = is_sure & (self._alone_at[nics] > now - STEADY_S) & (self._all_silent_at[nics] < now - WAKING_S)
         keys = tors * len(SILENCES) + np.select([is_one_port, is_off, has_egress], [ONE_PORT, OFF, REACHED], UNSEEN)
         found = np.flatnonzero(is_off | is_silent)
         found = found[np.argsort(keys[found], kind="stable")]
@@ -139,10 +140,11 @@ class Hosts:
         hosts = number_hosts(self._site.fabric)[1]
         return hosts, np.argsort(hosts, kind="stable"), np.append(0, np.cumsum(np.bincount(hosts)))
 
-    def _answers_elsewhere(self, nics: np.ndarray) -> np.ndarray:
-        """For each, whether any NIC of its host is being probed and has just answered."""
+    def _note_other_ports(self, nics: np.ndarray, now: float) -> None:
+        """Of the hosts of the silent NICs. A port that is not being probed says nothing either way."""
         baselines, (hosts, by_host, starts) = self._evidence.baselines, self._by_host
         places, firsts = spans(starts[hosts[nics]], starts[hosts[nics] + 1])
         others = by_host[places]
         is_heard = baselines.is_probed[self._site.fabric.nic_switch[others]] & ~baselines.is_unheard(others)
-        return np.logical_or.reduceat(is_heard, firsts)
+        self._alone_at[nics[np.logical_or.reduceat(is_heard, firsts)]] = now
+        self._all_silent_at[nics[np.logical_and.reduceat(np.isin(others, nics), firsts)]] = now
