@@ -10,6 +10,7 @@ class CellPost:
     def __init__(self, post: Post, holders: Holders, cell: int, ranked: Callable[[int], list[str]]) -> None:
         """`ranked` gives a cell's holders, the preferred owner first."""
         self.name, self.cell, self._post, self._holders, self._ranked = post.name, cell, post, holders, ranked
+        self.cells = holders.cells  # how many there are
 
     @classmethod
     def of(cls, post: Post) -> "CellPost":

@@ -105,7 +105,7 @@ class LocalizerNode:
     def _take_share(self, now: float) -> bool:
         """Whether it now has all that it should. Setting up a cell takes a while, so a tick takes on only one."""
         warm = {number for number, cell in self.cells.items() if cell.decider and cell.decider.is_warm}
-        wanted = self._share.wanted(self.cells, warm, now)
+        wanted = self._share.wanted(self.cells, warm.union(self.owned()), now)
         self.cells = {number: self.cells[number] for number in wanted if number in self.cells}
         if missing := [number for number in wanted if number not in self.cells]:
             site, number = self._site, missing[0]

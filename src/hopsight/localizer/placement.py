@@ -71,8 +71,9 @@ class Share:
         holders, home = self._holders.of(cell), self._homes[cell]
         return [name for name in home if name in holders] + [name for name in holders if name not in home]
 
-    def wanted(self, held: Collection[int], warm: Collection[int], now: float) -> list[int]:
-        """The cells to hold now, the most urgent first. Call it at every tick."""
+    def wanted(self, held: Collection[int], prized: Collection[int], now: float) -> list[int]:
+        """The cells to hold now, the most urgent first. Call it at every tick. Those that are warm here, or are owned
+        here, are `prized`."""
         if self._cells == 1:
             return [0] if self._post.name in self._holders.of(0) else []
         if now - self._now > PAUSED_S:
@@ -80,7 +81,7 @@ class Share:
         self._now = now
         self._place()
         placed = [cell for cell in self._placed_here if cell in held or self._may_take(cell, now)]
-        return placed + [cell for cell in held if cell not in placed and not self._is_relieved(cell, cell in warm)]
+        return placed + [cell for cell in held if cell not in placed and not self._is_relieved(cell, cell in prized)]
 
     def _place(self) -> None:
         live, said = self._post.live(LOCALIZER), self._holders.said
@@ -97,10 +98,10 @@ class Share:
         is_in_touch = bool(self._post.live(PROBER))
         return now - self._running_since > MEETING_S and (is_in_touch or self._post.name in self._homes[cell])
 
-    def _is_relieved(self, cell: int, is_warm: bool) -> bool:
-        """A warm cell is given up only once those who are to have it are warm too."""
+    def _is_relieved(self, cell: int, is_prized: bool) -> bool:
+        """A prized cell is given up only once all who are to have it are warm."""
         said = [self._holders.said.get(name) for name in self._placement[cell]]
-        return all(holding and cell in (holding.warm if is_warm else holding.cells) for holding in said)
+        return all(holding and cell in (holding.warm if is_prized else holding.cells) for holding in said)
 
     def announce(self, held: Collection[int], warm: Collection[int], now: float) -> None:
         """Tells every node what this one holds: at once if that has changed or a node has come, and now and then."""
