@@ -3,7 +3,7 @@
 import pytest
 
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.inference.patterns import QUEUE
+from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import BACKGROUND
 from hopsight.plan import RUN
@@ -187,3 +187,46 @@ def test_a_full_queue_does_not_end_the_clean_spell_of_a_fault_that_is_mended(new
         bench.send(routes, round(200 / RUN))
         bench.send(routes, 400, 2)  # as a suspect gets them
     assert trial.clean_s > 8
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_a_neighbours_next_spell_puts_off_an_all_clear_only_until_its_deadline(new_bench, is_back):
+    """After a pause the neighbour's fault explains no loss, so a share of these is put on the leaf."""
+    bench = new_bench(searching=True)
+    proved(bench, TOR, bench.loopbacks(TOR) * 4 + bench.loopbacks("tor-3-*"), 0.05, behind="leaf-*", eats_copy=True)
+    trial, routes = proved(bench, LEAF, bench.loopbacks(LEAF), 0.005), bench.to_hosts(TOR)
+    bench.probe(routes, seconds=19.625, rate=7680)
+    bench.drop(TOR, 0.2, behind="leaf-*", eats_copy=True)
+    bench.probe(routes, seconds=0.375, rate=7680)
+    bench.drops.clear()
+    bench.drop(LEAF, 0.005 * is_back)
+    bench.probe(routes, seconds=20, rate=2000)
+    assert not trial.is_over(bench.now)  # it may have lost some of those
+    bench.probe(routes, seconds=9.5, rate=2000)
+    assert (trial.clean_s > 48) != is_back
+
+
+def test_nor_does_a_known_policer_that_is_overrun_for_a_moment_end_the_clean_spell_of_outages(new_bench):
+    bench = new_bench(searching=True, seed=1)
+    routes, policers = bench.to_hosts(TOR) + bench.loopbacks(TOR), bench.evidence.policers
+    trial = proved(bench, TOR, routes, 0.005, behind="leaf-*")
+    trial.fault["pattern"] = OUTAGE
+    for number, _ in enumerate(bench.rounds(22)):
+        bench.drops.clear()
+        policers.limits[LOOPBACKS, trial.node], policers.policed_at[LOOPBACKS, trial.node] = 5000, bench.now
+        if 157 <= number < 160:
+            bench.drop(TOR, 0.2, behind="leaf-*", ahead="leaf-*", shape="whole")
+            bench.drop(TOR, 0.025, behind="leaf-*", ahead="leaf-*", shape="tail")
+        bench.send(routes, 100)
+    assert trial.clean_s > 20
+
+
+def test_a_switch_that_dropped_everything_gets_loopbacks_again_once_it_is_mended(new_bench):
+    """Meanwhile it seemed to police them, and a policer is remembered for a minute."""
+    bench = new_bench(searching=True)
+    trial = proved(bench, TOR, bench.to_hosts(TOR), 0.7, behind="leaf-*")
+    bench.evidence.policers.note_refusing([trial.node], bench.now)
+    bench.probe(bench.to_hosts(TOR), seconds=0.5, rate=200)
+    assert not bench.evidence.can_loop[trial.node]
+    bench.probe(bench.to_hosts(TOR), seconds=5, rate=200)
+    assert bench.evidence.can_loop[trial.node]

@@ -261,3 +261,13 @@ def test_a_few_strays_show_none_while_the_faults_own_lost_flows_go_on_surviving(
         repeats.die(1)
         repeats.survive(1)
     assert repeats.kind() == "loss"
+
+
+def test_random_loss_that_shows_in_the_surviving_repeats_is_no_black_hole_however_many_others_die(repeats) -> None:
+    """Behind its overrun mirror, all the flows that a policer kills further on seem to die in it."""
+    repeats.proof.fault["rate"] = 0.06
+    repeats.die(600)
+    repeats.survive(60)
+    for _ in range(5):
+        repeats.are_halved(LEAF, "spine-*")
+    assert repeats.kind() == "loss"

@@ -297,3 +297,29 @@ def test_a_tor_that_eats_one_class_is_not_called_down_between_two_turns_of_the_c
     bench.watch.trials[node].lost_at, desk._alerting._proofs[node] = bench.now, proof
     desk.run(0.25)
     assert (desk.ledger.latest_alerts()[TOR].kind == "down") == is_down
+
+
+@pytest.mark.parametrize(("later_losses", "is_told"), [(2, False), (6, True)])
+def test_a_recount_does_not_average_a_faults_last_losses_with_the_strays_after_its_end(later_losses, is_told) -> None:
+    fault = np.zeros(1, FAULT)[0]
+    fault["rate"] = 0.014
+    recount = Recount(fault, lost_at=0)
+    for at, (lost, probed) in enumerate(np.cumsum([(2, 140)] * 2 + [(1, 900)] * later_losses, axis=0).tolist(), 1):
+        recount.add(0, at, lost, probed)
+    assert (recount.if_below(0.014 / 2.5) is not None) == is_told
+
+
+def test_a_localizer_that_takes_over_a_black_hole_takes_it_back_only_after_repeats_of_its_own(new_bench):
+    """The flows that survive at first may be those of other faults, which it has not yet proved."""
+    desk = Desk(new_bench(searching=True), most=24_000)
+    bench, page = desk.bench, {"state": "firing", "kind": "blackhole", "severity": "critical"}
+    bench.drop(TOR, 0.02, behind="leaf-*")
+    desk.ledger.append_alert(AlertEvent(switch=TOR, seq=1, at=0, loss=Loss.measured(20, 1000), **page))
+    desk.run(0.5)
+    bench.lose_unmarked(bench.to_hosts(TOR), 20)
+    desk.run(4)
+    assert desk.ledger.latest_alerts()[TOR].kind == "blackhole"
+    for _ in range(10):  # no flow dies again
+        bench.lose_unmarked(bench.to_hosts(TOR), 2)
+        desk.run(1)
+    assert desk.ledger.latest_alerts()[TOR].kind == "loss"

@@ -29,6 +29,7 @@ class Recount:
     def if_below(self, rate: float) -> Loss | None:
         """It must be so even without the longest step, in which the fault may have paused or ended; and the losses must
         be beyond background, or they may all be from after its end. No loss is used twice."""
+        self._drop_steps_before_fall(rate)
         latest = np.reshape(self.steps[::-1], (-1, 2))
         count = max(int(np.searchsorted(latest[:, 0].cumsum(), LEAST_LOSSES - 0.5)) + 1, FEW)
         if count > len(latest):
@@ -41,3 +42,10 @@ class Recount:
             return None
         self.steps.clear()
         return Loss.measured(lost, probed)
+
+    def _drop_steps_before_fall(self, rate: float) -> None:
+        """A cumulative-sum test finds where the loss fell from the alert's rate to that one. A mean across that point
+        would be true of neither side, as when the fault has ended and a few strays follow."""
+        told, (lost, probed) = max(float(self.fault["rate"]), rate), np.reshape(self.steps, (-1, 2)).T
+        odds = np.cumsum([0.0, *(lost * np.log(told / rate) - probed * (told - rate))])
+        del self.steps[: odds.argmax()]

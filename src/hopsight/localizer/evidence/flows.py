@@ -17,6 +17,7 @@ from hopsight.topology.graph import NONE
 ROWS_KEPT = 1 << 13
 NEARLY_ALL = 0.9  # chosen: of the repeats. Random loss takes so many only if it is of nearly every packet
 HINDSIGHT_S = 1.0  # measured: a loud neighbour, which kills flows in the same places, is known by then
+LEAST_THINNED = 4  # chosen: repeats; background alone does not take one probe from so many at one switch
 MOMENT_S = 0.125  # chosen: a policer, or a link as it is shut, kills many flows within this long
 
 
@@ -31,6 +32,7 @@ class _Tally:
     survived_since: float = 0.0
     died: float = 0.0
     halved: float = 0.0  # of whose repeat it lost one probe and not the other, which no black hole does
+    thinned: float = 0.0  # those of them whose other probe came home, so that missing copies cannot explain it
     died_in_view: float = 0.0  # where it would also have shown had they been halved
     links: set[int] = field(default_factory=set)  # that they died on
     moments: set[int] = field(default_factory=set)  # and when
@@ -78,13 +80,14 @@ class Flows:
         those runs, if that is a black hole. It goes `by_flows` if it takes routed runs whole and loopbacks one by one,
         as no outage does."""
         rows, rate = self._log.since(0), float(fault["rate"])
-        tally = self._tallies.setdefault(int(fault["node"]), _Tally(now - SILENT_S))
+        tally = self._tallies.setdefault(int(fault["node"]), _Tally(now - SILENT_S, now + ACTIVE_S))
         fault = np.array([fault])[0]
         fault["sort"] &= ~PINNED  # the trial may have sent only loopbacks
         until = max(tally.until, now - HINDSIGHT_S * (rate < LOUD))
         holes = np.array([node for node, theirs in self._tallies.items() if theirs.is_black_hole], np.int64)
-        passed, survived, halved, in_view, links, times = _count(self._known, fault, rows, holes, tally.until, until)
-        tally.died_in_view += in_view
+        counts = _count(self._known, fault, rows, holes, tally.until, until)
+        passed, survived, halved, thinned, in_view, links, times = counts
+        tally.died_in_view, tally.thinned = tally.died_in_view + in_view, tally.thinned + thinned
         if tally.until < tally.known_at < until:
             tally.survived_since += _count(self._known, fault, rows, holes, tally.known_at, until)[1]
         elif tally.known_at <= tally.until:
@@ -116,6 +119,10 @@ def _kills_flows_lately(tally: _Tally) -> bool:
 
 def _kills_flows(tally: _Tally, rate: float, by_runs: bool, by_flows: bool) -> bool:
     if tally.died < FEW**2 * tally.halved:
+        return False
+    # The flows that it does not kill lose probes here at about its rate, so that is random loss. However many others
+    # died meanwhile may have done so further on, as at a policer behind an overrun mirror.
+    if tally.thinned >= max(LEAST_THINNED, rate * tally.passed):
         return False
     # Most halved repeats of routed flows are not seen. Of the rest, even heavy loss halves a good share.
     if rate >= LOUD and tally.halved > max(FEW**2, tally.died_in_view / (2 * FEW)):
@@ -185,10 +192,10 @@ def _would_die_anyway(known, fault, row, holes):
 
 @kernel
 def _count(known, fault, rows, holes, since, until):
-    """Of the lost flows that it may have lost: how many passed when sent again, survived, were halved and died in
-    view, as in `_Tally`; and on which link, and when, each of the rest died there."""
+    """Of the lost flows that it may have lost: how many passed when sent again, survived, were halved, were thinned
+    and died in view, as in `_Tally`; and on which link, and when, each of the rest died there."""
     passed, survived, halved, in_view, died, stage = 0, 0.0, 0, 0, 0, int(fault["mode"] != EATEN)
-    links, times = np.zeros(len(rows), np.int64), np.zeros(len(rows))
+    links, times, thinned = np.zeros(len(rows), np.int64), np.zeros(len(rows)), 0
     for number in range(len(rows) - 1, -1, -1):
         row = rows[number]
         if row["at"] <= since:
@@ -196,7 +203,8 @@ def _count(known, fault, rows, holes, since, until):
         if row["at"] > until:
             continue
         is_dead, others = row["loss"]["flags"] & DEAD_FLOW != 0, known_rate(known, row, fault["node"])
-        halved += _is_halved(known, fault, row) and others < fault["rate"] / FEW
+        if _is_halved(known, fault, row) and others < fault["rate"] / FEW:
+            halved, thinned = halved + 1, thinned + (not is_dead)
         for at in range(row["hops"]):
             hop, last = row["path"][at], row["path"][row["seen_at"]]
             if not acts_at(known.places, fault, hop) or (is_dead and at != row["seen_at"] + 1 - stage):
@@ -213,4 +221,4 @@ def _count(known, fault, rows, holes, since, until):
             ):
                 links[died], times[died], died = hop["ports"][stage], row["at"], died + 1
                 in_view += _is_in_view(row["loss"], at)
-    return passed, survived, halved, in_view, links[:died], times[:died]
+    return passed, survived, halved, thinned, in_view, links[:died], times[:died]

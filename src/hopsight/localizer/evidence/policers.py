@@ -22,6 +22,7 @@ from hopsight.localizer.tuning import (
     RECENT_S,
     SILENT_S,
     STRAY_SHAPE,
+    TEST_RATE,
 )
 from hopsight.messages import (
     CUT_SHORT,
@@ -91,6 +92,13 @@ class Policers:
         """They let so few loopbacks through that no run shows a tail."""
         self.limits[LOOPBACKS, switches], self.policed_at[LOOPBACKS, switches] = LEAST_LIMITS[LOOPBACKS], now
         self._growth[LOOPBACKS, switches], self._most[LOOPBACKS, switches] = LIMIT_GROWTH[0], 0
+
+    def forget_refusal(self, switch: int, ended_by: float, now: float) -> None:
+        """For a switch whose own fault took nearly all loopbacks, if it had stopped refusing them by then. With the
+        least limit it would get none for a minute, and they may be all that can show it mended."""
+        is_least = self.limits[LOOPBACKS, switch] <= TEST_RATE
+        if is_least and self.policed_at[LOOPBACKS, switch] < min(ended_by, now - RECENT_S):
+            self.limits[LOOPBACKS, switch] = np.inf
 
     def review(self, now: float) -> None:
         """It clears the mirrors' tallies that it reads."""

@@ -81,6 +81,7 @@ class Weighing(NamedTuple):
     shares: np.ndarray  # the chance that each is its own
     others: np.ndarray  # each one's rate by other causes, on the fault's own scale
     is_queueing: bool  # whether its switch's full queues are part of either explanation
+    has_queue_too: bool  # and whether they are needed even beside the fault
     unseen: float  # its rate would be this many times higher, were no loud fault far ahead supposed for missing copies
 
 
@@ -388,6 +389,7 @@ def weigh(
     others = (rates[own] - own_rates).clip(1e-12) / chances[own, fault["pattern"]]
     rival = causes[(without - with_it)[1:].argmax()] if len(causes) else {"node": NONE, "key": 0}
     is_policer = bool(rival["key"] % KINDS == DECAP_POLICER)
+    is_own_queue = (causes["node"] == fault["node"]) & (causes["key"] % KINDS == FULL_QUEUE)
     return Weighing(
         fault,
         float(supposed["rate"]),
@@ -400,7 +402,8 @@ def weigh(
         hops[own],
         shares,
         others,
-        bool((with_it + without)[1:][(causes["node"] == fault["node"]) & (causes["key"] % KINDS == FULL_QUEUE)].any()),
+        bool((with_it + without)[1:][is_own_queue].any()),
+        bool(with_it[1:][is_own_queue].any()),
         share_of_unseen(fault, take(rows, own), own_rates, rates[own], chances[own]),
     )
 

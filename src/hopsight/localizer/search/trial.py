@@ -77,6 +77,7 @@ class Trial:
     wait: Wait = Wait.losses
     rival: int = NONE
     is_explained: bool = False  # its lead, by other switches' known faults
+    is_masked: bool = False  # a full queue, a policer or another switch's fault explains its lead's losses better
     promising_since: float = math.inf
     crossed_by_then: float = 0.0  # marked probes, when its last loss was weighed
     # Once a fault has been proved
@@ -159,6 +160,16 @@ class Trial:
         seconds, broken_at = self.broken_spell
         if self.rival == culprit and now - broken_at < 2 * ACTIVE_S:
             self.clean_s = max(self.clean_s, min(seconds, QUIET_S - 2 * ACTIVE_S))
+
+    def break_spell(self, now: float) -> None:
+        """New losses end its clean spell. If they are most likely another cause's, they can only hide some of its own.
+        They then count as a gap, which puts off the all-clear no further than its deadline."""
+        if self.is_masked:
+            self.gaps = self.clean_s, self.gaps[1] if self.has_gaps else RECENT_S / 2
+            return
+        if self.clean_s > ACTIVE_S:
+            self.broken_spell = self.clean_s, now
+        self.clean_s = 0.0
 
     @property
     def has_gaps(self) -> bool:

@@ -13,7 +13,7 @@ from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.links import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_SIDE, PROBES, RUNS, SIDE, WAY
-from hopsight.localizer.evidence.policers import COPIES
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.controls import lost_at_hosts
 from hopsight.localizer.inference.dead_twin import weigh_as_dead
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, rows_elsewhere, weigh_elsewhere
@@ -46,6 +46,7 @@ from hopsight.localizer.tuning import (
     QUIET_RATE,
     QUIET_S,
     QUIET_SHARE,
+    RARE_COST,
     RECENT_S,
     SILENT_S,
     SOUGHT,
@@ -56,6 +57,7 @@ from hopsight.plan import RUN
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
 
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
+MASKED_ODDS = RARE_COST + 1.5  # chosen: sound gear that fits just as well as a fault already wins by RARE_COST
 BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, even as a standby
 
 log = structlog.get_logger()
@@ -262,6 +264,7 @@ class Trials(dict[int, Trial]):
             evidence.policers.note_overrun(node, now)
         trial.lead = weighing.fault if weighing else None
         if weighing and trial.fault is not None:
+            trial.is_masked = self._is_masked(weighing)
             self._note_recurrence(trial, trial.fault, weighing)
             if weighing.is_queueing and self._has_lone_losses(trial.fault, trial.clean_s, now):
                 trial.clean_s = trial.clean = 0.0
@@ -353,6 +356,14 @@ class Trials(dict[int, Trial]):
         queue = best_weighing(known, node, rows, True, weighing.fault["rate"] * (weighing.fault["events"] > FEW), work)
         is_heavy = queue and queue.fault["rate"] * (1 - 2 / queue.fault["events"]) > self._site.alerting.congestion / 2
         return queue if queue and is_heavy and queue.fault["events"] > weighing.fault["events"] else weighing
+
+    def _is_masked(self, weighing: Weighing) -> bool:
+        """Whether its losses are better put on a cause that is known to be there. Hosts do not count as one."""
+        if weighing.has_queue_too:  # only long runs let `_has_lone_losses` find a fault beside a full queue
+            return weighing.margin < CLEAR_ODDS and bool((weighing.rows["loss"]["arrived"] > RUN / 2).any())
+        rival = self.get(weighing.rival) if weighing.rival != weighing.fault["node"] else None
+        is_policed = weighing.is_policer and math.isfinite(self._evidence.policers.limits[LOOPBACKS, weighing.rival])
+        return weighing.margin < -MASKED_ODDS and (is_policed or bool(rival and rival.fault is not None))
 
     def _note_recurrence(self, trial: Trial, fault: np.void, weighing: Weighing) -> None:
         """A port's few probes must not be set against what the whole switch loses to background. Nor is a fault that
@@ -613,6 +624,8 @@ class Trials(dict[int, Trial]):
         if is_unseen or self._evidence.is_drained(trial.node, int(trial.fault["port"]), now):
             self._evidence.places.forget(trial.node)  # these died on a shut link, or may have been lost unseen
             trial.probed, trial.routed, trial.odds, trial.clean = (0.0, trial.probed[1]), (0.0, 0.0), 0.0, 0.0
+        if trial.fault["rate"] > 1 / 2 and not trial.is_active(now):
+            self._evidence.policers.forget_refusal(trial.node, trial.lost_at + 2 * ACTIVE_S, now)
         looks_shut = self._evidence.only_looks_shut(trial.fault)
         if (
             looks_shut
@@ -633,10 +646,10 @@ class Trials(dict[int, Trial]):
             is_going_on = (
                 trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
             )  # beyond background
-            if is_going_on and not trial.is_explained and trial.clean_s > ACTIVE_S:
-                trial.broken_spell = trial.clean_s, now
-            trial.lost_at, trial.clean_s = now, trial.clean_s * (not is_going_on or trial.is_explained)
-            trial.was_seen |= is_going_on and not trial.is_explained
+            is_going_on = is_going_on and not trial.is_explained
+            trial.lost_at, trial.was_seen = now, trial.was_seen or is_going_on
+            if is_going_on:
+                trial.break_spell(now)
         may_be_up = trial.fault["mode"] == EATEN or trial.fault["slot"] == BY_ALL
         may_eat_runs = self._evidence.may_eat_runs(trial.node, bool(may_be_up))
         if self._may_go_on_unnamed(trial, trial.fault, probed, now) or may_eat_runs:
