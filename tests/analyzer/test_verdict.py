@@ -84,6 +84,14 @@ def test_the_leaves_speak_for_a_tor_that_no_probe_reached_unless_they_lose_copie
         assert judged(site, plan, sent) == [expected]
 
 
+@pytest.mark.parametrize(("numbers", "expected"), [((0, 0, 0, 0), UNKNOWN), ((1, 2, 3, 4), NETWORK)])
+def test_above_hosts_that_do_not_answer_only_the_tors_numbering_shows_that_no_copy_was_lost(site, numbers, expected):
+    """With no replies, nothing measures how many copies its mirror is losing."""
+    plan, sent = round_of(site, [*["to-host to-host"] * 10, "to-host to-tor to-host"])
+    sent.traces["sequences"][[-3, -1]] = np.reshape(numbers, (2, 2))
+    assert judged(site, plan, sent)[-2] == expected
+
+
 def test_a_policer_is_remembered_for_some_seconds(site) -> None:
     mirrors, later = Mirrors(site.fabric), round_of(site, [*SOUND, "ok to-tor"])
     judged(site, *round_of(site, POLICED), mirrors)

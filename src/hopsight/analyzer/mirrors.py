@@ -17,7 +17,8 @@ from hopsight.plan import Plan
 from hopsight.topology.fabric import Fabric, mirrors_egress
 
 # The kinds of copy: the first four are sums of these two. Those of large routed probes are counted again by themselves.
-FOLLOWED, UNANSWERED, LARGE, KINDS = 1, 2, 4, 5
+# REPLIES are no copies: one is due for each probe that was seen at its ToR's last mirror point.
+FOLLOWED, UNANSWERED, LARGE, REPLIES, KINDS = 1, 2, 4, 5, 6
 DUE, MISSED = range(2)
 LEAVES = (
     -1
@@ -66,6 +67,7 @@ class Mirrors:
     def fade(self, seconds: float) -> None:
         self._lately[:, :LARGE] *= 0.5 ** (seconds / HALF_LIFE_S)
         self._lately[:, LARGE] *= 0.5 ** (seconds / (10 * HALF_LIFE_S))  # large ones are few, and an MTU is steady
+        self._lately[:, REPLIES] *= 0.5 ** (seconds / HALF_LIFE_S)
         self._lately[self._lately < 1e-6] = 0
         if self._baseline[DUE] >= USUAL_COPIES:
             share, self._baseline[:] = self._baseline[MISSED] / self._baseline[DUE], 0
@@ -100,6 +102,8 @@ def _count_run(counts, row, traces, unanswered, start, hop, switch, points, usua
             _add(batch[kind], due & ~later, seen)
         if not is_large and switch != LEAVES:
             _add(usual, due & later if row["run"] > 1 else due, seen)
+        if is_routed and hop + 1 == traces[start]["outward_hops"] and seen >> (points >> 1):
+            _add(batch[REPLIES], 1, int(seen >> 2 != 0 or not unanswered[index]))
         later |= seen
 
 
@@ -138,6 +142,14 @@ def is_lossy(counts, switch, is_followed):
             if _too_many(now[DUE] + before[DUE], now[MISSED] + before[MISSED], counts.miss_share):
                 return True
     return False
+
+
+@step
+def is_unmeasured(counts, switch):
+    """Whether most probes that reach a ToR's hosts get no reply, in this batch or lately. Nothing then shows which of
+    their copies were due, so its mirror can lose many unnoticed."""
+    now, before = counts.batch[switch, REPLIES], counts.lately[switch, REPLIES]
+    return 2 * now[MISSED] > now[DUE] + 1 or 2 * (now[MISSED] + before[MISSED]) > now[DUE] + before[DUE] + 1
 
 
 @step

@@ -9,7 +9,8 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.analyzer.join import BEATS, last_point
-from hopsight.analyzer.mirrors import LEAVES, Counts, copies_large, is_lossy, is_on
+from hopsight.analyzer.mirrors import LEAVES, Counts, copies_large, is_lossy, is_on, is_unmeasured
+from hopsight.analyzer.runs import never_got_to_tor, stopped_at_tor
 from hopsight.jit import hot, signed, step
 from hopsight.records import Outcome
 from hopsight.topology.fabric import EGRESS_NONE
@@ -101,6 +102,14 @@ def _number_is_missing(traces, index, stop, ingress):
 
 
 @step
+def _is_shown_by_numbers(run, place, egress):
+    """Whether the ToR's sequence numbers show that the copy which this probe lacks was never made."""
+    if egress == EGRESS_NONE:
+        return never_got_to_tor(run, run["seen"], place)
+    return stopped_at_tor(run, run["seen"], place)
+
+
+@step
 def _would_have_copied(counts, traces, switch, point, start, stop, later, is_large):
     """`later` has the points that copied a later probe of the run."""
     if later >> point & 1:
@@ -123,12 +132,13 @@ def _ending_near_host(sent, counts, egress, index, start, stop, later, is_large)
     point = to_host - (egress[tor] == EGRESS_NONE)  # the last before the host
     if last == point or (last == to_host - 1 and _number_is_missing(traces, index, stop, last)):
         return MAYBE_AT_HOST
-    if _would_have_copied(counts, traces, tor, point, start, stop, later, is_large):
+    is_told = not is_unmeasured(counts, tor) or _is_shown_by_numbers(traces[start:stop], index - start, egress[tor])
+    if is_told and _would_have_copied(counts, traces, tor, point, start, stop, later, is_large):
         return SHORT_OF_HOST
     # A ToR that passes nothing leaves no copy due. Ingress copies of this probe and a later one show its mirror at
     # work.
     is_between = last == to_host - 1 and later >> last & 1 != 0 and not _is_cut_off(traces, start, stop, point)
-    if is_between and not is_lossy(counts, tor, False):
+    if is_told and is_between and not is_lossy(counts, tor, False):
         return SHORT_OF_HOST
     # If too few probes got as far as the ToR to test its mirror, then those of the switches above it must do.
     is_above = 0 <= to_host - 3 > last and not is_lossy(counts, tor, False)
