@@ -1,13 +1,16 @@
 # N918: One of an alert's listed probes was lost by another switch
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_no_probe_is_listed_that_was_lost_two_hops_on_with_the_copies_between`
+- **Test:** `tests/localizer/test_shown_details.py::test_a_probe_that_is_lost_further_on_with_the_copies_between_looks_the_same_and_alerts_say_so`
 - **Found by:** the outside check of the promises
-- **Known issue:** Rarely, one of the probes that a true alert lists was lost by another switch, further on.
 
 **How it showed.** In `python -m audit stutters --seed 77004`, at 1b60eb5, a ToR was rightly paged for 0.1%. Two of its three probes were its own. The third was background loss at a spine, two hops on (P15).
 
-**Cause.** Presumably the copies from the switch between were lost too; that run's copies were not kept. The test builds such probes, and they are listed.
+**Cause.** Presumably the copies from the switch between were lost too; that run's copies were not kept. Such a probe leaves the very same trace as one that the accused dropped, as the test shows.
 
-**Why it stays.** Such a probe leaves the same copies as one that the accused dropped, and no reply. No rule on its trace can leave it out and keep the true ones. No fix was tried.
+**An attempt that was dropped.** To list only probes whose run shows the next mirror working ([rule 4](../exit-rules.md)). It passed the first test, whose strays were all single probes. But a copy is lost by chance in a long run too:
+sweeps had 2 strays in 732 listed probes with the rule, and 2 in 663 without.
+
+**Fix.** The command line and the alert's page now say that a listed place is by the copies, and that a probe may have been lost further on. The first test asked for one of two worlds with the same trace, and was replaced.
+The outside check still counts every stray.

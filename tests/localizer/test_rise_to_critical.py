@@ -323,3 +323,18 @@ def test_a_localizer_that_takes_over_a_black_hole_takes_it_back_only_after_repea
         bench.lose_unmarked(bench.to_hosts(TOR), 2)
         desk.run(1)
     assert desk.ledger.latest_alerts()[TOR].kind == "loss"
+
+
+@pytest.mark.parametrize(("then", "kind"), [("queue", "congestion"), ("random", "loss")])
+def test_congestion_is_told_only_if_fresh_probes_show_it_again(new_bench, then: str, kind: str):
+    """In a count that spans its pauses, flapping loss clusters in a few runs as a full queue's does."""
+    desk = Desk(new_bench(searching=True), most=24_000)
+    bench, trial = desk.bench, Trial(desk.bench.number[TOR], Stage.suspect, Aim(DOWN, 0), desk.bench.now)
+    bench.drops = [bench.drops[0]._replace(rate=0.07, shape="queue")]
+    bench.watch.trials.count_afresh(trial, bench.now)
+    for _ in range(80):
+        desk.run(0.125 * (trial.proof is None))
+    assert trial.proof and Events(bench.evidence).kind(trial.proof, 0, bench.now) == "congestion"
+    bench.drops = [bench.drops[0]._replace(shape=then)]
+    desk.run(6)
+    assert desk.ledger.alerts[0][1].kind == kind

@@ -342,22 +342,6 @@ def test_a_few_losses_to_background_on_the_way_down_give_an_east_west_fault_no_d
     assert events.of(proof, Aim(DOWN, 0), bench.now).direction == "any"
 
 
-def test_no_probe_is_listed_that_was_lost_two_hops_on_with_the_copies_between(new_bench) -> None:
-    """One such probe in each round, beside a fault that takes about as many."""
-    for seed in SEEDS:
-        bench, strays = new_bench(seed=seed), set()
-        for _ in bench.rounds(2):
-            bench.drops, bench.missing = [], {}
-            bench.drop("leaf-1-1", 0.001)
-            bench.send(bench.loopbacks("leaf-[01]-*"), 125)
-            bench.drops, bench.missing = [], {"spine-*": 1}
-            bench.drop("border-*", 1, behind="spine-*", eats_copy=True)
-            strays.add(str(bench._next_id))
-            bench.send(bench.loopbacks("leaf-1-1"), 1, 1)
-        if isinstance(bench.verdict("leaf-1-1"), Proof):
-            assert strays.isdisjoint(probe.probe_id for probe in said_of(bench, "leaf-1-1").evidence), seed
-
-
 def test_small_probes_that_were_lost_and_got_no_row_do_not_count_as_spared(bench, monkeypatch) -> None:
     """Of a round's losses at one place the analyzers keep four, evenly spaced. The small runs come before the first."""
     plan_of, thin = Plan.of, summaries._thin

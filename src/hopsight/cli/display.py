@@ -155,6 +155,8 @@ def _show_probes(event: Part) -> None:
         say(f"  probe {probe.probe_id}: {place}, on the way {'out' if probe.leg == 'probe' else 'back'}")
     if len(event.evidence) > EVIDENCE_SHOWN:
         say(f"  and {len(event.evidence) - EVIDENCE_SHOWN} more probes")
+    if event.evidence:
+        say("  these places are by the mirror copies; where one went missing, a probe may have been lost further on")
     for cause in event.ruled_out:
         say(f"  ruled out: {cause}")
     if congestion := describe_congestion(event):

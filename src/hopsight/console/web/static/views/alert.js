@@ -53,7 +53,8 @@ function laddersCard(alert) {
     alert.ladders.slice(0, MOST_LADDERS).map((ladder, at) => h("div.path",
       h("p", h("strong", `Path ${at + 1}`), h("span.quiet", ` · ${count(ladder.probe_ids.length, "probe")}`)),
       evidenceLadder(ladder, alert))),
-    rest > 0 && quiet(`The list of probes has ${count(rest, "more path")}.`));
+    rest > 0 && quiet(`The list of probes has ${count(rest, "more path")}.`),
+    quiet("These places are by the mirror copies. Where one went missing, a probe may have been lost further on."));
 }
 
 const probeRows = (alert) => h("ul.rows", alert.ladders.map((ladder, at) => h("li", h("div",

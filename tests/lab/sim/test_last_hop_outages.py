@@ -1,0 +1,13 @@
+"""A ToR that drops everything for its hosts, with its copies, for a few milliseconds at a time."""
+
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.simulation import Simulation
+
+FABRIC = {"pods": 1, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 1, "borders": 2, "hosts_per_tor": 10}
+OUTAGES = {"kind": "loss", "rate": 0.025, "burst_ms": 5, "direction": "down", "stage": "egress", "eats_mirror": True}
+
+
+def test_it_is_paged() -> None:
+    fields = {"duration": 8, "fabric": FABRIC, "cluster": {"analyzers": 1}}
+    record = Simulation(Scenario.model_validate(fields | {"events": [OUTAGES | {"at": 0, "switch": "tor-0-1"}]})).run()
+    assert [alert.switch for alert in record.firing] == ["tor-0-1"]
