@@ -12,7 +12,7 @@ from hopsight.localizer.true_paths import TruePaths
 from hopsight.localizer.tuning import FULL_RATE, RECENT_S
 from hopsight.localizer.watch import Watch
 from hopsight.messages import ANALYZER, Evidence, MirrorHealth, Orders
-from hopsight.plan import NICS, RACKS, SWITCHES, Avoided, Routing, join, pick
+from hopsight.plan import BOOST, NICS, RACKS, SWITCHES, Avoided, Routing, join, pick
 from hopsight.records import Coverage
 from hopsight.shared import Shared
 from hopsight.site import Site
@@ -161,7 +161,7 @@ class CellEdge(Edge):
             avoided=self._avoided(orders.avoided),
             limited_racks=tuple((int(self._racks[self._first_rack[rack]]), rate) for rack, rate in limits),
             boosts=self._in_fleet(self._own_boosts(orders.boosts)),
-            total=float(orders.streams["runs"] @ orders.streams["run"].astype(float)),
+            total=float(orders.streams["runs"] @ (1.0 * orders.streams["run"] * (orders.streams["purpose"] != BOOST))),
         )
         baselines = self._watch.evidence.baselines.fresh(now)
         racks = {name: len(baselines[name].racks) for name in orders.probers if name in baselines}

@@ -9,7 +9,7 @@ from hopsight.messages import COUNT, SORTS, cell_of
 from hopsight.plan import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, join, pick
 from hopsight.prober.tuning import BOOST_DROPS, BUSY_BOOST, FIRST_BOOST_LARGE, NIC_BOOST, SAVED_BOOSTS, TRIED_RATE
 from hopsight.site import Site
-from hopsight.topology.graph import DOWN, NONE, UP, WAYS
+from hopsight.topology.graph import BOUNCE, DOWN, NONE, UP, WAYS
 
 
 class Boosts:
@@ -74,13 +74,14 @@ def _take_credit(racks, is_tried, owed_until, now, each_s):
     return chosen
 
 
-def crossings_of(site: Site, segments: np.ndarray) -> np.ndarray:
-    """The `crossings` of messages.Boosted."""
-    return _crossings(site.fabric.first_tor, site.rack_of, segments, site.classes)
+def crossings_of(site: Site, segments: np.ndarray, looped_share: float = 1.0) -> np.ndarray:
+    """The `crossings` of messages.Boosted. `looped_share` is the share of lost loopbacks that would be followed up."""
+    return _crossings(site.fabric.first_tor, site.rack_of, segments, site.classes, float(looped_share))
 
 
 @kernel
-def _crossings(first_tor, rack_of, segments, classes):
+def _crossings(first_tor, rack_of, segments, classes, looped_share):
+    """A route's boost is all one flow, and is not counted. A ToR's top-up takes a new route each time."""
     found, filled = np.zeros(2 * len(segments), COUNT), 0
     for row in segments:
         if row["purpose"] == BOOST and row["kind"] != SWITCHES:
@@ -89,4 +90,8 @@ def _crossings(first_tor, rack_of, segments, classes):
                 node, large = first_tor + rack, row["large"] != 0 and way == DOWN  # a reply is always small
                 found[filled]["key"] = (node * WAYS + way) * classes * SORTS + cell_of(row["traffic"], False, large)
                 found[filled]["probes"], filled = row["runs"], filled + 1
+        elif row["purpose"] == BOOST and row["stride"] and row["span"] == row["visits"] == 1:
+            cell = cell_of(row["traffic"], True, row["large"] != 0)
+            found[filled]["key"] = (row["first"] * WAYS + BOUNCE) * classes * SORTS + cell
+            found[filled]["probes"], filled = row["runs"] * looped_share, filled + 1
     return found[:filled]

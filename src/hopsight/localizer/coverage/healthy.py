@@ -45,6 +45,7 @@ class LossBounds:
     def __init__(self, evidence: Evidence, now: float) -> None:
         site, self._evidence, self._period = evidence.site, evidence, int(now / RECENT_S)
         self._rates = site.promise.loss, site.promise.loss * QUIET_SHARE
+        self.odds_of_a_loss = -SHARPNESS * math.log(QUIET_SHARE)  # that nothing explains
         # By period, whether marked, node, way and class. A marked run counts as one probe, since an outage takes it
         # whole.
         self._gains, self._probes = np.zeros((2, PERIODS, 2, site.nodes, WAYS, site.classes), np.float32)

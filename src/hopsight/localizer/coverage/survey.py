@@ -26,6 +26,7 @@ BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losi
 MOST_WATCHES = 1000
 BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
 STOPPED = "hopsight is blind: no prober is sending, and it can alert on nothing. `hopsight status` says why."
+OVERLOADED = "loss that is due only a warning, while a localizer is short of CPU"
 CURABLE = Reason.watched, Reason.too_few_probes, Reason.loss_not_located  # by more probes
 UNOBSERVED = np.array([reason.coverage == "unobserved" for reason in Reason])
 
@@ -119,7 +120,7 @@ class Surveyor:
             suspects=[
                 Suspect(switch=site.name_of(n), waiting_for=wait.name, text=wait.value) for n, wait in waits.items()
             ],
-            untested=self._untested(),
+            untested=self._untested(now),
             mirrored=self._evidence.would_show_death()[: len(site.fabric)],
         )
 
@@ -254,7 +255,7 @@ class Surveyor:
             *[*dict.fromkeys(compress(watches, is_urgent[tuple(tests.T)]))] * (FEW - 1),
         ]
 
-    def _untested(self) -> list[str]:
+    def _untested(self, now: float) -> list[str]:
         untested = [
             "traffic between the hosts of one rack",
             "large packets as they enter a ToR from a host, since a reset is small",
@@ -262,5 +263,6 @@ class Surveyor:
             "the ports of hosts that are off, and links that are shut",
             f"classes of traffic other than {', '.join(self._site.probing.classes)}",
         ]
+        untested += [OVERLOADED] * self._trials.is_overloaded(now)
         unvisited = "east-west traffic, and large packets on their way up, at and beside switches that loopbacks"
         return untested + [f"{unvisited} cannot visit"] * (not self._evidence.can_loop.all())

@@ -167,7 +167,7 @@ class Baselines:
     def is_shed(self, now: float) -> bool:
         """Whether a prober or its wire is so far behind that too few probes are sent for switches to read healthy."""
         paces = [baseline.counters.get("pace_percent", 100) for baseline in self.fresh(now).values()]
-        return min(paces, default=100) < 100 * lean_pace(self._site.rates) - 1
+        return bool(min(paces, default=100) < 100 * lean_pace(self._site.rates) - 1)
 
     def replies(self) -> np.ndarray:
         """A second, from each rack."""
@@ -214,6 +214,7 @@ def _add_boosts(crossings, hosts, first_tor, counts, screened, boosted):
         node, way = divmod(rest, WAYS)
         if 0 <= node - first_tor < len(hosts):
             probes = crossing["probes"] * hosts[node - first_tor, ANSWERED] / (hosts[node - first_tor, SENT] + 1)
+            probes = crossing["probes"] if way == BOUNCE else probes  # a loopback needs no host
             counts[node, way, cell // SORTS, cell & LARGE] += probes
             boosted[node] += probes * (way == DOWN)
             screened[node, way, cell // SORTS, cell & LARGE] += probes

@@ -10,7 +10,7 @@ import numpy as np
 from hopsight.jit import inner, kernel, signed
 from hopsight.localizer.evidence.known import Known, known_rate
 from hopsight.localizer.evidence.links import State, may_be_shut_out, worst_link
-from hopsight.localizer.evidence.losses import heaviest, layer_ahead, near_hops, place_at, take, weight_of
+from hopsight.localizer.evidence.losses import NEAR_HOPS, heaviest, layer_ahead, near_hops, place_at, take, weight_of
 from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
 from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS
 from hopsight.localizer.tuning import BACKGROUND, ENOUGH, FEW, LARGE_FLEET, LOUD, STRAY_SHAPE
@@ -18,6 +18,8 @@ from hopsight.messages import SCATTERED
 from hopsight.topology.graph import NONE, width
 
 FEWER_OF_A_KIND = 20, 10, 5, 2, 1
+LAYER_WEIGHT = 0.25  # chosen: from this weight at a hop, its whole layer's losses bear on the switch
+LEAST_RIVAL_SHARE = 0.25  # chosen: a far rival that could have had fewer of a switch's losses cannot clear it
 
 
 def rows_near(known: Known, node: int, logged: np.ndarray) -> np.ndarray:
@@ -63,7 +65,7 @@ def _widest(places, row, at):
         return signed(NONE), signed(NONE), signed(NONE)
     if hop["node"] == NONE:
         return signed(layer_ahead(places, row["path"][at - 1])), signed(NONE), signed(NONE)
-    if weight_of(hop) < 1 / FEW:
+    if weight_of(hop) < LAYER_WEIGHT:
         return signed(places.first[hop["node"]]), signed(NONE), signed(NONE)
     layers = place_at(places, hop, BY_LAYER + ENTERING), place_at(places, hop, BY_LAYER + LEAVING)
     return signed(places.first[hop["node"]]), signed(layers[0]), signed(layers[1])
@@ -82,12 +84,37 @@ def _may_have_gone_to_dead(known, row):
 
 
 @kernel
-def _pick(known, node, rows):
-    places, near, numbers, kinds, is_beside = known.places, {signed(NONE)}, [0][:0], [0][:0], [0][:0]
-    for row in rows:
-        for at in near_hops(row) if may_be_at(row, node) else range(0):
-            near.update(_widest(places, row, at))
+def _rival_places(places, node, rows):
+    """The places that could have had the node's losses. A loss at the end of a run could be any switch's on its way
+    home, and in a large fleet those have hundreds of others. So there a place that is two or more hops from the last
+    copy counts only if a good share of the node's losses could have got as far."""
+    own = [number for number in range(len(rows)) if may_be_at(rows[number], node)]
+    reach, total, near = np.zeros((NEAR_HOPS, 2)), 0.0, {signed(NONE)}  # `reach`: to a hop; to a layer there
+    for turn in range(2):
+        least = total * LEAST_RIVAL_SHARE * (len(places.graph.level) > LARGE_FLEET)
+        for number in own:
+            row = rows[number]
+            total += row["loss"]["events"] * (not turn)
+            for at in near_hops(row):
+                hops, (place, entering, leaving) = at - row["seen_at"], _widest(places, row, at)
+                if not turn:
+                    reach[hops, 0] += row["loss"]["events"] * (heaviest(row["path"][at]) >= STRAY_SHAPE)
+                    reach[hops, 1] += row["loss"]["events"] * (weight_of(row["path"][at]) >= LAYER_WEIGHT)
+                    continue
+                is_layer_near = hops < 2 or reach[hops, 1] >= least
+                if is_layer_near or (reach[hops, 0] >= least and row["path"][at]["node"] != NONE):
+                    near.add(place)
+                if is_layer_near:
+                    near.update((entering, leaving))
+    near.add(signed(places.first[node]) if own else signed(NONE))
     near.discard(NONE)
+    return near
+
+
+@kernel
+def _pick(known, node, rows):
+    places, numbers, kinds, is_beside = known.places, [0][:0], [0][:0], [0][:0]
+    near = _rival_places(places, node, rows)
     # A large fleet has many known faults at once. Their losses support no rival, and would be most of the work.
     most_known = FEW * BACKGROUND if len(places.graph.level) > LARGE_FLEET else LOUD
     for number, row in enumerate(rows):

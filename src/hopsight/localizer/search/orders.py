@@ -20,19 +20,22 @@ from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.search.room import LEAST_LOOPED, ZIGZAG_VISITS, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.streams import CROSSING, DETOUR, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
+from hopsight.localizer.search.top_ups import TopUps
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import ACTIVE_S, BACKGROUND, FEW, FOCUS, FULL_RATE, LOUD, RECENT_S, SILENT_S, WATCH_RATE
 from hopsight.messages import LARGE, SORTS, WHOLE_RUN
-from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, join, segment
+from hopsight.plan import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, join, pick, segment
 from hopsight.topology.graph import DOWN, NONE, ports_of
 from hopsight.topology.routes import DETOUR_VISITS
 
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
+NEW_PAGE_CLAIM = 6  # chosen: in a large fleet, against a claim of 1 for a fault that has paged already
 
 
 class Dispatcher:
-    def __init__(self, evidence: Evidence, screen: Screen, trials: Trials) -> None:
+    def __init__(self, evidence: Evidence, screen: Screen, trials: Trials, top_ups: TopUps) -> None:
+        self._top_ups = top_ups
         self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
         self._streams, self._room, self._random = Streams(evidence, trials), Room(evidence), Random(0)
         self.avoided, self._ordered_at = Avoided(), -math.inf
@@ -63,13 +66,14 @@ class Dispatcher:
         if not any(self._needs_neighbours_copies(self._trials[node], now) for node in urgent):
             self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
         rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
-        rows = rows[np.argsort(rows["marked"] == 0, kind="stable")]  # as in any plan
+        rows = pick(rows, np.argsort(rows["marked"] == 0, kind="stable"))  # as in any plan
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start)
         racks = np.flatnonzero(np.isfinite(caps))
         limited = tuple(zip(racks.tolist(), caps[racks].tolist(), strict=True))
         boosts = join([self.boosts(), self._repeats(now)])
         few = now - self._evidence.policers.overrun_at < SILENT_S
-        return messages.Orders(rows[rows["runs"] > 0], self._avoided(now), limited, boosts=boosts, few_repeats=few)
+        rows = join([pick(rows, rows["runs"] > 0), self._top_ups.streams(now)])
+        return messages.Orders(rows, self._avoided(now), limited, boosts=boosts, few_repeats=few)
 
     def _needs_its_mirror(self, trial: Trial, now: float) -> bool:
         """Every probe crosses a top switch, so to keep within its limit holds back every other trial. That is done only
@@ -94,7 +98,8 @@ class Dispatcher:
         trials, least_left = self._trials, self._left * (1 - FOCUS) / 2
         # In a large fleet, the many suspects that one cause makes of its area share one suspect's claim.
         beside = Counter(trials.area_of[node] for node in wanted if trials.is_crowded)
-        claims = {node: _claim(trials[node]) / max(beside[trials.area_of[node]], 1) for node in wanted}
+        claim = _claim_in_crowd if trials.is_crowded else _claim
+        claims = {node: claim(trials[node]) / max(beside[trials.area_of[node]], 1) for node in wanted}
         order = sorted(wanted, key=lambda node: (trials[node].spent + trials.is_crowded * WATCH_RATE) / claims[node])
         later = [stream for node in order for stream in wanted[node]]
         for turn in np.array_split(order, max(1, min(FEW, len(order)))):
@@ -190,3 +195,8 @@ class Dispatcher:
 def _claim(trial: Trial) -> float:
     """To the probes that are short."""
     return (1 + trial.is_promising) * (1 if trial.is_likely else 1 / FEW**2)
+
+
+def _claim_in_crowd(trial: Trial) -> float:
+    """A large fleet never has enough for all. The trials that are likely to end in a new page come first."""
+    return _claim(trial) * NEW_PAGE_CLAIM if trial.may_page else min(_claim(trial), 1)

@@ -31,12 +31,18 @@ from hopsight.topology.graph import DOWN, NONE, UP
 
 LOUDER, QUIETER = range(2)
 MOST_LEADS = 16
+MOST_ODDS = 4  # chosen: times those that make a suspect
+STRONG_ODDS = 2.0  # chosen: about one more loss
+LOSSES_PER_NIC = 2  # chosen: a NIC's share of its rack's losses is measured over so many for each NIC
+REPEAT_NOISE = 5e-4  # chosen: the noise that a port is given for each loss beyond its share
+LONGER_MEMORY = 6  # measured: a large fleet has many noisy racks, so it measures noise over this many times the losses
 BATCH_S = 0.04  # derived: the losses of one follow-up round are told together, ahead of the probes between them
+LONGEST_BATCH_S = 0.6  # derived: after a longer tick a localizer counts as stalled
 # A test of small probes is for either size. `at_probes` is how many there had been at its last loss; its `lost` and
 # `probed` are of the latest that may be noise: unmarked ones, and those that a full queue dropped. `gap` is the probes
-# between its last two losses.
+# between its last two losses. `spread` are the first odds again, with little for a loss at a port that keeps losing.
 TEST = np.dtype(
-    [("odds", "f4", 2), ("at_probes", "f8"), *((name, "f4") for name in ("lost", "probed", "noise", "gap"))]
+    [("odds", "f4", 2), ("at_probes", "f8"), *((name, "f4") for name in ("lost", "probed", "noise", "gap", "spread"))]
 )
 # Its `excess` is its odds, less those needed. Its `loss` is the share that its test has lately lost.
 SUSPICION = np.dtype([("excess", "f4"), ("way", "i2"), ("cell", "i2"), ("at", "f8"), ("loss", "f4")], align=True)
@@ -49,6 +55,8 @@ class Tables(NamedTuple):
     suspicions: np.ndarray  # by node and sought loss
     suspected: np.ndarray  # for each node, the loss that it may turn out to have
     needed: float
+    is_crowded: bool  # the fleet is large
+    at_nics: np.ndarray  # for each NIC, its unmarked losses, fading with those of its rack
 
 
 class Screen:
@@ -57,9 +65,11 @@ class Screen:
         self.tables = Tables(
             np.zeros(rates.shape, TEST), rates, np.zeros(rates.shape), np.zeros((nodes, len(SOUGHT)), SUSPICION),
             np.zeros(nodes), max(SUSPECT_ODDS + math.log(evidence.site.scope.fleet_nodes), float(FEW)),
+            evidence.site.scope.fleet_nodes > LARGE_FLEET, np.zeros(len(evidence.site.graph.nic_port), np.float32),
         )  # fmt: skip
         self.leads: list[tuple[np.void, bool]] = []  # lost loopbacks whose routes are to be boosted; whether marked
         self._boosted: dict[int, int] = {}  # the losses on each route that was lately boosted, by its key
+        self._read_at, self._batch_s = now, BATCH_S
 
     def add(self, rows: np.ndarray, now: float) -> np.ndarray:
         """Returns which rows are not of a route's boost. What that loses would make a suspect of every switch on the
@@ -69,7 +79,9 @@ class Screen:
             if (key := int(losses["key"][number])) in self._boosted:
                 is_steady[number], self._boosted[key] = False, self._boosted[key] + 1
                 self.leads += [(losses[number].copy(), True)] * (self._boosted[key] == 2)
-        _add(self._evidence.known, self.tables, rows, is_steady, now - self._reviewed_at, now, is_lead)
+        if now > self._read_at and self.tables.is_crowded:  # a localizer that is behind reads many rounds at one moment
+            self._read_at, self._batch_s = now, min(max(now - self._read_at, BATCH_S), LONGEST_BATCH_S)
+        _add(self._evidence.known, self.tables, rows, is_steady, now - self._reviewed_at, self._batch_s, now, is_lead)
         for number in np.flatnonzero(is_lead)[: max(MOST_LEADS - len(self.leads), 0)].tolist():
             self.leads.append((losses[number].copy(), False))
             self._boosted[int(losses["key"][number])] = 0
@@ -96,8 +108,13 @@ class Screen:
     def likeliest(self, node: int) -> tuple[int, int] | None:
         """The way and cell of its worst test, if that still points to the promised loss, with the probes since its last
         loss taken off."""
-        odds, way, cell = _worst_test(self.tables.tests, self.tables.probes, int(node))
+        odds, way, cell, _ = _worst_test(self.tables.tests, self.tables.probes, int(node))
         return (way, cell) if odds > self.tables.needed else None
+
+    def is_strong(self, node: int) -> bool:
+        """Whether it is well past the bar, by losses all over the switch. Boosts take a fault there within a second.
+        Background and full queues seldom do: a queue takes its probes from one port or a few."""
+        return bool(_worst_test(self.tables.tests, self.tables.probes, int(node))[3] > self.tables.needed + STRONG_ODDS)
 
     def forget_loud(self, node: int) -> np.ndarray:
         """Until a loud cause at that node is known, all that share a path with it seem to lose. Returns those."""
@@ -109,19 +126,21 @@ class Screen:
     def clear(self, node: int, tier: int) -> None:
         tests = self.tables.tests[node]
         tests["odds"][..., tier], self.tables.suspicions[node, tier]["excess"] = 0, 0
+        tests["spread"] *= tier != LOUDER
         tests["noise"] = _noise.py_func(tests["lost"], tests["probed"])
 
 
 @hot
 def _worst_test(tests, probes, node):
-    """The odds, way and cell of the node's test that points most to the promised loss."""
-    worst = -np.inf, 0, 0
+    """The odds, way and cell of the node's test that points most to the promised loss; and the most `spread`."""
+    worst, spread = (-np.inf, 0, 0), -np.inf
     for way, traffic, size in np.ndindex(tests.shape[1:]):
         test, own = tests[node, way, traffic, size], probes[node, way, traffic]
-        odds = test["odds"][LOUDER] - SOUGHT[LOUDER] * max(own[LARGE] + own[0] * (not size) - test["at_probes"], 0.0)
+        since = SOUGHT[LOUDER] * max(own[LARGE] + own[0] * (not size) - test["at_probes"], 0.0)
+        odds, spread = test["odds"][LOUDER] - since, max(spread, test["spread"] - since)
         if odds > worst[0]:
             worst = odds, way, SORTS * traffic + size + PINNED * (way not in (DOWN, UP))
-    return worst
+    return (*worst, spread)
 
 
 @kernel
@@ -130,7 +149,7 @@ def _forget_loud(tests):
     for node in range(len(tests)):
         for test in tests[node]:
             if test["lost"] > FEW + SOUGHT[LOUDER] * test["probed"]:
-                test["lost"] = test["noise"] = test["odds"][:] = 0
+                test["lost"] = test["noise"] = test["spread"] = test["odds"][:] = 0
                 was_loud[node] = True
     return np.flatnonzero(was_loud)
 
@@ -141,21 +160,23 @@ def _noise(lost, probed):
 
 
 @inner
-def _advance(known, tables, hop, size, seconds):
+def _advance(known, tables, hop, size, seconds, batch_s):
     """Takes the probes since its last loss off a test, which is returned."""
     node, way, traffic, probes, batch = hop["node"], hop["way"], hop["cell"] // SORTS, 0.0, 0.0
     for large in range(size, 2):
-        batch += BATCH_S * tables.rates[node, way, traffic, large]
+        batch += batch_s * tables.rates[node, way, traffic, large]
         probes += tables.probes[node, way, traffic, large] + seconds * tables.rates[node, way, traffic, large]
         for cell in (SORTS * traffic + large, SORTS * traffic + large + PINNED):
             probes += known.places.by_way[node, way, cell, PROBES]
     test = tables.tests[node, way, traffic, size]
     more, test["at_probes"] = max(probes - test["at_probes"], 0.0), max(probes, test["at_probes"])
     test["gap"] = more
-    fade = math.exp(-more * max(1 / NOISE_PROBES, test["lost"] / (test["probed"] + 1) * FEW / ENOUGH))
+    memory = ENOUGH * (LONGER_MEMORY if tables.is_crowded else 1)
+    fade = math.exp(-more * max(1 / NOISE_PROBES, test["lost"] / (test["probed"] + 1) * FEW / memory))
     test["lost"], test["probed"] = test["lost"] * fade, (test["probed"] + more / 2) * fade + more / 2
     for tier in range(len(SOUGHT)):
         test["odds"][tier] = max(test["odds"][tier] - SOUGHT[tier] * more, -SOUGHT[tier] * batch)
+    test["spread"] = max(test["spread"] - SOUGHT[LOUDER] * more, -SOUGHT[LOUDER] * batch)
     noise = _noise(test["lost"], test["probed"])
     test["noise"] = min(test["noise"], noise) if test["odds"][LOUDER] > 0 else noise
     return test
@@ -165,6 +186,31 @@ def _advance(known, tables, hop, size, seconds):
 def _weight(row, hop):
     weight = 0.0 if hop["node"] == NONE else weight_of(hop) if is_placed(row) else 1.0
     return weight * (weight > 0.5)
+
+
+@inner
+def _weight_at(row, node):
+    """For all the probe's visits. A routed probe crosses its ToR twice, and a suspect is no rival to itself."""
+    weight = 0.0
+    for hop in row["path"][: row["hops"]]:
+        weight += _weight(row, hop) if hop["node"] == node else 0.0
+    return weight
+
+
+@inner
+def _noise_at_nic(graph, at_nics, row):
+    """Counts an unmarked loss against its NIC. Returns the noise that the NIC's earlier losses point to."""
+    nic, total = row["loss"]["nic"], 0.0
+    if nic < 0 or not row["loss"]["flags"] & UNMARKED:
+        return 0.0
+    rack = np.searchsorted(graph.rack_start, nic, "right") - 1
+    own = at_nics[graph.rack_start[rack] : graph.rack_start[rack + 1]]
+    for at in range(len(own)):
+        own[at] *= 1 - 1 / (LOSSES_PER_NIC * len(own))
+        total += own[at]
+    beyond_share = at_nics[nic] - KNOWN_MARGIN * total / len(own)
+    at_nics[nic] += row["loss"]["events"]
+    return REPEAT_NOISE * max(beyond_share, 0.0)
 
 
 @inner
@@ -187,7 +233,7 @@ def _share(test, gap):
 
 
 @hot
-def _add(known, tables, rows, is_steady, seconds, now, is_lead):
+def _add(known, tables, rows, is_steady, seconds, batch_s, now, is_lead):
     for number, row in enumerate(rows):
         loss, path = row["loss"], row["path"][: row["hops"]]
         is_policed = loss["flags"] & TAIL and loss["together"] > 1
@@ -198,11 +244,12 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
         least, most, is_noise = 1.0, BACKGROUND, loss["flags"] & (UNMARKED | HELD) != 0
         for hop in path:
             for size in range(1 + (hop["cell"] & LARGE) if _weight(row, hop) else 0):
-                noise = _advance(known, tables, hop, size, seconds)["noise"] * is_noise
+                noise = _advance(known, tables, hop, size, seconds, batch_s)["noise"] * is_noise
                 least, most = min(least, noise), max(most, noise)
             suspected += _weight(row, hop) * tables.suspected[hop["node"]]
         is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < SOUGHT[LOUDER]
         lowest, gap = _gap_at_lowest(known.places.graph, tables, row)
+        at_nic = _noise_at_nic(known.places.graph, tables.at_nics, row)
         for tier in range(len(SOUGHT)):
             noise, best = (
                 most
@@ -216,10 +263,14 @@ def _add(known, tables, rows, is_steady, seconds, now, is_lead):
                     for size in range(hop["cell"] & LARGE if weight else -1, -1, -1):
                         test, others = tables.tests[node, way, traffic, size], noise + causes
                         if not turn:
-                            others += max(suspected - weight * tables.suspected[node], 0)
+                            own = _weight_at(row, node) if tables.is_crowded and tables.suspected[node] else weight
+                            others += max(suspected - own * tables.suspected[node], 0)
                             share = _share(test, gap) if known.places.graph.level[node] < lowest else 1.0
                             test["odds"][tier] += share * loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
-                            test["odds"][tier] = min(test["odds"][tier], FEW * tables.needed)
+                            test["odds"][tier] = min(test["odds"][tier], MOST_ODDS * tables.needed)
+                            if tier == LOUDER:
+                                gain = share * loss["events"] * math.log1p(weight * SOUGHT[tier] / (others + at_nic))
+                                test["spread"] = min(test["spread"] + gain, MOST_ODDS * tables.needed)
                             share *= tier == LOUDER and is_noise
                             test["lost"] += share * most / (most + causes + suspected / ENOUGH)
                         # A busy test has more chances to pass any threshold.

@@ -143,6 +143,8 @@ class Streams:
     def _rate(self, trial: Trial, now: float) -> float:
         if self._is_everyday(trial):
             return FULL_RATE / FEW
+        if self._trials.is_crowded and self._site.graph.level[trial.node] <= 0 and not trial.is_promising:
+            return WATCH_RATE  # the census and all other trials cross it too
         if trial.stage is Stage.quiet:
             return FULL_RATE / (1 if trial.is_promising else 2)
         if not trial.is_promising or trial.lead is None:

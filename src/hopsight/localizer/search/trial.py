@@ -66,6 +66,7 @@ class Trial:
     spent: float = 0.0  # marked probes a second, lately
     outage_at: float = -math.inf  # when it last seemed to have one, if they come often enough to be due a page
     is_screened: bool = True  # whether the screen still suspects it
+    is_strong: bool = False  # in a large fleet: whether it does so far past its bar
     aimed_until: float = -math.inf  # its aim is not the screen's to change
     # Since its counts began
     began_at: float = 0.0
@@ -102,6 +103,7 @@ class Trial:
     takes_small: bool = False  # it has been shown to lose small probes too
     needs_proof: bool = False  # anew, before it may explain others' losses again: it has been gone for long
     was_seen: bool = False  # going on, by this localizer; it may only have read the fault's alert
+    was_critical: bool = False  # by a proof of this localizer
     was_proved: bool = False  # by this localizer, and as more than congestion
     probed: tuple[float, float] = (0.0, 0.0)  # its place, in these counts, and when that last grew
     routed: tuple[float, float] = (0.0, 0.0)  # the routed probes there, and those whose loss would have been told
@@ -136,6 +138,12 @@ class Trial:
         """Its first fault, if that is of a line chip."""
         first = self.fault if self.aside is None else self.aside
         return first if first is not None and BY_CHIP <= first["slot"] < BY_PORT else None
+
+    @property
+    def may_page(self) -> bool:
+        """Whether it is likely to end in a new page. In a large fleet such trials come first."""
+        is_open = self.stage in (Stage.suspect, Stage.proved) and (self.needs_proof or not self.was_critical)
+        return is_open and not self.is_congested and (self.is_strong or self.is_promising)
 
     @property
     def is_doubted(self) -> bool:

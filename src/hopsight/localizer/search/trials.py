@@ -59,6 +59,11 @@ from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_
 MORE_NEWS = 1.15  # a trial is weighed again once its losses have grown by this factor
 MASKED_ODDS = RARE_COST + 1.5  # chosen: sound gear that fits just as well as a fault already wins by RARE_COST
 BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, even as a standby
+URGENT_REST_S = 0.2  # derived: in a large fleet, between two weighings of a suspect; orders change no faster
+LEAST_WEAK = 6  # chosen: there, places that are kept for the weaker suspicions, as of one server's cable
+NEAR_PROOF = 8  # derived: the promised loss is not proved by fewer losses, so until then a lead is weighed less often
+IDLE_REST_S = 0.8  # chosen: there, between two weighings of a lead that lacks losses and has had few more
+EVERYDAY_PROBES = 20_000  # derived: the promised loss takes 20 of them
 
 log = structlog.get_logger()
 
@@ -94,21 +99,28 @@ class Trials(dict[int, Trial]):
             blamed = {trial.rival for trial in order if trial.is_promising and trial.wait is Wait.rival}
             order.sort(key=lambda trial: -_claim(trial, by_news[trial.node], trial.node in blamed, now))
             order.sort(key=lambda trial: is_crowded or not _is_lapsing(trial, by_news[trial.node], now))
+            order.sort(key=lambda trial: is_crowded and not trial.may_page and now - trial.weighed_at < ACTIVE_S)
         self._is_short, self._was_late = self._was_late, False
         for trial in order:
             if self.get(trial.node) is not trial:
+                continue
+            if trial.stage is Stage.quiet and not trial.is_promising and self.is_overloaded(now):
+                self.end(trial.node)
                 continue
             if trial.first_row < self._evidence.log.first:
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
             is_urgent = trial.stage in (Stage.suspect, Stage.proved) and not (is_crowded and trial.is_congested)
             is_bystander = trial.weighed > FEW and not trial.is_promising  # its losses were all given to others
-            rest_s = RECENT_S * is_bystander if is_urgent else 1 + trial.is_congested / 2
+            rest_s = (RECENT_S if is_bystander else URGENT_REST_S) if is_urgent else 1 + trial.is_congested / 2
+            if news < min(NEAR_PROOF, 2 * trial.weighed) and trial.is_promising:
+                rest_s = max(rest_s, IDLE_REST_S)
             if now - self._behind_at < ACTIVE_S and news < ENOUGH and _has_paged(trial):
                 rest_s = ACTIVE_S / 2
             if is_crowded and news > trial.weighed and now - trial.weighed_at < rest_s:
                 continue  # nor is it cleared, by probes whose losses have not been weighed
-            again_s = 1 if is_crowded and not trial.is_promising else RECENT_S / 2
+            again_s = IDLE_REST_S if is_crowded and trial.wait in (Wait.losses, Wait.severity) else RECENT_S / 2
+            again_s = 1 if is_crowded and not trial.is_promising else again_s
             is_waiting = news and is_urgent and now - trial.weighed_at > again_s
             if is_due and (
                 news > MORE_NEWS * trial.weighed or is_waiting or (news > trial.weighed and now - trial.weighed_at > 1)
@@ -125,6 +137,10 @@ class Trials(dict[int, Trial]):
             self._drop_bystanders(NONE)
         self._blocked = blocked
         self._open_new(now)
+
+    def is_overloaded(self, now: float) -> bool:
+        """Whether a large fleet's localizer has lately fallen behind. It then seeks only loss that is due a page."""
+        return self.is_crowded and now - self._behind_at < ACTIVE_S
 
     def is_starved(self, now: float) -> bool:
         """Then each marked probe takes the place of many of the baseline's, by which new faults are noticed."""
@@ -196,18 +212,25 @@ class Trials(dict[int, Trial]):
         unsure = (trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising)
         fresh, most = Counter(self.area_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
         is_starved = self.is_starved(now)
+        urgent = sum(trial.stage in (Stage.suspect, Stage.proved) for trial in self.values()) - fresh.total()
+        weak = sum(trial.stage is Stage.suspect and not trial.may_page for trial in self.values())
         for node, way, cell in self._own_suspects(LOUDER, now - 1):
             is_quiet = node in self and self[node].stage is Stage.quiet and self[node].is_promising and not is_starved
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
+            is_weak = self.is_crowded and not self._screen.is_strong(node)
+            if is_weak and weak >= LEAST_WEAK and urgent + fresh.total() >= most / (1 + 2 * is_starved):
+                continue  # it would take probes from likelier ones, and its boosts will soon show whether it is faulty
             # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
             is_apart = self.is_crowded and fresh[self.area_of[node]] < FEW / 2
             is_loud = self._screen.tables.suspicions[node, LOUDER]["loss"] > LOUD  # so it needs few probes
             if fresh.total() < max(most * (FEW if is_apart else 1), 2 * FEW * is_loud):
-                fresh[self.area_of[node]] += self._suspect(node, Aim(way, cell), now)
+                fresh[self.area_of[node]] += (is_new := self._suspect(node, Aim(way, cell), now))
+                weak += is_weak and is_new
         room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
             t.stage is Stage.quiet for t in self.values()
         )
+        room *= not self.is_overloaded(now)
         for node, way, cell in self._own_suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
             if room > 0 and node not in self and now - self._cleared_at[node, QUIETER] > ACTIVE_S:
                 self.count_afresh(Trial(node, Stage.quiet, Aim(way, cell), now), now)
@@ -434,6 +457,7 @@ class Trials(dict[int, Trial]):
         trial.takes_small = bool(takes_small or (trial.takes_small and not is_news and not fault["sort"] & LARGE))
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
         trial.was_proved |= bool(fault["pattern"] != QUEUE)
+        trial.was_critical = proof.is_critical or (trial.was_critical and not is_new)
         trial.needs_proof, trial.broken_spell = False, (0.0, -math.inf)
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         if fault["rate"] > FEW * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
@@ -491,7 +515,8 @@ class Trials(dict[int, Trial]):
         counts = self._evidence.places.own(node)[SIDE + UPPER if is_top else WAY + trial.aim.way]
         cells = counts[trial.aim.cell // 4 * 4 :][:4][trial.aim.cell & LARGE :: 1 + (trial.aim.cell & LARGE)]
         by_runs = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] != RANDOM
-        is_clear = _odds(trial, cells[:, RUNS if by_runs else PROBES].sum(), SOUGHT[tier]) < -CLEAR_ODDS
+        bar = CLEAR_ODDS * (1 + (trial.is_strong and tier == LOUDER))  # once cleared, its loss is taken for noise
+        is_clear = (odds := _odds(trial, cells[:, RUNS if by_runs else PROBES].sum(), SOUGHT[tier])) < -bar
         # However many runs are sent, it takes time to show that outages have stopped: there may be only a few a second.
         is_clear &= tier == QUIETER or now - trial.outage_at > SILENT_S / 2
         is_stale = seconds > (2 * QUIET_S if tier else ACTIVE_S * (1 + 2 * trial.is_promising))
@@ -505,6 +530,12 @@ class Trials(dict[int, Trial]):
         elif is_clear and tier == LOUDER and self._may_eat_replies(trial):
             trial.aim, trial.aimed_until = Aim(BOUNCE, trial.aim.cell | PINNED), now + ACTIVE_S / 2
             self.count_afresh(trial, now)
+        elif self._is_everyday_congestion(trial):
+            self._screen.clear(node, tier)
+            self._cleared_at[node, QUIETER] = now + QUIET_S
+            self.end(node)
+        elif is_stale and trial.is_strong and tier == LOUDER and not (odds < -CLEAR_ODDS or trial.is_promising):
+            self.end(node)  # it has had too few probes to be cleared, so the screen keeps its odds
         elif is_clear or (is_stale and not trial.is_doubted):
             self._screen.clear(node, tier)
             self._cleared_at[node, tier], self._screen.tables.suspected[node] = now, 0
@@ -525,8 +556,16 @@ class Trials(dict[int, Trial]):
         aimed at, and which the screen would take for noise once the trial had ended."""
         likeliest = self._screen.likeliest(trial.node)
         trial.is_screened = likeliest is not None
+        trial.is_strong = self.is_crowded and trial.is_screened and self._screen.is_strong(trial.node)
         if likeliest and trial.aim.port == NONE and now > max(trial.aimed_until, trial.began_at + 1):
             trial.aim = Aim(*likeliest)
+
+    def _is_everyday_congestion(self, trial: Trial) -> bool:
+        """A large fleet has a hundred racks whose full queues are due no alert, and they would take all its marked
+        probes. After so many, a fault beside the queue would have become the trial's lead."""
+        if not (self.is_crowded and trial.is_congested and trial.lead is not None):
+            return False
+        return bool(self._crossed(trial.node) > EVERYDAY_PROBES and trial.lead["rate"] < self._site.alerting.congestion)
 
     def _may_eat_replies(self, trial: Trial) -> bool:
         """Replies that a ToR drops with their copies look like its hosts' own losses. Only loopbacks can tell."""
