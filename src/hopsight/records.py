@@ -173,9 +173,8 @@ class AlertEvent(Part, _Heading):
         return self.without_evidence().model_copy(update=taken)
 
     def without_evidence(self) -> "AlertEvent":
-        """For an event that repeats this claim and is no news of the fault."""
-        parts = [part.model_copy(update={"evidence": []}) for part in self.parts]
-        return self.model_copy(update={"evidence": [], "parts": parts, "grew": None})
+        """For an event that repeats this claim and is no news. Its `parts` keep theirs, for the next update."""
+        return self.model_copy(update={"evidence": [], "grew": None})
 
     def names_link_of(self, other: "AlertEvent") -> bool:
         """Whether this alert stands for the other, from the link's far end. One that does not page cannot."""

@@ -31,7 +31,7 @@ from hopsight.localizer.inference.proof import Proof, odds_against
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, FEW, FULL_SHARE, LOUD, PRECISE_ODDS, RECENT_S, SILENT_S
 from hopsight.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS, WHOLE_RUN
-from hopsight.records import AlertEvent, Kind, Loss
+from hopsight.records import AlertEvent, Kind, Loss, Part
 from hopsight.records import Evidence as LostProbe
 from hopsight.topology.fabric import EGRESS_ALL
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of
@@ -63,6 +63,7 @@ class Events:
         self._dscps = [traffic.dscp for traffic in self._site.probing.classes.values()]
         own = weakref.proxy(self)  # a cycle would keep the evidence long after it was dropped
         self._servers_below = lru_cache(maxsize=None)(partial(Events._count_servers, own))
+        self._ports: dict[tuple, int] = {}  # by node and `Part.place`
 
     def of(self, proof: Proof, aim: Aim, now: float, silent_s: float = 0) -> AlertEvent:
         site, graph, fault, node = self._site, self._site.graph, proof.fault, int(proof.fault["node"])
@@ -117,7 +118,7 @@ class Events:
         is_member = (fabric.port_kind[own] == fabric.port_kind[row]) & (fabric.port_peer[own] == fabric.port_peer[row])
         return [fabric.port_name[own.start + at] or f"port {at}" for at in np.flatnonzero(is_member).tolist()]
 
-    def read_signature(self, node: int, event: AlertEvent) -> tuple[np.void, Aim]:
+    def read_signature(self, node: int, event: Part) -> tuple[np.void, Aim]:
         """The fault that an alert stands for. If its part cannot be found, the whole switch is followed."""
         places, fault, aim = self._evidence.places, np.zeros(1, FAULT)[0], Aim(DOWN, 0)
         fault["place"], fault["port"], fault["traffic"] = places.first[node], NONE, ANY
@@ -141,7 +142,7 @@ class Events:
         fault["node"], fault["rate"] = node, event.loss.estimate if event.loss else 1
         return fault, aim
 
-    def _from_old_form(self, node: int, event: AlertEvent) -> list[int]:
+    def _from_old_form(self, node: int, event: Part) -> list[int]:
         """That gave whether copies were shown, the ways that were hit, and the stage. The alert names the rest."""
         (is_shown, ways, stage), site = event.signature, self._site
         if event.peer:
@@ -165,7 +166,7 @@ class Events:
         cell, own_port = max(traffic, 0) * SORTS + sort + PINNED * (not is_routed), port if slot >= BY_PORT else NONE
         return [place, slot, own_port, mode, traffic, sort, pattern, way, cell, port, site.fabric.fingerprint]
 
-    def _find_part(self, node: int, event: AlertEvent, slot: int, way: int) -> tuple[int, int]:
+    def _find_part(self, node: int, event: Part, slot: int, way: int) -> tuple[int, int]:
         """Its place, and a port of it. Another topology numbers both anew, so they are found by the alert's names."""
         site, places, stage, kind = self._site, self._evidence.places, slot & 1, slot & ~1
         side = way & 1 if stage else way >> 1
@@ -178,13 +179,25 @@ class Events:
         place = int(places.of_port[ports[0], (kind == BY_CHIP) + 2 * (kind == BY_WHOLE_CHIP)]) if ports else NONE
         return (NONE, NONE) if place == NONE else (place + stage, ports[0])
 
-    def _ports_named(self, node: int, event: AlertEvent) -> list[int]:
+    def _ports_named(self, node: int, event: Part) -> list[int]:
         """Those to its peer, the likeliest first; or, if that has been renamed, the one with its interface."""
         site, ports = self._site, ports_of(self._site.graph, node)
         to_peer = [at for at in ports if site.name_of(site.graph.peer[at]) == event.peer]
         to_peer.sort(key=lambda at: event.interface not in self._interfaces(at))  # a host may have two NICs there
         named = {event.interface, *event.bundle}
         return to_peer or [at for at in ports if site.fabric.port_name[int(site.listed[at])] in named]
+
+    def port_of(self, node: int, part: Part) -> int:
+        """NONE unless it is a link that the topology has."""
+        if (key := (node, part.place)) not in self._ports:
+            self._ports[key] = next(iter(self._ports_named(node, part)), NONE) if part.peer else NONE
+        return self._ports[key]
+
+    def servers_of(self, node: int, parts: list[Part]) -> int:
+        """Those whose traffic can cross any of them, each counted once."""
+        graph, ports = self._site.graph, [self.port_of(node, part) for part in parts]
+        lower_ends = {int(graph.peer[port]) if port != NONE and side_of(graph, port) else node for port in ports}
+        return self._servers_below(node) if node in lower_ends else self._servers_below(*sorted(lower_ends))
 
     def why_unproved(self, node: int, event: AlertEvent) -> str | None:
         """For an alert that ends though its link, or its class of traffic, was not probed."""
@@ -200,7 +213,7 @@ class Events:
         return int(self._site.graph.chip[hop["ports"][slot & 1]]) if BY_CHIP <= slot < BY_PORT else None
 
     def of_whole_switch(self, event: AlertEvent, node: int, first: np.void, now: float) -> AlertEvent:
-        """A switch has one alert. With two faults in it, that may leave out neither; nor give the second's rate while
+        """For two faults that are not both links. The alert may leave out neither; nor give the second's rate while
         the first costs the switch's traffic far more."""
         whole = {"peer": None, "interface": None, "chip": None, "servers_affected": self._servers_below(node)}
         event = event.model_copy(update=WIDEST | whole)
@@ -378,10 +391,11 @@ class Events:
             link=link,
         )
 
-    def _count_servers(self, node: int) -> int:
-        tors, hosts = self._edge.nics()
-        is_below = tors == node
-        if node < self._site.fabric.first_tor:
-            below = np.unpackbits(self._evidence.links.ancestors[node].view(np.uint8), bitorder="little")
-            is_below = below[tors]
-        return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()}) or 1
+    def _count_servers(self, *ends: int) -> int:
+        """Each end is a switch, or a NIC as in `Graph.peer`."""
+        site, (tors, hosts) = self._site, self._edge.nics()
+        is_below = np.isin(tors, ends)
+        for end in (end for end in ends if end < site.fabric.first_tor):
+            is_below |= np.unpackbits(self._evidence.links.ancestors[end].view(np.uint8), bitorder="little")[tors] > 0
+        own = {site.name_of(end) for end in ends if end >= site.nodes}
+        return len({hosts[nic] for nic in np.flatnonzero(is_below).tolist()} | own) or 1

@@ -65,7 +65,8 @@ class Pages:
         is_second = said is not None and len(event.all_parts) > len(said.all_parts)
         parts, found = [], list[Growth | None]()
         for part in event.all_parts:
-            rivals = [old for old in known if old.place == part.place or (old.width > part.width and not is_second)]
+            wider = [old for old in known if old.width > part.width and (old.kind == "down" or not is_second)]
+            rivals = wider + [old for old in known if old.place == part.place]
             growths = [_growth(old, part, is_new, is_belied) for old in rivals]
             found.append(max(growths, key=GRAVEST_FIRST.index, default="scope"))
             covering = [old for old, growth in zip(rivals, growths, strict=True) if not growth]

@@ -187,6 +187,13 @@ def hide_behind_port(record: Record, **said: object) -> None:
     tell(record, **said)
 
 
+def list_ports(record: Record, bad: tuple[int, int], listed: tuple[int, ...]) -> None:
+    alter(record, peer=f"host-0-1-{bad[0]}", direction="up")
+    happen(record, "loss", 6, switch=FAULTY, peer=f"host-0-1-{bad[1]}", rate=0.05, direction="up")
+    parts = tuple(replace(record.alerts[0], peer=f"host-0-1-{host}") for host in listed)
+    tell(record, peer=parts[0].peer, parts=parts)
+
+
 def complaints(record: Record, check: str) -> list[str]:
     return list(CHECKS[check](record))
 
@@ -332,6 +339,8 @@ BREAKAGES: list[tuple[str, str, Callable[[Record], object]]] = [
     ),
     ("notices_in_time", "`host_moved` at", lambda r: r.scenario.topology_mistakes.append(SWAP)),
     ("alert_details_true", "on the way across", lambda r: tell(r, direction="across")),
+    ("no_fault_hidden", "does not name the link, and so hides", lambda r: list_ports(r, bad=(3, 4), listed=(3, 5))),
+    ("listed_links_true", "that link has no fault", lambda r: list_ports(r, bad=(3, 4), listed=(3, 4, 5))),
     ("no_fault_hidden", "puts it on one link, and so hides", lambda r: hide_behind_port(r, peer="host-0-1-3")),
     ("link_alerted_once", "is a second alert", fire_from_far_end),
     ("no_update_storms", "6 updates", lambda r: storm(r, range(10, 16))),

@@ -110,11 +110,13 @@ class Alert:
     direction: str = "any"
     traffic_class: str | None = None
     large_packets: bool = False
+    parts: tuple["Alert", ...] = ()  # if it has several, the same event as it would be with each alone
 
     @classmethod
     def of(cls, event: AlertEvent, seen_at: float) -> "Alert":
-        fields = {name: getattr(event, name) for name in cls.__annotations__.keys() - {"seen_at", "loss"}}
-        return cls(**fields, seen_at=seen_at, loss=event.loss.estimate if event.loss else None)
+        fields = {name: getattr(event, name) for name in cls.__annotations__.keys() - {"seen_at", "loss", "parts"}}
+        parts = (cls.of(event.model_copy(update=part.part_fields() | {"parts": []}), seen_at) for part in event.parts)
+        return cls(**fields, seen_at=seen_at, loss=event.loss.estimate if event.loss else None, parts=tuple(parts))
 
     @property
     def is_claim(self) -> bool:

@@ -1,5 +1,6 @@
 """The faults that have been proved, and how much of each new loss they explain."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +14,7 @@ from hopsight.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 
 ANY = -1
+MOST_OTHERS = 7  # chosen: of a switch's further bad links, so many explain losses too
 # What a fault may be like. It acts at a `place` of its `node`, which is the one in that `slot` of any hop that it hits,
 # and is its `port`'s if it has one. `mode` is SHOWN or EATEN. It hits the cells of its `traffic` that have all the bits
 # of its `sort`. `pattern` is as in inference/patterns.py. The rest is its fit to a trial's losses;
@@ -27,6 +29,7 @@ class Known(NamedTuple):
     places: Places
     links: np.ndarray  # links.LINK
     faults: np.ndarray  # FAULT, for each node; its rate is 0 if it has none
+    others: np.ndarray  # FAULT, by node: its further bad links, up to the first whose rate is 0
     beside: np.ndarray  # for each node and side, the mean rate of its neighbours' faults
     missing: np.ndarray  # `Mirrors.shares`
     is_bypassed: np.ndarray  # as in `Links`
@@ -34,9 +37,12 @@ class Known(NamedTuple):
     @classmethod
     def of(cls, site: Site, places: Places, links: Links, missing: np.ndarray) -> "Known":
         faults, beside = np.zeros(site.nodes, FAULT), np.zeros((site.nodes, 2))
-        return cls(places, links.table, faults, beside, missing, links.is_bypassed)
+        others = np.zeros((site.nodes, MOST_OTHERS), FAULT)
+        return cls(places, links.table, faults, others, beside, missing, links.is_bypassed)
 
-    def set(self, node: int, fault: np.void | None) -> None:
+    def set(self, node: int, fault: np.void | None, others: Sequence[np.void] = ()) -> None:
+        self.others[node] = np.zeros((), FAULT)
+        self.others[node, : len(others)] = np.array([*others[:MOST_OTHERS]], FAULT)
         before, graph = float(self.faults[node]["rate"]), self.places.graph
         self.faults[node] = np.zeros((), FAULT) if fault is None else fault
         for side in (UPPER, LOWER):
@@ -67,6 +73,12 @@ def known_rate(known, row, but):
             fault = known.faults[hop["node"]]
             weight = hop["weights"][fault["mode"]] if has_copies else 1.0
             rate += weight * fault["rate"] * acts_at(known.places, fault, hop)
+            for each in range(MOST_OTHERS):
+                other = known.others[hop["node"], each]
+                if not other["rate"]:
+                    break
+                weight = hop["weights"][other["mode"]] if has_copies else 1.0
+                rate += weight * other["rate"] * acts_at(known.places, other, hop)
     return rate
 
 

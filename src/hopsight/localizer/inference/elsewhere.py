@@ -6,6 +6,7 @@ from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.losses import HOST, take
 from hopsight.localizer.evidence.places import BY_CHIP, ENTERING, LEAVING, Places
 from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.inference.several_links import one_link_of
 from hopsight.localizer.inference.weigh import Weighing, best_weighing
 from hopsight.localizer.tuning import FEW, RIVAL_ODDS
 from hopsight.topology.graph import NONE, ports_of, side_of
@@ -38,11 +39,16 @@ def is_narrow(fault: np.void) -> bool:
 
 
 def weigh_elsewhere(known: Known, first: np.void, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    """A second fault, if one is likely. Another link is left to its far end, since this end may be sound."""
+    """A second fault, if one is likely. Beside a bad chip, a link is left to its far end."""
     node, rows = int(first["node"]), rows_elsewhere(known.places, first, rows)
     is_next_to_copy = (rows["path"]["node"] == node) & (rows["path"]["weights"][..., :HOST] == 1).any(axis=-1)
     found = best_weighing(known, node, rows, work=work) if np.count_nonzero(is_next_to_copy.any(axis=1)) > 1 else None
-    if not found or found.margin < -RIVAL_ODDS / 2 or is_on_link.py_func(known.places.graph, found.fault):
+    if not found or found.margin < -RIVAL_ODDS / 2:
+        return None
+    if first["port"] != NONE:
+        found, is_unclear = one_link_of(known, found, rows, work)
+        found.fault["precise"] *= not is_unclear
+    elif is_on_link.py_func(known.places.graph, found.fault):
         return None
     if is_narrow(found.fault):
         ports, first_ports = (ports_of_part(known.places, fault) for fault in (found.fault, first))

@@ -737,8 +737,8 @@ def _is_on_dead_links(evidence: Evidence, weighing: Weighing) -> bool:
 
 
 def _widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
-    """Several dead links, to switches that have no other, are one fault of this switch or of one of its chips. So
-    is one lossy link, if the links that are hidden beside it lose too."""
+    """Dead links to switches that have no other are one fault of this switch, or of a chip, if they are most of its
+    links. So is one lossy link, if the links that are hidden beside it lose too."""
     graph, places, fault = evidence.site.graph, evidence.places, np.array([weighing.fault])[0]
     ports, by_detour = _dead_ports(evidence, fault["node"]), evidence.links.out_of_reach()
     ports = [at for at in ports if len(_dead_ports(evidence, graph.peer[at])) == 1 or graph.far_port[at] in by_detour]
@@ -746,7 +746,7 @@ def _widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
     if _is_still_dead(evidence, fault):
         fault["place"] = places.first[fault["node"]]
         fault["slot"], fault["port"], fault["precise"] = BY_ALL, NONE, np.inf
-    elif len(ports) > 1 and fault["port"] in ports:
+    elif len(ports) > 1 and fault["port"] in ports and _are_most_links(evidence, ports):
         is_chip = graph.chip[ports_of(graph, fault["node"])].any() and len({*graph.chip[ports].tolist()}) == 1
         stage, port = fault["slot"] & 1, fault["port"]
         whole_side = places.first[fault["node"]] + SIDE + 2 * stage + side_of(graph, port)
@@ -758,9 +758,16 @@ def _widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
         fault["slot"], fault["port"], fault["precise"] = BY_SIDE + stage, NONE, np.inf
     elif odds >= 0:
         fault["precise"] = 0
-    elif ports == [fault["port"]] and _do_detours_pass(evidence, int(fault["port"]), now):
+    elif fault["port"] in ports and _do_detours_pass(evidence, int(fault["port"]), now):
         fault["precise"] = np.inf
     return fault
+
+
+def _are_most_links(evidence: Evidence, ports: list[int]) -> bool:
+    """More than half of those that their line chips have on the first one's side."""
+    graph = evidence.site.graph
+    beside = ports_of(graph, graph.owner[ports[0]], side_of(graph, ports[0]))
+    return bool(2 * len(ports) > np.isin(graph.chip[beside], graph.chip[ports]).sum())
 
 
 def _is_still_dead(evidence: Evidence, fault: np.void) -> bool:

@@ -57,6 +57,20 @@ class Streams:
         self._evidence, self._trials, self._site, self._random = evidence, trials, evidence.site, Random(0)
 
     def of_trial(self, trial: Trial, now: float) -> list[Stream]:
+        others = (
+            replace(
+                trial,
+                fault=link.fault,
+                fault_aim=link.aim,
+                clean=link.clean,
+                clean_s=link.clean_s,
+                lost_at=now - link.clean_s,
+            )
+            for link in trial.links.values()
+        )
+        return self._of_lead(trial, now) + [self._following(other, now) for other in others]
+
+    def _of_lead(self, trial: Trial, now: float) -> list[Stream]:
         if trial.stage is Stage.followed:
             return [self._following(trial, now), *self._for_repeats(trial, now), *self._off_chip(trial, 2 * WATCH_RATE)]
         has_second = trial.aside is not None or trial.may_have_two_faults(now)

@@ -9,6 +9,7 @@ import numpy as np
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Proof, Wait, odds_against
+from hopsight.localizer.search.other_links import OtherLink
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     BACKGROUND,
@@ -84,7 +85,10 @@ class Trial:
     # Once a fault has been proved
     fault: np.void | None = None
     fault_aim: Aim | None = None
-    aside: np.void | None = None  # a fault on one port or chip, while `fault` is another elsewhere in the switch
+    spread_at: float = -math.inf  # when its losses last fitted the whole switch best, whichever way they went
+    placed_at: float = -math.inf  # when `fault` was first proved on its present port
+    links: dict[int, OtherLink] = field(default_factory=dict)  # its other bad links, by port
+    aside: np.void | None = None  # a fault on one port or chip, while `fault` is another and not both are links
     aside_aim: Aim | None = None
     aside_lost_at: float = -math.inf  # when it was last seen going on, if the alert gives its rate
     second_at: float = -math.inf  # when such another fault last seemed likely
@@ -128,10 +132,19 @@ class Trial:
     @property
     def main_fault(self) -> np.void | None:
         """The one by which other switches' losses are explained."""
-        if self.aside is None or self.fault is None:
+        if self.fault is None or (self.aside is None and not self.links):
             return self.fault
         is_loud = self.fault["port"] == NONE and self.fault["rate"] > LOUD
-        return self.fault if is_loud or self.fault["rate"] > self.aside["rate"] else self.aside
+        others = [self.aside, *(link.fault for link in self.links.values() if link.clean_s < ACTIVE_S)]
+        faults = [fault for fault in (*others, self.fault) if fault is not None]
+        return self.fault if is_loud else max(faults, key=lambda fault: fault["rate"])
+
+    @property
+    def further_links(self) -> list[np.void]:
+        """The faults on links that go on beside `main_fault`, and explain losses as it does."""
+        main, going_on = self.main_fault, [link.fault for link in self.links.values() if link.clean_s < ACTIVE_S]
+        faults = [*going_on, self.fault] if going_on and self.fault is not None else []
+        return [fault for fault in faults if fault is not main and fault["port"] != NONE]
 
     @property
     def bad_chip(self) -> np.void | None:
@@ -161,6 +174,10 @@ class Trial:
     def is_active(self, now: float) -> bool:
         """Whether its fault is losing probes now. A loud one would soon have lost another."""
         return self.fault is not None and now - self.lost_at < min(ACTIVE_S, 1 + 0.01 / self.fault["rate"]) + 1
+
+    def has_stood(self, now: float) -> bool:
+        """Whether its fault has for some seconds been on the same port, with no sign of loss all over the switch."""
+        return self.is_active(now) and now - max(self.placed_at, self.spread_at) > SILENT_S
 
     def resume_spell(self, culprit: int, now: float) -> None:
         """The losses that ended its clean spell have turned out to be that neighbour's. Some may have been its own, so
@@ -221,4 +238,5 @@ class Trial:
             and self.clean >= (FEW if is_overdue else 3 * CLEAR_ODDS)
             and now - self.probed[1] < 1
             and not self.is_promising
+            and all(link.is_over for link in self.links.values())
         )

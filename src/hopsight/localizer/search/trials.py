@@ -24,9 +24,11 @@ from hopsight.localizer.inference.neighbours import could_lose, hidden_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, Wait, check, may_be_policers, odds_against
 from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.inference.several_links import one_link_of
 from hopsight.localizer.inference.weigh import Weighing, best_weighing
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.search.doubt import is_explained
+from hopsight.localizer.search.other_links import OtherLink
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
 from hopsight.localizer.search.trial import Aim, Stage, Trial, is_promising
 from hopsight.localizer.tuning import (
@@ -164,6 +166,9 @@ class Trials(dict[int, Trial]):
         trial.began_at, trial.first_row, trial.weighed, trial.lead, trial.odds = now, evidence.log.end, 0, None, 0
         trial.probed, trial.routed, trial.share_at_fault = (0.0, trial.probed[1]), (0.0, 0.0), 1.0
         self[node], evidence.places.is_tried[node], evidence.news[node] = trial, True, 0
+        for link in trial.links.values():
+            link.count(evidence, self.sought_of(link.fault), now)
+            link.probed = 0.0
         evidence.places.forget(node)
 
     def end(self, node: int) -> None:
@@ -275,6 +280,9 @@ class Trials(dict[int, Trial]):
                 rows = take(rows, np.flatnonzero(~could_lose(evidence.places, trial.worked_on, rows)))
             if trial.aside is not None:
                 rows = rows_elsewhere(evidence.places, trial.aside, rows)
+            for link in trial.links.values():
+                if not link.has_changed and node not in evidence.lifeless:
+                    rows = rows_elsewhere(evidence.places, link.fault, rows)
             weighing = weigh_as_dead(evidence, node, rows, work) or self._fault_or_congestion(trial, rows, work)
             if not weighing or weighing.margin <= 0:
                 break
@@ -285,6 +293,12 @@ class Trials(dict[int, Trial]):
             return
         if weighing and weighing.supposed_rate > LOUD and weighing.fault["events"] > ENOUGH / 2:
             evidence.policers.note_overrun(node, now)
+        may_be_links = False
+        if weighing and weighing.margin > 0 and node not in evidence.lifeless:
+            port = NONE if trial.fault is None else int(trial.fault["port"])
+            if weighing.fault["slot"] == BY_ALL and weighing.fault["events"] > ENOUGH / 2:
+                trial.spread_at = now
+            weighing, may_be_links = one_link_of(evidence.known, weighing, rows, work, port, trial.has_stood(now))
         trial.lead = weighing.fault if weighing else None
         if weighing and trial.fault is not None:
             trial.is_masked = self._is_masked(weighing)
@@ -317,6 +331,8 @@ class Trials(dict[int, Trial]):
         match check(evidence, weighing, now):
             case Wait() as wait:
                 trial.wait = wait
+            case Proof() if may_be_links:
+                trial.wait = Wait.link
             case Proof() as proof if self._is_left_to_far_end(trial, proof.fault, now):
                 trial.wait = Wait.far_end
                 if self._leads_to_work(proof.fault):
@@ -325,7 +341,12 @@ class Trials(dict[int, Trial]):
                 self._accept(trial, proof, _aim_at(weighing), now, may_rest=not second and not is_by_size)
         if is_by_size and trial.stage is Stage.proved:
             trial.aim = replace(trial.aim, cell=trial.aim.cell | LARGE)
-        if second and trial.fault is not None and is_narrow(trial.fault):
+        if (
+            second
+            and trial.fault is not None
+            and is_narrow(trial.fault)
+            and not NONE != second.fault["port"] == trial.fault["port"]
+        ):
             self._pursue(trial, second, now)
 
     def _leads_to_work(self, fault: np.void) -> bool:
@@ -333,8 +354,8 @@ class Trials(dict[int, Trial]):
         return is_on_link.py_func(graph, fault) and self._site.name_of(graph.peer[fault["port"]]) in self.in_maintenance
 
     def _is_left_to_far_end(self, trial: Trial, second: np.void, now: float) -> bool:
-        """A switch has one alert. To move it from a link that still loses to another would clear the first. So the
-        second's far end has a while to name that one. One in maintenance keeps it for as long as that lasts."""
+        """This end of both links may be sound, and an event's own `peer` can name only one. So the second's far end has
+        a while to name that one. One in maintenance keeps it for as long as that lasts."""
         evidence, graph, first = self._evidence, self._site.graph, trial.fault
         if first is None or first["port"] == second["port"]:
             return False
@@ -348,6 +369,8 @@ class Trials(dict[int, Trial]):
         lately = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
         if not evidence.mirrors.is_heard(now)[peer] or could_lose(evidence.places, first, lately).sum() < FEW:
             return False
+        if peer in self and self[peer].wait is Wait.far_end and second["rate"] > 1 / 2:
+            return False  # a dead link can be named from this end only
         trial.left_at = trial.left_at if now - trial.left_at < QUIET_S else now
         return now - trial.left_at < ACTIVE_S
 
@@ -432,6 +455,12 @@ class Trials(dict[int, Trial]):
         match check(self._evidence, second, now):
             case Wait() as wait:
                 trial.wait = wait
+            case Proof() as proof if self._is_further_link(trial, proof.fault, now):
+                if self._is_left_to_far_end(trial, proof.fault, now):
+                    trial.wait = Wait.far_end
+                    trial.worked_on = proof.fault if self._leads_to_work(proof.fault) else trial.worked_on
+                elif proof.fault["precise"] > PRECISE_ODDS:
+                    self._accept(trial, proof, trial.aim, now)
             case Proof() as proof if proof.is_critical and (
                 proof.fault["precise"] > PRECISE_ODDS or trial.bad_chip is not None
             ):
@@ -453,6 +482,12 @@ class Trials(dict[int, Trial]):
                 "proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds
             )
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
+        if self._is_further_link(trial, fault, now) and (
+            trial.links or trial.clean_s < ACTIVE_S or trial.is_active(now)
+        ):
+            self._put_by(trial, now)
+        trial.links.pop(int(fault["port"]), None)
+        trial.placed_at = now if is_news or trial.fault is None else trial.placed_at
         takes_small = proof.extent.lost[..., 0].sum() >= FEW / 2 and not fault["sort"] & LARGE
         trial.takes_small = bool(takes_small or (trial.takes_small and not is_news and not fault["sort"] & LARGE))
         trial.fault, trial.fault_aim, trial.clean_s, trial.clean, trial.was_seen = fault, aim, 0, 0, True
@@ -464,7 +499,7 @@ class Trials(dict[int, Trial]):
             self._drop_bystanders(trial.node)
         if is_new:
             self._lift_doubts(trial.node, now)
-        self._evidence.known.set(trial.node, trial.main_fault)
+        self._evidence.known.set(trial.node, trial.main_fault, trial.further_links)
         if is_new:
             self._evidence.flows.count_afresh(trial.node, now)
             self._reopen_links_beside(trial.node, now)
@@ -474,6 +509,36 @@ class Trials(dict[int, Trial]):
         if is_settled:
             self._screen.clear(trial.node, LOUDER)
             self.count_afresh(trial, now)
+
+    def _is_further_link(self, trial: Trial, fault: np.void, now: float) -> bool:
+        """The last link of its side has no sound one beside it, so any fault of the switch may seem to be its own."""
+        if trial.fault is None or trial.aside is not None or not _are_two_links(trial.fault, fault):
+            return False
+        graph, bad = self._site.graph, {*trial.links, int(trial.fault["port"]), int(fault["port"])}
+        return trial.has_stood(now) or not bad.issuperset(ports_of(graph, trial.node, side_of(graph, fault["port"])))
+
+    def _put_by(self, trial: Trial, now: float) -> None:
+        """Its fault becomes one of its other links."""
+        assert trial.fault is not None
+        aim, row = trial.fault_aim or trial.aim, self._evidence.log.end
+        link = OtherLink(trial.fault, aim, row, now, clean_s=trial.clean_s, clean=trial.clean)
+        trial.links[int(trial.fault["port"])], trial.second_at = link, -math.inf
+
+    def _follow_links(self, trial: Trial, now: float) -> None:
+        """Once the link that it weighs has stopped losing, it turns to one that has not."""
+        for link in trial.links.values():
+            link.count(self._evidence, self.sought_of(link.fault), now)
+        if self._evidence.known.faults[trial.node]["rate"]:
+            self._evidence.known.set(trial.node, trial.main_fault, trial.further_links)
+        port, link = min(trial.links.items(), key=lambda item: item[1].clean_s)
+        if trial.clean_s < link.clean_s + ACTIVE_S or trial.clean < 2 * CLEAR_ODDS or link.is_over:
+            return
+        if _are_two_links(trial.fault, link.fault):
+            self._put_by(trial, now)
+        del trial.links[port]
+        trial.fault, trial.fault_aim, trial.aim, trial.takes_small = link.fault, link.aim, link.aim, False
+        trial.clean_s, trial.clean, trial.lost_at, trial.proof = link.clean_s, link.clean, now - link.clean_s, None
+        self.count_afresh(trial, now)
 
     # Ending
 
@@ -657,6 +722,8 @@ class Trials(dict[int, Trial]):
             trial.aside, trial.clean, trial.clean_s = None, 0.0, min(trial.clean_s, QUIET_S / 2)
             trial.takes_small = False
             self.count_afresh(trial, now)
+        if trial.links:
+            self._follow_links(trial, now)
         assert trial.fault is not None
         is_unseen = trial.is_corrupting and not self._evidence.mirrors.is_heard(now, trial.node)
         is_unseen = is_unseen or self._evidence.has_no_copies(now)
@@ -696,7 +763,7 @@ class Trials(dict[int, Trial]):
         # A neighbour's new fault on their link would seem to be this one's return, and be hidden by it.
         trial.needs_proof |= trial.clean_s > 2 * ACTIVE_S and not trial.is_active(now)
         if (explains := trial.is_active(now) and not trial.needs_proof) != bool(known.faults[trial.node]["rate"]):
-            known.set(trial.node, trial.main_fault if explains else None)
+            known.set(trial.node, trial.main_fault if explains else None, trial.further_links)
             self.changes += explains
         is_lapsed = now - trial.staged_at > 2 * ACTIVE_S or (trial.odds < -CLEAR_ODDS and trial.stage is Stage.proved)
         if trial.stage is Stage.proved and is_lapsed:
@@ -708,6 +775,10 @@ class Trials(dict[int, Trial]):
         )
         if trial.odds < -CLEAR_ODDS or is_old or self._has_enough(trial, now):
             self.count_afresh(trial, now)
+
+
+def _are_two_links(first: np.void | None, second: np.void) -> bool:
+    return first is not None and bool(NONE != first["port"] != second["port"] != NONE)
 
 
 def _has_paged(trial: Trial) -> bool:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from hopsight.lab.drill.checks.downtime import Downtime
-from hopsight.lab.drill.checks.limits import NARROW_S, RECOVERY_S
+from hopsight.lab.drill.checks.limits import NARROW_S, RECOVERY_S, RESOLVE_S
 from hopsight.lab.drill.checks.matching import names, tells
 from hopsight.lab.drill.checks.reach import way_over_link
 from hopsight.lab.drill.record import Alert, Fault, Record
@@ -45,15 +45,15 @@ def alert_details_true(record: Record) -> Iterator[str]:
 
 
 def no_fault_hidden(record: Record) -> Iterator[str]:
-    """For two faults on one switch or link, which may have to share an alert. Its part and its class must leave out
-    neither, and all else that it says must be true of one. It may take 10 s to forget a fault that has ended."""
+    """For two faults on one switch or link, which may have to share an alert. Its parts and their classes must leave
+    out neither, and all else that it says must be true of one. It may take 10 s to forget a fault that has ended."""
     alone = {fault.index for fault, _ in judged_for_precision(record)}
     for fault in filter(record.must_alert, record.faults):
         if fault.index in alone or (at := narrowed_by(record, fault)) > fault.end:
             continue
         forgotten_at = Downtime(record).deadline
         lately = [f.spec for f in record.faults if f.ends & fault.ends and f.start < at < forgotten_at(f.end, NARROW_S)]
-        alerts = alerts_for(record, fault, at)
+        alerts = [part for alert in alerts_for(record, fault, at) for part in alert.parts or [alert]]
         mistakes = [_leaves_out(record, alert, fault.spec, is_shared=len(lately) > 1) for alert in alerts]
         if alerts and all(mistakes):
             yield f"{alerts[0]} {mistakes[0]}, and so hides {fault}"
@@ -61,6 +61,15 @@ def no_fault_hidden(record: Record) -> Iterator[str]:
             for wrong in (_wrong_kind, _wrong_direction, _wrong_size):
                 if all(mistakes := [wrong(record, alert, spec) for spec in (fault.spec, *lately)]):
                     yield f"{alert} {mistakes[0]}, for {fault} and any other fault there"
+
+
+def listed_links_true(record: Record) -> Iterator[str]:
+    """Each link among an alert's several parts has a fault, or had one that is not yet due its all-clear."""
+    resolved_by = Downtime(record).deadline
+    for part in (part for alert in record.claims for part in alert.parts if part.peer):
+        lately = (fault for fault in record.faults if fault.start <= part.seen_at <= resolved_by(fault.end, RESOLVE_S))
+        if not any(names(part, fault) and fault.spec.peer in (part.switch, part.peer) for fault in lately):
+            yield f"{part} is listed as a part, and that link has no fault"
 
 
 def judged_for_precision(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:

@@ -1,0 +1,108 @@
+"""Tells a few bad links from a fault of their whole switch. A fit is of one fault, so it takes them for the switch."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.localizer.evidence.known import Known
+from hopsight.localizer.evidence.links import State
+from hopsight.localizer.evidence.losses import take
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, side_at
+from hopsight.localizer.inference.fit import probed_by
+from hopsight.localizer.inference.patterns import FLOWS, QUEUE
+from hopsight.localizer.inference.weigh import Weighing, best_weighing
+from hopsight.localizer.tuning import ENOUGH, NARROW_COST, RIVAL_ODDS
+from hopsight.topology.graph import NONE, ports_of, side_of
+
+LEAST_EVENTS = 3.0  # derived: fewer, all on one port of 64, do not reach RIVAL_ODDS
+STRAY_SHARE = 0.1  # chosen: of the losses on one side of a switch, what its sound links may have had
+CLEAN_SHARE = 0.1  # chosen: of the quietest bad link's rate, what the sound ones may lose
+
+
+class Split(NamedTuple):
+    odds: float  # that only these ports of their side lose, against all of them alike
+    stage: int
+    ports: list[int]
+    stray: float = 0.0  # the losses on the others
+
+
+def one_link_of(
+    known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarray, port: int = NONE, has_stood: bool = False
+) -> tuple[Weighing, bool]:
+    """If the losses lie on a few links, one of them weighed without the others' losses: `port`, if it is among them.
+    Otherwise `wide` itself. Also whether more losses are needed to tell.
+
+    `has_stood` says that `port` has for some seconds been known as the switch's one bad link.
+    """
+    fault = wide.fault
+    if fault["port"] != NONE or fault["pattern"] in (QUEUE, FLOWS) or fault["events"] < LEAST_EVENTS:
+        return wide, False
+    hops = wide.rows["path"][np.arange(len(wide.rows)), wide.hops]
+    events = wide.rows["loss"]["events"] * wide.shares * min(1.0, ENOUGH / fault["events"])
+    stages = (int(fault["slot"]) & 1,) if fault["slot"] >= BY_CHIP else (ENTERING, LEAVING)
+    split = max(_split(known, fault, hops, events, stage, side) for stage in stages for side in (0, 1))
+    if split.odds < RIVAL_ODDS and has_stood and port != NONE:
+        split = _pair_of(known, wide, hops, port) or split
+    # While a link is followed, the switch's sound ones get too few probes to show that they are.
+    has_company = port in split.ports and len(split.ports) > 1 and split.stray < 0.5
+    if split.odds < RIVAL_ODDS and not has_company:
+        return wide, bool(split.odds > 0 and fault["events"] < ENOUGH / 2)
+    port = port if port in split.ports else split.ports[0]
+    is_kept = np.ones(len(rows), bool)
+    is_kept[wide.numbers[(hops["ports"][:, split.stage] != port) & (wide.shares > 0.5)]] = False
+    found = best_weighing(known, int(fault["node"]), take(rows, np.flatnonzero(is_kept)), work=work)
+    return (found, False) if found and found.fault["port"] == port else (wide, bool(fault["events"] < ENOUGH))
+
+
+def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, stage: int, side: int) -> Split:
+    """The likeliest few among the ports by which those hops entered, or left, on one side. At most half may be bad."""
+    graph, none = known.places.graph, Split(-math.inf, stage, [])
+    is_here = (side_at.py_func(hops["way"], stage) == side) & (hops["ports"][:, stage] != NONE)
+    ports = np.array(ports_of(graph, int(fault["node"]), side))
+    if events[is_here].sum() < LEAST_EVENTS or len(ports) < 2:
+        return none
+    lost = np.bincount(hops["ports"][is_here, stage] - ports[0], events[is_here], len(ports))
+    is_telling = (lost > 1.5) | _shows_loss(known, ports)
+    if fault["slot"] >= BY_CHIP:
+        is_telling &= graph.chip[ports] == graph.chip[ports[lost.argmax()]]
+    ports, lost = ports[is_telling], lost[is_telling]
+    bad = np.argsort(-lost)[: min(np.count_nonzero(lost > 1.5), (len(ports) + 1) // 2)]
+    stray = lost.sum() - lost[bad].sum()
+    if len(bad) in (0, len(ports)) or stray > STRAY_SHARE * lost.sum() + 1:
+        return none
+    probed = np.array([_probed_at(known, fault, port, stage) for port in ports.tolist()]).clip(1)
+    spared = min(probed.sum(), float(fault["probed"])) - probed[bad].sum()  # only those that the wide fault would hit
+    if spared < 1 or (stray - 1) / spared > CLEAN_SHARE * (lost[bad] / probed[bad]).min():
+        return none
+    mean = lost.sum() / (spared + probed[bad].sum())
+    odds = lost[bad] @ np.log(lost[bad] / probed[bad] / mean) + stray * math.log(max(stray, 1e-9) / spared / mean)
+    cost = len(bad) * NARROW_COST + math.log(math.comb(len(ports), len(bad)))
+    return Split(float(odds - cost), stage, ports[bad].tolist(), float(stray))
+
+
+def _pair_of(known: Known, wide: Weighing, hops: np.ndarray, port: int) -> Split | None:
+    """Both links of a side that has only two, if the losses are theirs. No sound link is left to compare them with, but
+    one lost alone at first. Were the second fault the whole side's, it would still be true that both links lose."""
+    graph, fault, stage = known.places.graph, wide.fault, int(known.faults[wide.fault["node"]]["slot"]) & 1
+    ports = np.array(ports_of(graph, int(fault["node"]), side_of(graph, port)))
+    is_there = np.isin(hops["ports"][:, stage], ports)
+    is_theirs = fault["slot"] == BY_SIDE + stage and np.average(is_there, weights=wide.shares) > 1 - STRAY_SHARE
+    return (
+        Split(math.inf, stage, ports.tolist())
+        if len(ports) == 2 and is_theirs and _shows_loss(known, ports).all()
+        else None
+    )
+
+
+def _shows_loss(known: Known, ports: np.ndarray) -> np.ndarray:
+    """Not a link that is in doubt, nor one whose losses would be put on a known fault at its far end."""
+    peers = known.places.graph.peer[ports]
+    is_hidden = (peers < len(known.faults)) & (known.faults["rate"][peers.clip(max=len(known.faults) - 1)] > 0)
+    return np.asarray((known.links["state"][ports] == State.passing) & ~is_hidden)
+
+
+def _probed_at(known: Known, fault: np.void, port: int, stage: int) -> float:
+    narrow = fault.copy()
+    narrow["slot"], narrow["port"], narrow["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage
+    return float(probed_by(known.places, narrow))

@@ -1,0 +1,74 @@
+"""Several bad links of one switch are told as those links, each with its own rate, servers and evidence."""
+
+import pytest
+
+from hopsight.console.web.views import ladders_of
+from hopsight.console.wording import describe_fault, describe_place
+from hopsight.lab.scenario import Scenario
+from hopsight.lab.sim.findings import findings_of
+from hopsight.lab.sim.simulation import Simulation
+from hopsight.ledger.alert_state import Alert
+from hopsight.records import AlertEvent
+
+FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
+NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
+TOR, FIRST, SECOND = "tor-0-1", "host-0-1-2", "host-0-1-3"
+
+
+def link(peer: str, at: float, rate: float, **fields: object) -> dict:
+    return {"at": at, "kind": "loss", "switch": TOR, "peer": peer, "rate": rate} | fields
+
+
+def told(duration: float, *events: dict, **fabric: object) -> list[AlertEvent]:
+    fields = {"duration": duration, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
+    simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
+    assert not findings_of(simulation.run()).problems
+    return [event for _, event in simulation.ledger.alerts if event.state != "acknowledged"]
+
+
+def peers(event: AlertEvent) -> set[str | None]:
+    return {part.peer for part in event.all_parts}
+
+
+@pytest.mark.parametrize(
+    ("faults", "servers"),
+    [
+        ([link(FIRST, 0, 0.005), link(SECOND, 3, 0.01)], 2),
+        ([link(FIRST, 0, 0.02), link(SECOND, 0, 0.02), link("host-0-1-4", 0, 0.05, stage="egress")], 3),
+        ([link("leaf-0-0", 0, 0.005), link("leaf-0-1", 5, 0.01)], 8),
+    ],
+    ids=["one cable after another", "three at once", "both uplinks"],
+)
+def test_each_is_a_part_and_the_whole_switch_is_never_named(faults: list[dict], servers: int) -> None:
+    events, rates = told(9, *faults), {fault["peer"]: fault["rate"] for fault in faults}
+    assert all(None not in peers(event) for event in events)
+    assert (peers(events[-1]), events[-1].servers_affected, events[-1].page) == (set(rates), servers, len(faults))
+    for part in events[-1].parts:
+        assert rates[part.peer] / 4 < part.loss.estimate < 4 * rates[part.peer]
+        assert part.servers_affected == (1 if part.peer.startswith("host") else 8)
+        assert {frozenset(probe.link) for probe in part.evidence} == {frozenset([TOR, part.peer])}
+
+
+def test_one_cables_repair_leaves_the_others_though_the_localizer_has_restarted() -> None:
+    restart = {"at": 6, "for": 1, "kind": "kill", "process": "analyzer-0"}
+    events = told(46, link(FIRST, 0, 0.02) | {"for": 10}, link(SECOND, 2, 0.02), restart)
+    assert [(peers(event), event.page) for event in events] == [({FIRST}, 1), ({FIRST, SECOND}, 2), ({SECOND}, 2)]
+
+
+def test_a_switch_that_dies_and_returns_pages_once_more_and_goes_back_to_its_cables() -> None:
+    death = {"at": 5, "for": 4, "kind": "switch_down", "switch": TOR}
+    events = told(24, link(FIRST, 0, 0.01), link(SECOND, 2, 0.02), death)
+    assert (peers(events[-1]), events[-1].page, Alert(tuple(events)).worst.kind) == ({FIRST, SECOND}, 3, "down")
+
+
+@pytest.mark.parametrize(
+    ("fields", "ends"),
+    [({}, ["leaf-0-0", TOR]), ({"stage": "egress", "eats_mirror": True}, [TOR, "leaf-0-0"])],
+)
+def test_a_bundle_is_named_whole_at_both_ends_and_its_evidence_lies_on_it(fields: dict, ends: list[str]) -> None:
+    event = told(4, link("leaf-0-0", 0, 0.02, **fields), parallel_links=2)[-1]
+    assert (event.interface, len(event.bundle), len(event.peer_interfaces)) == (None, 2, 2)
+    assert "one of these 2 links" in describe_fault(event)
+    assert {describe_place(probe) for probe in event.evidence} == {f"on the link from {ends[0]} to {ends[1]}"}
+    for ladder in ladders_of(event.evidence):
+        assert [*ladder.forward, *ladder.back][ladder.after_hop :][:2] == ends
