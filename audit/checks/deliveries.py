@@ -3,6 +3,7 @@
 from itertools import groupby
 
 from audit.checks import Findings
+from audit.checks.alerts import RESOLVE_S
 from audit.receivers import is_rejected
 from audit.record import AFTERMATH_S, LIMIT_S, Record, key_of
 
@@ -34,9 +35,17 @@ def a_webhook_gets_every_event_signed_and_in_order(record: Record) -> Findings:
 
 
 def alertmanager_holds_each_open_alert_and_no_other(record: Record) -> Findings:
+    """One that the ledger lost while it was open is held to its fault instead, as any alert is: it must stay while that
+    lasts, and be gone 60 s after its end."""
     for row in record.answers["alertmanager"]:
         held = {(a["switch"], a["severity"]) for a in row["alerts"] if a["alertname"] == "SwitchFault"}
-        for switch, severity in held ^ _open_alerts(record, row["seen_at"]):
+        wanted = _open_alerts(record, at := row["seen_at"])
+        for lost, fault in _lost_alerts(record, at):
+            if at < fault["ended_at"] and all(switch != lost[0] for switch, _ in held):
+                yield f"it gave a lost alert for {lost[0]} an all-clear during its fault, at {record.when(at)}"
+            if lost in held and at < record.clock_starts(fault["ended_at"], RESOLVE_S) + RESOLVE_S:
+                wanted.add(lost)
+        for switch, severity in held ^ wanted:
             changes = [(event["at"], event["seen_at"]) for event in record.history[switch]]
             changes += [(end - 1, end) for _, end in record.losses]
             if not any(made < row["seen_at"] < _clear_at(record, seen) for made, seen in changes):
@@ -132,6 +141,18 @@ def _open_alerts(record: Record, at: float, only: str = "") -> set[tuple[str, st
         if event["seen_at"] <= at and not is_gone and only in ("", event["switch"]):
             last[event["switch"]] = event
     return {(switch, event["severity"]) for switch, event in last.items() if event["state"] != "resolved"}
+
+
+def _lost_alerts(record: Record, at: float) -> list[tuple[tuple[str, str], dict]]:
+    """The switch and severity of each alert that had by then been lost while it was open, and its fault."""
+    return [
+        (lost, fault)
+        for _, end in record.losses
+        if end < at
+        for lost in _open_alerts(record, end) - _open_alerts(record, end + 0.001)
+        for fault in record.faults
+        if lost[0] == fault["switch"] and fault["started_at"] < end
+    ]
 
 
 def _clear_at(record: Record, changed_at: float) -> float:

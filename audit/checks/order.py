@@ -62,7 +62,7 @@ def an_acknowledgement_is_made_once_and_kept(record: Record) -> Findings:
                 yield f"{switch} was acknowledged again at {record.when(event['seen_at'])}"
             taken.add(switch)
         else:
-            if event["state"] != "updated" or (severity[switch], event["severity"]) == ("warning", "critical"):
+            if event["state"] != "updated" or _grew(severity[switch], event):
                 taken.discard(switch)
             severity[switch] = event["severity"]
     won = sum(events[0].get("by", "").startswith("audit") for events in answers.values())
@@ -111,10 +111,14 @@ def the_open_alerts_come_worst_first(record: Record) -> Findings:
     return f"{len(record.answers['listings'])} lists"
 
 
+def _grew(severity_before: str, event: dict) -> bool:
+    return bool(event.get("grew")) or (severity_before, event["severity"]) == ("warning", "critical")
+
+
 def _was_overtaken(record: Record, ack: dict) -> bool:
-    """Whether the alert had by then ended or begun to page, so that the acknowledgement was rightly refused."""
+    """Whether the alert had by then ended or grown, so that the acknowledgement was rightly refused."""
     history = record.history[ack["switch"]]
     seen = next(event for event in history if event["seq"] == ack["seq"])
     later = [event for event in history if event["seq"] > ack["seq"] and event["at"] < ack["seen_at"]]
-    rose = any((seen["severity"], event["severity"]) == ("warning", "critical") for event in later)
+    rose = any(_grew(seen["severity"], event) for event in later)
     return rose or any(event["state"] != "updated" for event in later)

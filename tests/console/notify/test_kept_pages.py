@@ -86,7 +86,9 @@ def test_it_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved(tools, mon
     assert after(4, restored) == set()
 
 
-def test_one_whose_switch_is_in_view_and_has_no_fault_is_resolved_at_once(tools, monkeypatch):
+@pytest.mark.parametrize("is_flapping", [False, True])
+def test_it_claims_no_fault_while_a_mended_one_cannot_be_told_from_a_flapping_one(tools, monkeypatch, is_flapping):
+    """Until the fault comes back, 25 s after the loss, the api node is given the same in both cases."""
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[])
@@ -96,7 +98,14 @@ def test_one_whose_switch_is_in_view_and_has_no_fault_is_resolved_at_once(tools,
     courier._step()
     tracker.confirmed_alerts = lambda: AlertState(lineage=Lineage((Generation(), Generation(id=7, lost=True))))
     tracker.loss = LostWrites(text="restored")
-    for _ in range(2):
+    for second in range(1, 33):
+        if is_flapping and second == 25:
+            again = tracker.confirmed_alerts().followed_by([event("mended")])
+            tracker.confirmed_alerts = lambda again=again: again
         now[0] += 1
         courier._step()
-    assert not peer.alerts()
+        summary = peer.alerts().get("mended", {}).get("annotations", {}).get("summary")
+        if is_flapping and second >= 25:
+            assert summary == "mended drops some packets"
+        else:
+            assert summary == (f"{alertmanager.IN_DOUBT}mended drops some packets" if second < 32 else None)

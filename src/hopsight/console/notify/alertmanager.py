@@ -12,8 +12,8 @@ before. The earlier pages stay open there, in today's words, until the alert res
 all-clear. A peer that restarts forgets what it held, so it is then told the recent resolutions again.
 
 After a restore the ledger holds alerts as open that may have ended long ago. One of those that the peer lacks is posted
-only once the localizer stands by it. The ledger also lacks alerts whose faults may go on. The peer keeps each of those
-until it has fired again, or hopsight has watched its switch for as long as an all-clear takes.
+only once the localizer stands by it. The ledger also lacks alerts whose faults may go on. The peer keeps each of those,
+worded as in doubt, until it has fired again, or hopsight has watched its switch for as long as an all-clear takes.
 """
 
 import json
@@ -51,6 +51,7 @@ KEPT_S = 30.0  # as long as an alert stays open without its loss
 RESOLVED_AGAIN_S = 300.0  # given: as long as Alertmanager asks its clients to repeat a resolution
 SAME_MOMENT_S = 0.1
 PROBES_LISTED = 10
+IN_DOUBT = "The ledger has lost this alert, and hopsight is checking whether its fault goes on. It said: "
 FAULT, BLIND, HEARTBEAT, LOST = "SwitchFault", "HopsightBlind", "HopsightHeartbeat", "HopsightLostWrites"
 
 Posted = dict[str, Any]  # an alert as Alertmanager's API has it
@@ -309,9 +310,15 @@ def _lasting(alerts: list[Posted], peer_now: float) -> list[Posted]:
 
 
 def _renewed(alerts: list[Posted], peer_now: float) -> list[Posted]:
-    """Those that are due, as they are. One that lapsed would read as an all-clear."""
+    """Those that are due, or do not yet say that they are in doubt. One that lapsed would read as an all-clear."""
     lasting, life = _lasting(alerts, peer_now), {"endsAt": _timestamp(peer_now + FIRING_LIFE_S)}
-    return [_resolved(alert, peer_now) | life for alert in alerts if alert not in lasting]
+    due = (alert for alert in alerts if alert not in lasting or _in_doubt(alert) != alert["annotations"])
+    return [_resolved(alert, peer_now) | life | {"annotations": _in_doubt(alert)} for alert in due]
+
+
+def _in_doubt(alert: Posted) -> dict[str, str]:
+    summary = alert["annotations"].get("summary", "").removeprefix(IN_DOUBT)
+    return {**alert["annotations"], "summary": IN_DOUBT + summary}
 
 
 def _content(alert: Posted) -> str:
