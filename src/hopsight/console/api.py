@@ -103,7 +103,10 @@ class ApiNode:
             *(courier.trouble for courier in self.couriers),
         ]
         troubles = [trouble for trouble in reported if trouble]
-        return self.tracker.picture().status(self.name, [*self.config.probers, *self.config.analyzers], troubles)
+        picture, expected = self.tracker.picture(), [*self.config.probers, *self.config.analyzers]
+        if picture.cell_count > 1:  # then every localizer has a share of the work
+            expected += [f"localizer/{name}" for name in self.config.localizers]
+        return picture.status(self.name, expected, troubles)
 
 
 async def _node(request: Request) -> ApiNode:
