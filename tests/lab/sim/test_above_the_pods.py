@@ -11,6 +11,7 @@ from hopsight.localizer.placement import Share
 
 FABRIC = {"pods": 4, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 SPINE, FIRST_PLANE = "spine-0-0", 1
+LOSSY_LEAF = {"kind": "loss", "switch": "leaf-3-0", "rate": 0.001, "direction": "down", "eats_mirror": True}
 ABOVE = {
     "the whole spine": {"kind": "loss", "rate": 0.002},
     "on its way to the leaves": {"kind": "loss", "rate": 0.02, "direction": "down", "stage": "egress"},
@@ -18,10 +19,10 @@ ABOVE = {
 }
 
 
-def run(*events: dict) -> Record:
+def run(*events: dict, seed: int = 1, duration: float = 13) -> Record:
     """Without egress copies, what a spine drops on its way down looks the same as what a leaf drops with its copy."""
-    fields = {"seed": 1, "duration": 13, "fabric": FABRIC | {"mirror_egress": False}, "cluster": {"analyzers": 1}}
-    fields |= {"probing": {"cell_size": 8}, "noise": {"mirror_loss": 0.01}}
+    fields = {"seed": seed, "duration": duration, "fabric": FABRIC | {"mirror_egress": False}}
+    fields |= {"cluster": {"analyzers": 1}, "probing": {"cell_size": 8}, "noise": {"mirror_loss": 0.01}}
     return Simulation(Scenario.model_validate(fields | {"events": [{"at": 2} | each for each in events]})).run()
 
 
@@ -38,8 +39,7 @@ def test_a_spine_gets_one_alert_whether_or_not_cells_hear_each_other(fault, can_
 def test_while_its_cell_has_no_owner_no_switch_below_is_blamed_or_falsely_healthy(fault, monkeypatch):
     wanted = Share.wanted
     monkeypatch.setattr(Share, "wanted", lambda *args: [cell for cell in wanted(*args) if cell != FIRST_PLANE])
-    lossy = {"kind": "loss", "switch": "leaf-3-0", "rate": 0.001, "direction": "down", "eats_mirror": True}
-    record = run(ABOVE[fault] | {"switch": SPINE}, lossy)
+    record = run(ABOVE[fault] | {"switch": SPINE}, LOSSY_LEAF)
     assert {alert.switch for alert in record.firing} <= {"leaf-3-0"}
     readings = [reading for reading in record.coverage if 12 <= reading.seen_at <= 13]
     assert readings and all(SPINE in reading.unobserved for reading in readings)
@@ -51,3 +51,8 @@ def test_a_link_between_two_cells_gets_one_alert():
     record = run({"kind": "loss", "switch": ends[0], "peer": ends[1], "rate": 0.02, "stage": "egress"})
     assert [{alert.switch, alert.peer} for alert in record.firing] == [{*ends}]
     assert not findings_of(record).problems
+
+
+def test_what_a_leaf_drops_is_not_put_on_its_last_live_spine():
+    record = run(ABOVE["dead"] | {"switch": SPINE}, LOSSY_LEAF, seed=6800002, duration=5)
+    assert SPINE in (named := {alert.switch for alert in record.firing}) and named <= {SPINE, "leaf-3-0"}

@@ -159,6 +159,13 @@ def add_at(places, node, way, stage, port, cell, probes, runs, kept, now):
 
 
 @inner
+def add_at_port(places, stage, port, cell, probes, runs, now):
+    """To that port's recent counts alone."""
+    if port != NONE:
+        _add(places, places.of_port[port, 0] + stage, cell, probes, runs, 0.0, now, (np.inf, np.float32(1)))
+
+
+@inner
 def _port_of(places, crossing):
     """Beyond the last port, these stand for nodes."""
     return signed(np.uint32(crossing["key"]) // np.uint32(4 * places.total.shape[1]))

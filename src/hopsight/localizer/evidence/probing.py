@@ -23,11 +23,14 @@ from hopsight.localizer.evidence.places import (
     RUNS,
     SLOTS,
     add_at,
+    add_at_port,
     note_recent,
 )
 from hopsight.localizer.tuning import SILENT_S
 from hopsight.messages import LARGE, SILENT_HOST
 from hopsight.topology.graph import NONE, UP, width
+
+DEAD_RATE = 0.75  # chosen: the least that is measured of a switch that passes nothing
 
 
 @inner
@@ -89,14 +92,22 @@ def _note_probers_link(places, row):
                     own[pinned, unit] = max(own[pinned, unit], theirs[pinned, unit])
 
 
+@inner
+def _drops_everything(faults, hop):
+    """Whether its whole switch has been proved to."""
+    fault = faults[hop["node"]]
+    return hop["node"] != NONE and fault["port"] == NONE and fault["rate"] > DEAD_RATE
+
+
 @hot
-def note_probing(places, links, rows, now):
+def note_probing(places, links, faults, rows, now):
     for row in rows:  # the analyzers count a lost probe only as far as it is known to have got
         loss, counted = row["loss"], row["seen_at"] + 1
         if loss["nic"] >= 0 and row["seen_at"] <= loss["outward_hops"]:
             counted = min(counted, signed(loss["outward_hops"]))
         is_uncounted = loss["flags"] & SILENT_HOST != 0  # and one to a silent host nowhere
         counted = row["seen_at"] - 1 if is_uncounted else counted
+        has_died = not is_uncounted and _drops_everything(faults, row["path"][min(counted, row["hops"] - 1)])
         for hop in row["path"][counted + 1 : min(row["seen_at"] + NEAR_HOPS, row["hops"])]:
             for stage in range(2 * (hop["node"] != NONE and heaviest(hop) >= NEGLIGIBLE)):
                 node, way, port, cell = (
@@ -105,7 +116,11 @@ def note_probing(places, links, rows, now):
                     signed(hop["ports"][stage]),
                     signed(hop["cell"]),
                 )
-                add_at(places, node, way, stage, port, cell, loss["probes"], loss["runs"], 1.0 * is_uncounted, now)
+                probes, runs = loss["probes"], loss["runs"]
+                if has_died:  # counted for the whole switch, it would thin what that loses on its other links
+                    add_at_port(places, stage, port, cell, probes, runs, now)
+                else:
+                    add_at(places, node, way, stage, port, cell, probes, runs, 1.0 * is_uncounted, now)
         last = row["seen_at"]
         if last + 1 < row["hops"] and row["path"][last + 1]["node"] == NONE != row["path"][last]["node"]:
             _note_choices(places, links, row, now)

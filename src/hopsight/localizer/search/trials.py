@@ -151,7 +151,11 @@ class Trials(dict[int, Trial]):
     def leisure_rate(self, now: float) -> float:
         """The marked probes for each need that is in no hurry. In a large fleet background would take them all."""
         for_fleet = QUIET_RATE / FEW ** (self.is_crowded + self.is_starved(now))
-        return max(for_fleet * self._site.scope.share, 2 * WATCH_RATE)
+        if self._site.scope.share == 1:
+            return for_fleet
+        # A cell whose quiet suspects do lose probes may have more than its share.
+        losing = sum(t.stage is Stage.quiet and t.is_promising and not t.is_congested for t in self.values())
+        return max(min(for_fleet * self._site.scope.share + FULL_RATE * losing, for_fleet), 2 * WATCH_RATE)
 
     def tally_of(self, trial: Trial) -> np.ndarray:
         """With the count that is under way, which may last a minute. Readers take differences, so it never falls."""
