@@ -27,13 +27,14 @@ ONLY = -2
 
 
 class Tables(NamedTuple):
-    """What the compiled loops need of one cell. The last two are for each of its nodes."""
+    """What the compiled loops need of one cell. `owned` and `by_port` are for each of its nodes."""
 
     fleet: Graph
     graph: Graph
     node_of: np.ndarray
     owned: np.ndarray
     by_port: np.ndarray  # or else its probes are summed for each way through it
+    is_upper: bool
 
 
 class EvidenceByCell:
@@ -62,7 +63,7 @@ class EvidenceByCell:
             else:
                 for cell in [ONLY - audience] if audience <= ONLY else {*uppers, audience}:
                     parts[cell].append(part)
-        return {cell: self._fold(cell, joined(own)) for cell, own in parts.items()}
+        return {cell: self._fold(cell, _joined(own)) for cell, own in parts.items()}
 
     def _fold(self, cell: int, look: Evidence) -> Evidence:
         if not len(look.crossings) + len(look.looped) + len(look.tallies):
@@ -84,7 +85,7 @@ class EvidenceByCell:
         return found
 
 
-def joined(looks: list[Evidence]) -> Evidence:
+def _joined(looks: list[Evidence]) -> Evidence:
     """With the times of the first."""
     if len(looks) == 1:
         return looks[0]
@@ -95,7 +96,7 @@ def joined(looks: list[Evidence]) -> Evidence:
 def _tables_of(folding: Folding, is_upper: bool) -> Tables:
     graph, by_port = folding.graph, folding.owned | (not is_upper)
     by_port[graph.peer[folding.owned[graph.owner] & (graph.far_port != NONE)]] = True
-    return Tables(folding.fleet_graph, graph, folding.node_of, folding.owned, by_port)
+    return Tables(folding.fleet_graph, graph, folding.node_of, folding.owned, by_port, is_upper)
 
 
 @kernel
@@ -158,7 +159,7 @@ def _crossing_in_cell(tables, sorts, key):
 
 
 @kernel
-def summed(counts):
+def _summed(counts):
     """One row for each key but NONE, in the order in which they first come."""
     size, filled = 16, 0
     while size < 2 * len(counts):
@@ -188,4 +189,6 @@ def _fold_counts(tables, sorts, crossings, looped, tallies):
     for tally in tallies:
         node, what = divmod(signed(tally["key"]), TALLIES)
         tally["key"] = tables.node_of[node] * TALLIES + what
-    return summed(crossings), summed(ports)["key"].copy(), summed(tallies)
+    if tables.is_upper:  # in a cell of pods, too few keys coincide to be worth it
+        crossings, ports = _summed(crossings), _summed(ports)
+    return crossings, ports["key"].copy(), _summed(tallies)

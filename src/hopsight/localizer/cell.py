@@ -6,12 +6,11 @@ from dataclasses import replace
 
 import numpy as np
 
-from hopsight.localizer.merging import merged
 from hopsight.localizer.sharing import Sharing
 from hopsight.localizer.true_paths import TruePaths
-from hopsight.localizer.tuning import FULL_RATE, RECENT_S
+from hopsight.localizer.tuning import FULL_RATE, LARGE_FLEET
 from hopsight.localizer.watch import Watch
-from hopsight.messages import ANALYZER, Evidence, MirrorHealth, Orders
+from hopsight.messages import Evidence, MirrorHealth, Orders
 from hopsight.plan import BOOST, NICS, RACKS, SWITCHES, Avoided, Routing, join, pick
 from hopsight.records import Coverage
 from hopsight.shared import Shared
@@ -20,9 +19,9 @@ from hopsight.topology.folding import Folding
 from hopsight.topology.graph import NONE, UPPER, build_graph
 from hopsight.topology.scope import Scope
 
-# Chosen: a cell may plan for so many times its even share of the fleet's marked probes, and for so many suspects at
-# least. Cells are seldom all busy at once. When they are, the probers cut the greediest (`prober/orders.py`).
-OVERBOOKING, LEAST_SUSPECTS = 2.0, 8
+# Chosen: cells are seldom all busy at once, so each may plan for so many times its even share of a budget. When they
+# are, the probers cut the greediest (`prober/orders.py`).
+OVERBOOKING = 2.0
 REMINDER_S = 0.15  # chosen: a prober that has no probes to send for the cell hears from it only this often
 
 
@@ -33,7 +32,9 @@ def site_of(site: Site, cell: int) -> Site:
     folding = Folding.of(site.fabric, site.graph, site.cells, cell)
     even_share = max(float(np.mean(site.cells.of_switch == cell)), 1 / len(site.cells))
     scope = Scope(folding.owned, folding.switches, site.nodes, min(OVERBOOKING * even_share, 1.0), folding)
-    marked = min(max(scope.share * site.rates.marked, LEAST_SUSPECTS * FULL_RATE), site.rates.marked)
+    marked = site.rates.marked
+    if site.nodes > LARGE_FLEET:  # whose background would use up all that each cell is given; see `Trials.allowance`
+        marked = min(max(even_share * marked, 2 * FULL_RATE), marked)
     (graph, listed), rates = build_graph(folding.fabric), replace(site.rates, marked=marked)
     return replace(
         site, fabric=folding.fabric, graph=graph, listed=listed, routing=Routing(graph), rates=rates, scope=scope
@@ -104,13 +105,7 @@ class CellEdge(Edge):
         self._watch, self._sharing = watch, Sharing(watch, self._folding, self._paths.faults)
 
     def read(self, letters: list[tuple[str, tuple]], now: float) -> list[tuple[str, tuple]]:
-        found, small, is_upper = list[tuple[str, tuple]](), [], self._folding.cell < self._folding.cells.uppers
-        for sender, message in letters:
-            if isinstance(message, Evidence) and message.seconds < RECENT_S and (is_upper or not len(message.tallies)):
-                small.append(message)
-            else:
-                found.append((sender, message))
-        letters, found = found + [(ANALYZER, look) for look in merged(small)], []
+        found = []
         for sender, message in letters:
             match message:
                 case Evidence(losses) if len(losses):
@@ -156,12 +151,14 @@ class CellEdge(Edge):
         """Only the probers of its racks send its probes. While some racks have none, any may be taking them over."""
         owned_racks = self._folding.owned[self._site.fabric.first_tor : len(self._site.fabric)]
         limits = ((rack, rate) for rack, rate in orders.limited_racks if owned_racks[rack])
+        each = 1.0 * orders.streams["run"] * (orders.streams["purpose"] != BOOST)
+        # While the baseline is starved the allowance is halved, so each probe counts twice.
         orders = orders._replace(
             streams=self._in_fleet(join([self._sharing.link_tests(), orders.streams])),
             avoided=self._avoided(orders.avoided),
             limited_racks=tuple((int(self._racks[self._first_rack[rack]]), rate) for rack, rate in limits),
             boosts=self._in_fleet(self._own_boosts(orders.boosts)),
-            total=float(orders.streams["runs"] @ (1.0 * orders.streams["run"] * (orders.streams["purpose"] != BOOST))),
+            total=float(orders.streams["runs"] @ each) * (1 + self._watch.trials.is_starved(now)),
         )
         baselines = self._watch.evidence.baselines.fresh(now)
         racks = {name: len(baselines[name].racks) for name in orders.probers if name in baselines}

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from hopsight.messages import Orders
-from hopsight.plan import SEGMENT, Avoided, Plan, join
+from hopsight.plan import BOOST, SEGMENT, Avoided, Plan, join
 from hopsight.site import Site
 
 ORDERS_LIFE_S = 1.5
@@ -68,7 +68,8 @@ class OrderBook:
         if orders.total <= most:
             return orders.streams
         streams = orders.streams.copy()
-        streams["runs"] = streams["runs"] * (most / orders.total) + self._random.random(len(streams))
+        shares = np.where(streams["purpose"] == BOOST, 1, most / orders.total)  # top-ups have a budget of their own
+        streams["runs"] = streams["runs"] * shares + self._random.random(len(streams))
         return streams
 
 

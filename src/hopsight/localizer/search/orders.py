@@ -52,7 +52,7 @@ class Dispatcher:
         for node, trial in self._trials.items():
             urgent.get(node, by_stage[trial.stage]).extend(streams.of_trial(trial, now))
         self._room.reset([node for node in urgent if self._needs_its_mirror(self._trials[node], now)])
-        self._rows, self._left = list[tuple](), site.rates.marked
+        self._rows, self._left = list[tuple](), self._trials.allowance()
         self._give(streams.of_links(), STEADY_SHARE, self._left / FEW)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / FEW)
         leisure = self._trials.leisure_rate(now)

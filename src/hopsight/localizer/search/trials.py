@@ -63,6 +63,7 @@ MASKED_ODDS = RARE_COST + 1.5  # chosen: sound gear that fits just as well as a 
 BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, even as a standby
 URGENT_REST_S = 0.2  # derived: in a large fleet, between two weighings of a suspect; orders change no faster
 LEAST_WEAK = 6  # chosen: there, places that are kept for the weaker suspicions, as of one server's cable
+NEW_PAGE_RATE, MOST_SHARES = 1.5 * FULL_RATE, 3  # chosen: a cell gets this for each likely page, up to so many shares
 NEAR_PROOF = 8  # derived: the promised loss is not proved by fewer losses, so until then a lead is weighed less often
 IDLE_REST_S = 0.8  # chosen: there, between two weighings of a lead that lacks losses and has had few more
 EVERYDAY_PROBES = 20_000  # derived: the promised loss takes 20 of them
@@ -148,6 +149,14 @@ class Trials(dict[int, Trial]):
         """Then each marked probe takes the place of many of the baseline's, by which new faults are noticed."""
         return self.is_crowded and self._evidence.baselines.is_shed(now)
 
+    def allowance(self) -> float:
+        """The marked probes that may be ordered. A large fleet's cell has half of its share for sure. The other half
+        goes to whichever cells are likely to page."""
+        marked = self._site.rates.marked
+        if not (self.is_crowded and self._site.scope.folding):
+            return marked
+        return marked / 2 + min(NEW_PAGE_RATE * sum(trial.may_page for trial in self.values()), MOST_SHARES * marked)
+
     def leisure_rate(self, now: float) -> float:
         """The marked probes for each need that is in no hurry. In a large fleet background would take them all."""
         for_fleet = QUIET_RATE / FEW ** (self.is_crowded + self.is_starved(now))
@@ -222,13 +231,14 @@ class Trials(dict[int, Trial]):
         fresh, most = Counter(self.area_of[trial.node] for trial in unsure), 1 + rates.marked / FULL_RATE
         is_starved = self.is_starved(now)
         urgent = sum(trial.stage in (Stage.suspect, Stage.proved) for trial in self.values()) - fresh.total()
+        least_weak = int(LEAST_WEAK * self._site.scope.share) or 1
         weak = sum(trial.stage is Stage.suspect and not trial.may_page for trial in self.values())
         for node, way, cell in self._own_suspects(LOUDER, now - 1):
             is_quiet = node in self and self[node].stage is Stage.quiet and self[node].is_promising and not is_starved
             if is_quiet and self._screen.tables.suspicions[node, LOUDER]["excess"] < 2 * CLEAR_ODDS:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
             is_weak = self.is_crowded and not self._screen.is_strong(node)
-            if is_weak and weak >= LEAST_WEAK and urgent + fresh.total() >= most / (1 + 2 * is_starved):
+            if is_weak and weak >= least_weak and urgent + fresh.total() >= most / (1 + 2 * is_starved):
                 continue  # it would take probes from likelier ones, and its boosts will soon show whether it is faulty
             # One cause can make suspects of a whole pod, and they must not keep those elsewhere waiting.
             is_apart = self.is_crowded and fresh[self.area_of[node]] < FEW / 2
