@@ -46,6 +46,7 @@ class Owner(CellPost):
 
     def __init__(self, site: Site, cell: int, fleet: Fleet, agenda: Agenda, everyone: list["Owner"]) -> None:
         self.cell, self._probers, self._fleet, self._everyone = cell, site.fabric.prober_names, fleet, everyone
+        self.cells = len(site.cells)
         self.ledger, self.reasons = MemoryLedger(agenda, lambda at, seal: None), np.zeros(0, np.uint8)
         self.shared: list[tuple[str, tuple]] = []
         self._orders: list[tuple[str, bytes]] = []

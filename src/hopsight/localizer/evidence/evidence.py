@@ -87,7 +87,7 @@ class Evidence:
             self.flows.add(rows)
             self._background[0] += _count_background(rows)
             if len(kept := rows.take(_may_be_evidence(self.links.table, self.is_missed, rows))):
-                note_probing(self.places, self.links.table, self.known.faults, kept, now)
+                note_probing(self.places, self.links.table, kept, now)
                 self.log.add(kept)
                 _count_news(kept, self.news)
             if len(short := rows.take(_short_of_silent_hosts(rows))):

@@ -30,7 +30,7 @@ from hopsight.localizer.tuning import SILENT_S
 from hopsight.messages import LARGE, SILENT_HOST
 from hopsight.topology.graph import NONE, UP, width
 
-DEAD_RATE = 0.75  # chosen: the least that is measured of a switch that passes nothing
+SURE_DEATHS = 4  # chosen: with so many runs lost in a row on its next link, a loopback is taken to have died there
 
 
 @inner
@@ -92,22 +92,15 @@ def _note_probers_link(places, row):
                     own[pinned, unit] = max(own[pinned, unit], theirs[pinned, unit])
 
 
-@inner
-def _drops_everything(faults, hop):
-    """Whether its whole switch has been proved to."""
-    fault = faults[hop["node"]]
-    return hop["node"] != NONE and fault["port"] == NONE and fault["rate"] > DEAD_RATE
-
-
 @hot
-def note_probing(places, links, faults, rows, now):
+def note_probing(places, links, rows, now):
     for row in rows:  # the analyzers count a lost probe only as far as it is known to have got
         loss, counted = row["loss"], row["seen_at"] + 1
         if loss["nic"] >= 0 and row["seen_at"] <= loss["outward_hops"]:
             counted = min(counted, signed(loss["outward_hops"]))
         is_uncounted = loss["flags"] & SILENT_HOST != 0  # and one to a silent host nowhere
         counted = row["seen_at"] - 1 if is_uncounted else counted
-        has_died = not is_uncounted and _drops_everything(faults, row["path"][min(counted, row["hops"] - 1)])
+        has_died = loss["nic"] < 0 and links[row["path"][row["seen_at"]]["ports"][LEAVING]]["deaths"] >= SURE_DEATHS
         for hop in row["path"][counted + 1 : min(row["seen_at"] + NEAR_HOPS, row["hops"])]:
             for stage in range(2 * (hop["node"] != NONE and heaviest(hop) >= NEGLIGIBLE)):
                 node, way, port, cell = (
@@ -117,7 +110,9 @@ def note_probing(places, links, faults, rows, now):
                     signed(hop["cell"]),
                 )
                 probes, runs = loss["probes"], loss["runs"]
-                if has_died:  # counted for the whole switch, it would thin what that loses on its other links
+                if (
+                    has_died
+                ):  # counted for the whole of a later switch, it would thin what that loses on its other links
                     add_at_port(places, stage, port, cell, probes, runs, now)
                 else:
                     add_at(places, node, way, stage, port, cell, probes, runs, 1.0 * is_uncounted, now)
