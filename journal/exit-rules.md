@@ -38,7 +38,7 @@ The eleven took 187 lines. No sweep was run with one rule alone: each figure com
 | 10. Beside a dead twin, routed deaths are still counted (N901) | paged 2.3 to 3.8 s after its return, in 3 of 3 runs | none seen, in few runs |
 | 11. For a switch that is proved down, its open alert shows that its mirror worked (N911) | its test | none seen |
 
-Rule 1 was kept in spite of its miss, because a page for host trouble is worse.
+Rule 1 was kept in spite of its miss, because a page for host trouble is worse. The miss has since been mended where loopbacks can visit the ToR.
 
 ## All eleven together
 

@@ -1,9 +1,13 @@
 # N947: Outages that eat their copies on a ToR's way to its hosts are not alerted
 
-- **State:** open
+- **State:** fixed
 - **Kind:** late or missed
 - **Test:** `tests/lab/sim/test_last_hop_outages.py::test_it_is_paged`
 - **Found by:** the sweep of [the exit rules](../exit-rules.md)
-- **Known issue:** A ToR that drops everything for its hosts, with its copies, in outages of 5 ms or more may get no alert, since hosts and a mirror that fail together look much the same. It was 2 of 3,417 simulated faults.
 
 **Cause.** [N938](N938.md)'s fix asks for witnesses that the mirror worked: lost loopbacks, or copies within 2 ms on both sides. No loopback takes that way, and a longer outage leaves no such copy.
+
+**Fix.** A third kind of witness (`inference/witnesses.py`). If the mirror was dark for that share of the routed runs, it would have missed the same share of the loopbacks that turned at the ToR in those seconds.
+After ten outages, with under a quarter of the 40 or more uncopied loopbacks that this predicts, the mirror is cleared. Four ToRs whose hosts and mirrors failed together for 6 or 20 ms got no alert, nor did N938's seed.
+
+Where no loopback can visit the ToR the two causes bring the same packets, and there is still no alert.

@@ -11,3 +11,10 @@ def test_it_is_paged() -> None:
     fields = {"duration": 8, "fabric": FABRIC, "cluster": {"analyzers": 1}}
     record = Simulation(Scenario.model_validate(fields | {"events": [OUTAGES | {"at": 0, "switch": "tor-0-1"}]})).run()
     assert [alert.switch for alert in record.firing] == ["tor-0-1"]
+
+
+def test_one_whose_mirror_is_off_just_while_its_hosts_drop_everything_is_not() -> None:
+    causes = {"kind": "mirror_off", "switch": "tor-0-1"}, {"kind": "host_down", "rack": "tor-0-1"}
+    events = [cause | {"at": turn * 0.11, "for": 0.006} for turn in range(45) for cause in causes]
+    fields = {"duration": 5, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": events}
+    assert not Simulation(Scenario.model_validate(fields)).run().firing

@@ -38,7 +38,7 @@ class Evidence:
         self.policers = Policers(site, self.baselines, self.mirrors, self.places, now)
         self._started_at = now
         self.known = Known.of(site, self.places, self.links, self.mirrors.shares)
-        self.flows, self.history = Flows(self.known), History(self.places)
+        self.flows, self.history = Flows(self.known), History(self.places, self.mirrors.tallies)
         # Marked probes for silent hosts that were last seen just above their ToR. They are not weighed, only listed.
         self.short_of_tor = LossLog(ROWS_KEPT // 32)
         self.news = np.zeros(site.nodes)  # the logged losses that each node may have had, since it was last cleared

@@ -52,6 +52,7 @@ from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM, unit_of
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.unlisted import may_have_gone_elsewhere
 from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.inference.witnesses import were_loopbacks_copied
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     ALERT_ODDS,
@@ -275,6 +276,9 @@ def _lacks_witnesses(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray
     due, missed = evidence.mirrors.copies_since(rows["sent_by"][0], node)
     if fault["rate"] > SURE and node >= evidence.site.fabric.first_tor and due >= 2 * FEW and missed < due / FEW:
         return False  # it takes nearly all of some traffic, and its mirror has been copying the rest all the while
+    vanished = take(rows, np.flatnonzero(is_sure & _are_unwitnessed(rows)))
+    if node >= evidence.site.fabric.first_tor and were_loopbacks_copied(evidence.history, node, vanished):
+        return False
     logged = evidence.log.since(0)
     logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
     losses, at = logged["loss"], np.minimum(logged["seen_at"] + (fault["mode"] == EATEN), logged["hops"] - 1)
