@@ -11,6 +11,7 @@ from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.top_ups import TopUps
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import RECENT_S, WINDOW_S
+from hopsight.plan import join
 from hopsight.site import Site
 from hopsight.topology.graph import WAYS
 
@@ -49,6 +50,10 @@ class Watch:
             self._reviewed_at = now
             self.evidence.review(now)
         self.trials.advance(now, is_review)
+
+    def orders(self, now: float) -> messages.Orders:
+        orders = self.dispatcher.orders(self.surveyor.watched, now)
+        return orders._replace(streams=join([self.surveyor.notices.streams(), orders.streams]))
 
     def _sum_up(self, now: float) -> None:
         site, baselines, by_way = self._site, self.evidence.baselines, self.evidence.places.by_way

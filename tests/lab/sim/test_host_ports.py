@@ -43,7 +43,7 @@ def test_a_host_with_one_dead_port_of_eight_is_not_off_and_the_port_is_named() -
 @pytest.mark.parametrize("hosts", [8, 64])
 def test_a_cable_that_loses_half_a_percent_has_one_steady_notice_and_its_host_no_all_clear(hosts: int) -> None:
     cable = {"switch": "tor-0-1", "peer": "host-0-1-5", "rate": 0.005, "direction": "up", "eats_mirror": True}
-    views = run(clos(hosts), 45, {"at": 5, "kind": "loss"} | cable)
+    views = run(clos(hosts), 52, {"at": 5, "for": 40, "kind": "loss"} | cable)
     before = views[5].host("host-0-1-5")
     assert before.verdict == "clear" and before.nics[0].floor < 1
     during = [each for at, each in views.items() if 25 <= at <= 45]
@@ -52,6 +52,7 @@ def test_a_cable_that_loses_half_a_percent_has_one_steady_notice_and_its_host_no
         (notice.kind, *notice.ports.values(), notice.since) for each in during for notice in each.picture.notices
     }
     assert told[:2] == ("last_hop_loss", "host-0-1-5")
+    assert not views[max(views)].picture.notices
 
 
 @pytest.mark.parametrize("switch", ["leaf-0-0", "tor-0-1"])

@@ -23,6 +23,7 @@ from hopsight.records import Coverage, Reason, Suspect, Tally
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, ports_of
 
 BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
+OVERRUN_SHARE = 0.75  # derived: of a mirror's copies; the most for which `Links` allows in telling shut from dead
 MOST_WATCHES = 1000
 BLIND = "hopsight is blind: {}. It has slowed down to the census, and can alert on nothing."
 STOPPED = "hopsight is blind: no prober is sending, and it can alert on nothing. `hopsight status` says why."
@@ -39,6 +40,7 @@ class Surveyor:
         self._unwatched_at, self._lossy_at = self._silent_at.copy(), self._silent_at.copy()
         self._was_lossy = np.zeros(self._site.nodes, bool)  # in the last view
         self._were_off: set[int] = set()  # likewise
+        self._overrun_at = self._silent_at.copy()
         self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
         self.unseen_s: dict[int, float] = {}  # for each trial before this began: the gaps in its clean spell
@@ -203,20 +205,21 @@ class Surveyor:
 
     def _off(self, now: float) -> list[int]:
         evidence, is_heard = self._evidence, self._evidence.mirrors.is_heard(now)
+        self._overrun_at[evidence.mirrors.shares[:, 0, ANY_COPY] > OVERRUN_SHARE] = now
         unreachable = {*evidence.unreachable} - self.notices.dark_pods(now).keys()  # their links seem shut at times
         were_off = evidence.links.were_off * (now - self._started_at < SILENT_S)  # lest another restart forget them
         away = (node for node in unreachable if not is_heard[node] and evidence.is_away(node, now))
         away = (node for node in away if evidence.is_shown_off(node, now))
-        away = (node for node in away if node in self._were_off or self._would_show_dying(node))
+        away = (node for node in away if node in self._were_off or self._would_show_dying(node, now))
         self._were_off = {*away, *(node for node in were_off if not is_heard[node])}
         return sorted(self._were_off)
 
-    def _would_show_dying(self, node: int) -> bool:
+    def _would_show_dying(self, node: int, now: float) -> bool:
         """A switch is off, and not dead, if no routed probe dies on its way to it. That is known only while a switch
-        above it copies most of them."""
-        graph, shares = self._site.graph, self._evidence.mirrors.shares
-        above = graph.peer[ports_of(graph, node, UPPER)]
-        return bool(graph.level[node] == 0 or shares[above, 0, ANY_COPY].min() < LOSSY_SHARE / 2)
+        above it has been copying a fair share of them."""
+        graph = self._site.graph
+        overrun_at = self._overrun_at[graph.peer[ports_of(graph, node, UPPER)]]
+        return bool(graph.level[node] == 0 or now - overrun_at.min() > SILENT_S)
 
     def _probed_since(self) -> np.ndarray:
         """For each switch. The first probe may have come a little after the start, or the last view without any."""

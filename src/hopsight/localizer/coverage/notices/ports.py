@@ -14,6 +14,7 @@ from hopsight.localizer.evidence.losses import HOST, is_placed
 from hopsight.localizer.evidence.places import LEAVING, PROBES, WAY
 from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, SILENT_S
 from hopsight.messages import SLOW_HOST, TAIL, UNMARKED
+from hopsight.plan import NICS, SEGMENT, segment
 from hopsight.prober.tuning import NIC_BOOST
 from hopsight.records import PORT_MEMORY_S
 from hopsight.topology.graph import DOWN
@@ -25,9 +26,13 @@ MENDED_ODDS = (
     8.0  # chosen: against the rate that it had, so chance ends a steady fault's notice about once in 3,000 losses
 )
 LONGEST_CLEAN_S = 50.0  # chosen: it ends after so long without a loss, however few the probes
+PORT_RATE, MOST_FOLLOWED = 100, 30  # chosen: with the baseline, under the 200 replies a second that any NIC gives
 # For each NIC, since its `odds` of being bad left 0: the probes sent and lost, fading. Once it `is_lossy`, `mended`
-# are the odds that it no longer is.
-TEST = np.dtype([(name, "f8") for name in ("odds", "mended", "lost", "probes", "lost_at")] + [("is_lossy", "?")])
+# are the odds that it no longer loses its `rate`, which is as of its last loss. `leads` are its latest
+# unmarked losses, each of which may have earned it a boost.
+TEST = np.dtype(
+    [(name, "f8") for name in ("odds", "mended", "lost", "probes", "rate", "lost_at", "leads")] + [("is_lossy", "?")]
+)
 
 
 class PortLoss:
@@ -36,17 +41,26 @@ class PortLoss:
         self._sizes, self._starts, nics = np.diff(fabric.rack_start), fabric.rack_start[:-1], len(fabric.nic_host)
         self._new = np.zeros((2, nics), np.float32)  # losses since the last review: unmarked, and marked
         self._lost, self._probes = np.zeros((2, nics), np.float32)  # unmarked, fading over PORT_MEMORY_S
+        self._slow_at = np.full(nics, -np.inf)  # when a marked probe last found its host slow or silent
         self._of_racks = np.zeros((2, 2, len(self._sizes)))  # lost and sent, by whether marked; fading over SILENT_S
         self._boosted = np.zeros(len(self._sizes))  # in the review before: the probes for single NICs of each rack
         self._nics, self._tests = np.zeros(0, np.int64), np.zeros(0, TEST)  # those under test, in order
 
     def add(self, rows: np.ndarray) -> None:
-        _count(rows, self._new)
+        _count(rows, self._new, self._slow_at)
 
     def lossy(self) -> tuple[np.ndarray, np.ndarray]:
         """The NICs that lose far more than the others of their racks, and about what share of probes."""
         tests = self._tests[self._tests["is_lossy"]]
-        return self._nics[self._tests["is_lossy"]], (tests["lost"] / tests["probes"]).clip(max=1)
+        return self._nics[self._tests["is_lossy"]], tests["rate"].clip(max=1)
+
+    def streams(self) -> np.ndarray:
+        """Marked probes, as SEGMENT, for the lossy ports that get so few that their repair would be slow to show."""
+        rates, nics = self._site.rates, self._nics[self._tests["is_lossy"]]
+        usual = self._site.classes * (rates.large + rates.small) / self._sizes[self._site.rack_of[nics]]
+        return np.array(
+            [segment(NICS, nic, PORT_RATE) for nic in nics[usual < PORT_RATE][:MOST_FOLLOWED].tolist()], SEGMENT
+        )
 
     def floors(self, named: list[int], now: float) -> np.ndarray:
         """For each rack, the upper end of the 95% interval of its worst port's loss, but for the `named` NICs'."""
@@ -77,7 +91,8 @@ class PortLoss:
         self._nics, self._tests = self._nics[is_open], self._tests[is_open]
 
     def _test(self, each: np.ndarray, heard: np.ndarray, boosted: np.ndarray, seconds: float, now: float) -> None:
-        """A cumulative sum for each NIC that has lately lost a probe. The arguments are for each rack."""
+        """A cumulative sum for each NIC that has lately lost a probe. The arguments are for each rack. Probes to a
+        host that is slow do not count, since their loss would not be told."""
         site, places = self._site, self._evidence.places
         nics = np.union1d(self._nics, np.flatnonzero((self._new[0] + self._new[1]) > 0))
         tests, racks, new = np.zeros(len(nics), TEST), site.rack_of[nics], self._new[:, nics]
@@ -88,19 +103,22 @@ class PortLoss:
             return seconds * places.rates(at, now)[..., PROBES].sum(axis=1)
 
         sent = np.array([each[racks] + new[0], marked(places.of_port[site.graph.nic_port[nics], 0] + LEAVING)])
+        sent[1] *= (now - self._slow_at[nics] > SILENT_S / 2) & ~self._evidence.baselines.is_unheard(nics)
         to_racks = np.array([each * heard, marked(places.first[site.fabric.first_tor : len(site.fabric)] + WAY + DOWN)])
         usual = self._rates_beside(new * ~tests["is_lossy"], racks, to_racks * (1 - 1 / heard), seconds)
         # Which NIC had a boost is not told. The test allows that each had them all, and the rate gives each its share.
         most = sent + (boosted + self._boosted)[racks] * np.array([[0.5], [0]])  # its losses may be told a review later
         tests["lost"] = fade * tests["lost"] + lost
-        likely = sent.sum(axis=0) + boosted[racks] * tests["lost"] / np.bincount(racks, tests["lost"])[racks]
+        tests["leads"] = tests["leads"] / 4 + new[0]
+        likely = sent.sum(axis=0) + boosted[racks] * tests["leads"] / (np.bincount(racks, tests["leads"])[racks] + 0.1)
         tests["probes"], tests["lost_at"][lost > 0] = fade * tests["probes"] + likely + 1e-9, now
 
         if_sound, needed = (usual * most).sum(axis=0) + 1e-9, ALERT_ODDS + math.log(len(self._lost))
         if_bad = WORSE * if_sound + SOUGHT_LOSS * most.sum(axis=0)
         gain = np.minimum(lost * np.log(if_bad / if_sound) - (if_bad - if_sound), needed / LEAST_REVIEWS)
         tests["odds"] += gain * ~tests["is_lossy"]
-        own = likely * tests["lost"] / tests["probes"]
+        tests["rate"] = np.where(lost > 0, tests["lost"] / tests["probes"], tests["rate"])
+        own = sent.sum(axis=0) * tests["rate"] * (1 - 1 / np.sqrt(tests["lost"] + 1))  # it may be so much less
         tests["mended"] = (tests["mended"] + own - lost * np.log1p(own / if_sound)).clip(0) * tests["is_lossy"]
         tests["odds"][(tests["mended"] > MENDED_ODDS) | (now - tests["lost_at"] > LONGEST_CLEAN_S)] = 0
         tests["is_lossy"] = tests["odds"] >= needed
@@ -119,10 +137,12 @@ class PortLoss:
 
 
 @hot
-def _count(rows, new):
+def _count(rows, new, slow_at):
     """Not those that copies show to have been lost elsewhere, nor the ends of runs, which a host's policer takes."""
     for row in rows:
         loss = row["loss"]
         is_here = not is_placed(row) or row["path"][row["seen_at"]]["weights"][HOST] == 1
-        if loss["nic"] >= 0 and loss["flags"] < SLOW_HOST and not loss["flags"] & TAIL and is_here:
+        if loss["nic"] >= 0 and loss["flags"] >= SLOW_HOST:
+            slow_at[loss["nic"]] = row["at"]
+        elif loss["nic"] >= 0 and not loss["flags"] & TAIL and is_here:
             new[int(not loss["flags"] & UNMARKED), loss["nic"]] += loss["events"]
