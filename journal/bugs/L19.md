@@ -1,10 +1,9 @@
 # L19: A switch that has been switched off is paged
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_sound_switches.py::test_a_switch_that_is_off_is_not_named_for_what_its_twin_loses`, `tests/localizer/test_loud_neighbours.py::test_a_spine_whose_links_from_above_are_shut_is_off_though_those_from_below_seem_dead`, `tests/lab/sim/test_sound_switches.py::test_egress_copies_tell_which_of_the_two_it_was`, `tests/lab/sim/test_sound_switches.py::test_where_nothing_shows_which_is_off_both_get_a_notice_and_neither_a_page`, `tests/lab/sim/test_dead_twins.py::test_a_top_switch_that_goes_off_as_another_dies_gets_a_notice_with_it_and_no_page`, `tests/lab/sim/test_dead_twins.py::test_one_that_goes_off_just_after_the_other_died_is_not_paged_and_the_other_is`; expected to fail: `tests/lab/sim/test_sound_switches.py::test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named`
+- **Test:** `tests/lab/sim/test_sound_switches.py::test_a_switch_that_is_off_is_not_named_for_what_its_twin_loses`, `tests/localizer/test_loud_neighbours.py::test_a_spine_whose_links_from_above_are_shut_is_off_though_those_from_below_seem_dead`, `tests/lab/sim/test_sound_switches.py::test_egress_copies_tell_which_of_the_two_it_was`, `tests/lab/sim/test_sound_switches.py::test_where_nothing_shows_which_is_off_both_get_a_notice_and_neither_is_paged_alone`, `tests/lab/sim/test_dead_twins.py::test_a_top_switch_that_goes_off_as_another_dies_shares_a_notice_and_a_page_with_it`, `tests/lab/sim/test_dead_twins.py::test_one_that_goes_off_just_after_the_other_died_is_not_paged_and_the_other_is`, `tests/lab/sim/test_sound_switches.py::test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_shares_one_true_page_with_it`
 - **Found by:** an audit
-- **Known issue:** Where their neighbours make no egress copies, if one switch dies in the moment that another which shares its traffic is switched off without maintenance, both get an `ambiguous_loss` notice and neither is paged. If they are the only two that share it, the one that is off may be paged; and perhaps also if both are off, and one comes back dead within seconds.
 
 **How it showed.** Once in an audit, and in `beside-loud:0` and `:910031`. Then in four of the first five settings that were made for it: a spine or
 leaf was off while its twin was dead, or dropped 60% with its copies. The audit's own case was not replayed.
@@ -50,3 +49,5 @@ If routing was seen to go round the first, nothing waits. If neither, and they a
 and only on gear that keeps flows in place when a link goes. On gear that hashes them all anew no fix is possible. For the other, the analyzers would have to keep the paths of answered flows and the localizer have them sent again; that has not been tried.
 Where no third switch shares the traffic, all of it dies whether one is off or both are dead. A page may then be wrong, but no page would leave total loss unalerted.
 `tests/lab/sim/test_same_packets.py` shows it: whichever is off, and if both are dead, hopsight receives the same bytes at the same times. If the one that is off is in maintenance, see [N790](N790.md).
+
+**Last fix.** The two now share one page, which says that at least one of them is dead: see [two-causes.md](../two-causes.md).

@@ -1,10 +1,9 @@
 # N115: A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_look_alikes.py::test_nor_is_one_whose_mirror_stops_just_as_its_hosts_drop_everything`
+- **Test:** `tests/lab/sim/test_look_alikes.py::test_a_mirror_that_stops_just_as_its_hosts_drop_everything_is_listed_beside_a_death`
 - **Found by:** an attack on the fix for L14
-- **Known issue:** A ToR that no loopback can visit is paged as down if its mirror stops in the second that its whole rack falls silent.
 
 **How it showed.** In the simulator, with no IP-in-IP. It is the price of the fix for [L14](L14.md).
 
@@ -15,3 +14,5 @@ late reply ([N111](N111.md)) helps only where there is one. Without L14's fix su
 copies included, are the same for a dead ToR, whose ports stay up. Only a packet that the ToR answers itself, such as a ping, could tell, and hopsight sends none.
 `tests/lab/sim/test_same_packets.py` shows it: in the two runs hopsight receives the same bytes at the same times. The page's `ruled_out` no longer claims that silent hosts
 are ruled out there.
+
+**What was done.** The page now says only that the ToR and its rack are unreachable, and lists both causes: see [two-causes.md](../two-causes.md).

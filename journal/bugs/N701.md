@@ -1,10 +1,9 @@
 # N701: When all the ToRs of a pod die together, none is alerted
 
-- **State:** open
+- **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_dark_pod.py::test_the_dead_tors_are_alerted`
+- **Test:** `tests/lab/sim/test_dark_pod.py::test_the_pod_gets_one_true_page`
 - **Found by:** a tester of the core, on real processes
-- **Known issue:** If all the ToRs of a pod die together, or all its leaves drop everything that goes down, there is no alert, since the two look the same. So it is if only large packets or one class are dropped, or if it comes and goes. Each ToR gets an `ambiguous_loss` notice: treat it as a fault.
 
 **How it showed.** Four ToRs went down at once, and none was alerted. Their leaves were, which was [N700](N700.md).
 
@@ -16,4 +15,4 @@ and never again, no ToR sends a copy, and nothing comes up. To name either side 
 
 **Also seen.** If those ToRs end no IP-in-IP the notices took up to 9 s, and until then a ToR could read `out_of_service`. That was before [N830](N830.md), [N831](N831.md) and [N833](N833.md), which are the same doubt in other settings.
 
-**Left to do.** An alert that names a pod, and no switch. It would be a new kind of record for every receiver.
+**Fix.** The pod gets one page, which lists its ToRs and its leaves: see [two-causes.md](../two-causes.md). If only large packets or one class are cut off, or only for a second at a time, there are still just the notices.

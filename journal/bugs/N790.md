@@ -1,10 +1,9 @@
 # N790: A switch that dies as its twin is switched off in maintenance is not paged
 
-- **State:** open
+- **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_dead_twins.py::test_one_that_dies_as_the_other_goes_off_in_maintenance_is_paged`
+- **Test:** `tests/lab/sim/test_dead_twins.py::test_with_one_in_maintenance_they_share_one_true_page`
 - **Found by:** a tester of the core, in the simulator
-- **Known issue:** Where their neighbours make no egress copies, a switch that dies in the moment that another which shares its traffic is switched off in maintenance gets an `ambiguous_loss` notice, and no page.
 
 **How it showed.** In eight runs of eight, with two or three spines to a plane, both got only [L19](L19.md)'s notice.
 
@@ -17,3 +16,5 @@ The first brings the same packets as this bug, so no fix can page here and not t
 
 On real processes the case of the twin that comes back dead paged the other in 3 runs of 4 with the fix, in 2 of 4 before it, and in 0 of 3 since the undoing. That is too few to call it cured: see [L19](L19.md).
 The late third leaf is [N551](N551.md).
+
+**Fix.** The two share one page, filed under the one that is not in maintenance. It is true whichever is dead: see [two-causes.md](../two-causes.md).

@@ -1,10 +1,9 @@
 # W2: Congestion pages as loss if a full queue drops most of what meets it
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_full_queues.py::test_a_queue_that_drops_most_of_a_run_is_not_taken_for_an_outage`, `tests/localizer/test_deep_queue.py`; expected to fail: `tests/lab/sim/test_full_queues.py::test_nor_is_one_that_drops_all_of_it`
+- **Test:** `tests/lab/sim/test_full_queues.py::test_a_queue_that_drops_most_of_a_run_is_not_taken_for_an_outage`, `tests/localizer/test_deep_queue.py`, `tests/lab/sim/test_full_queues.py::test_one_that_drops_all_of_it_is_listed_beside_outages`
 - **Found by:** the simulator
-- **Known issue:** A full queue that drops nearly everything while it is full, over about 95%, can page as loss. So can one that drops 90%, if it takes fewer than ten runs of probes a second.
 
 **How it showed.** In the simulator, queues that dropped 75% paged 5 ToRs of 6.
 
@@ -28,3 +27,5 @@ So no fix is possible for such a queue: not to page it is not to page outages, w
 But an outage of 0.1%, which is due in 10 s and had been paged after 3.4 to 6.2 s, had no alert after 11 s in three runs of three; and one of 0.5% took up to 9.7 s, not 6. It was undone.
 
 **Attacked.** Queues that drop 80% paged neither a ToR nor a leaf, and outages of 0.2 and 1 ms were alerted within 4 s. An outage beside such a queue was not ([N116](N116.md)).
+
+**Last fix.** The page lists both causes, and no longer says that congestion was ruled out: see [two-causes.md](../two-causes.md).

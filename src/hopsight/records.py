@@ -104,6 +104,24 @@ Severity = Literal["critical", "warning"]
 Growth = Literal["scope", "severity", "kind", "loss"]
 
 
+CauseKind = Literal["fault", "link", "switched_off", "hosts_and_mirror", "hosts_and_ip_in_ip", "full_queue"]
+
+
+class Cause(BaseModel):
+    """A `fault` is in at least one of `switches`, and a `link` joins them. Any other kind is true of them all."""
+
+    kind: CauseKind
+    switches: list[str]
+    text: str
+
+
+class Either(BaseModel):
+    """Causes that bring the same packets. One of them is so, and the alert does not say which."""
+
+    seen: str | None = None  # what is true of them all. If given, the alert claims no loss at its switch
+    causes: list[Cause]
+
+
 class Part(BaseModel):
     """What is wrong with one part of a switch: a link, a line chip or, with neither, the whole switch."""
 
@@ -123,6 +141,7 @@ class Part(BaseModel):
     paged_loss: float | None = None  # the lowest estimate since this part last paged, from which growth is measured
     evidence: list[Evidence] = []
     ruled_out: list[str] = []
+    either: Either | None = None
     signature: list[int] = []  # where in the switch the loss is, for whichever localizer has to follow it
 
     @property
@@ -134,6 +153,11 @@ class Part(BaseModel):
     def width(self) -> int:
         """0 for a link, 1 for a chip and 2 for the whole switch."""
         return 0 if self.peer else 1 if self.chip is not None else 2
+
+    @property
+    def claims_loss(self) -> bool:
+        """Whether `loss` is said of the switch. If not, it only counts the probes that were sent its way."""
+        return not (self.either and self.either.seen)
 
     @property
     def share_lost(self) -> float:
@@ -162,6 +186,17 @@ class AlertEvent(Part, _Heading):
     @property
     def all_parts(self) -> list[Part]:
         return self.parts or [self]
+
+    @property
+    def suspects(self) -> list[str]:
+        """Its switch, and the others of its group."""
+        causes = self.either.causes if self.either and self.is_of_group else []
+        return [*dict.fromkeys([self.switch, *(switch for cause in causes for switch in cause.switches)])]
+
+    @property
+    def is_of_group(self) -> bool:
+        """Whether it is only filed under its switch, and nothing has been proved of that: see localizer/groups.py."""
+        return self.either is not None and not self.signature
 
     def calls_anew(self, before: "AlertEvent") -> bool:
         """Whether this update calls for a person again. Stored events with no `page` did so only by their severity."""

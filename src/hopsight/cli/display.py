@@ -148,8 +148,10 @@ def show_evidence(event: AlertEvent) -> None:
 
 
 def _show_probes(event: Part) -> None:
-    if loss := event.loss:
+    if (loss := event.loss) and event.claims_loss:
         say(f"  {loss.lost} of {loss.of} marked probes; the true rate is from {loss.low:.3%} to {loss.high:.3%}")
+    for possible in event.either.causes if event.either else ():
+        say(f"  not ruled out: {possible.text} ({', '.join(possible.switches)})")
     for probe in event.evidence[:EVIDENCE_SHOWN]:
         place = describe_place(probe)
         say(f"  probe {probe.probe_id}: {place}, on the way {'out' if probe.leg == 'probe' else 'back'}")

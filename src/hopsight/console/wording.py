@@ -19,7 +19,13 @@ STALE = "This api node has no ledger or no fresh analysis, so what it says may b
 
 def describe_fault(event: AlertEvent) -> str:
     """For example: tor-0-1 drops 0.11% of packets going down, towards the servers."""
-    return f"{event.switch} {'; and '.join(map(describe_part, event.all_parts))}"
+    if event.either and event.either.seen:
+        return event.either.seen + _describe_causes(event)
+    return f"{event.switch} {'; and '.join(describe_part(part) + _describe_causes(part) for part in event.all_parts)}"
+
+
+def _describe_causes(part: Part) -> str:
+    return f": {', or '.join(cause.text for cause in part.either.causes)}" if part.either else ""
 
 
 def describe_part(part: Part) -> str:

@@ -3,6 +3,7 @@
 import time
 import weakref
 from functools import lru_cache, partial
+from typing import Any
 
 import numpy as np
 
@@ -25,6 +26,7 @@ from hopsight.localizer.evidence.places import (
     WAY,
 )
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.inference import either
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, odds_against
@@ -85,8 +87,11 @@ class Events:
             ),
             evidence=[self._lost_probe(fault, row, at) for row, at in zip(listed, hops.tolist(), strict=True)],
             ruled_out=self._ruled_out(proof.fault, listed),
+            either=either.of_proof(self._evidence, fault, listed, now),
             signature=self._signature(fault, aim),
         )
+        if event.either and any(cause.kind == "full_queue" for cause in event.either.causes):
+            event.congestion_ruled_out = False
         event.direction = direction_for(event.kind, self._direction(proof))  # type: ignore[assignment]
         event.chip = self.chip_of(proof) if fault["precise"] > 2 * PRECISE_ODDS else None
         if (port := int(fault["port"])) != NONE:
@@ -99,6 +104,18 @@ class Events:
             event.interface, event.bundle = (None, members) if len(members) > 1 else (members[0], [])
             event.peer_interfaces = self._interfaces(far_port) if peer < len(site.fabric) else []
         return event
+
+    def of_group(self, group: either.Group) -> dict[str, Any]:
+        """The fields of its page's `Part`. Its `loss` is of the probes that were sent the way of the group."""
+        nowhere = np.zeros(1, FAULT)[0]
+        nowhere["port"] = NONE
+        return {
+            "kind": "down",
+            "either": group.either,
+            "servers_affected": self._servers_below((group.above or group.stopped)[0]),
+            "loss": Loss.measured(len(group.rows), len(group.rows)),
+            "evidence": [self._lost_probe(nowhere, row, int(row["seen_at"])) for row in group.rows],
+        }
 
     def _signature(self, fault: np.void, aim: Aim) -> list[int]:
         dscp = self._dscps[aim.cell // SORTS if fault["traffic"] == ANY else fault["traffic"]]

@@ -1,4 +1,4 @@
-"""Some traffic gets from no leaf of a pod to any of its ToRs. Either side may be dropping it, so neither is paged."""
+"""Some traffic gets from no leaf of a pod to any of its ToRs. Either side may be dropping it, so neither is blamed."""
 
 import pytest
 
@@ -32,9 +32,10 @@ def assert_notices(record: Record, since: float, until: float, switches: list[st
         assert any(words in text for text in reading.caveats)
 
 
-def test_sound_tors_are_not_paged_beside_a_dead_one_when_both_leaves_drop_all_going_down() -> None:
+def test_sound_tors_are_not_blamed_beside_a_dead_one_when_both_leaves_drop_all_going_down() -> None:
     record = run(16, DEAD_TOR, *each(LEAVES, ALL_GOING_DOWN | {"at": 10}))
-    assert [(alert.switch, alert.kind) for alert in record.claims] == [(TORS[0], "down")]
+    said = [(alert.suspects, alert.kind) for alert in record.claims]
+    assert said == [([TORS[0]], "down"), (TORS[1:] + LEAVES, "down")]
     assert_notices(record, 15, 16, TORS[1:])
 
 

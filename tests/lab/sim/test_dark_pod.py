@@ -21,7 +21,7 @@ def each_tor(event: dict, tors: int = 4) -> list[dict]:
 
 
 @pytest.mark.parametrize(("leaves", "tors"), [(2, 4), (1, 6)], ids=["two leaves", "one leaf"])
-def test_no_leaf_is_named_and_each_tor_gets_a_notice(leaves: int, tors: int) -> None:
+def test_no_leaf_is_blamed_and_each_tor_gets_a_notice(leaves: int, tors: int) -> None:
     deaths = each_tor({"at": 5, "kind": "switch_down"}, tors)
     record = run(*deaths, leaves_per_pod=leaves, tors_per_pod=tors)
     assert not findings_of(record).false_alerts
@@ -36,6 +36,27 @@ def test_nobody_is_paged_if_they_are_in_maintenance_nor_when_they_come_back() ->
     assert not any(kind == "ambiguous_loss" for reading in record.coverage for kind, _ in reading.notices)
 
 
-def test_the_dead_tors_are_alerted() -> None:
-    record = run(*each_tor({"at": 5, "kind": "switch_down"}))
-    assert not [str(timing) for timing in findings_of(record).timings if timing.late]
+TORS, LEAVES = [f"tor-1-{number}" for number in range(4)], ["leaf-1-0", "leaf-1-1"]
+DROPS = {"at": 5, "kind": "loss", "rate": 1, "direction": "down", "stage": "egress"}
+
+
+@pytest.mark.parametrize(
+    "events",
+    [each_tor({"at": 5, "kind": "switch_down"}), [DROPS | {"switch": leaf} for leaf in LEAVES]],
+    ids=["its ToRs are dead", "its leaves drop all"],
+)
+def test_the_pod_gets_one_true_page(events: list[dict], causes_paged) -> None:
+    assert causes_paged(run(*events)) == [{("fault", *TORS), ("fault", *LEAVES)}]
+
+
+@pytest.mark.parametrize("switches", [TORS, LEAVES], ids=["ToRs", "leaves"])
+def test_it_gets_none_if_they_are_only_switched_off(switches: list[str]) -> None:
+    assert not run(*({"at": 5, "kind": "switch_off", "switch": switch} for switch in switches)).alerts
+
+
+def test_leaves_that_all_die_are_each_named() -> None:
+    """The spines' copies show to which leaf each probe went."""
+    record = run(*({"at": 5, "kind": "switch_down", "switch": leaf} for leaf in LEAVES), tors_per_pod=3)
+    assert {(alert.switch, alert.either) for alert in record.claims if alert.seen_at < 15} == {
+        (it, None) for it in LEAVES
+    }

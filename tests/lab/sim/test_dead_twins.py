@@ -18,23 +18,22 @@ def run(first: str, second: str, seed: int, *others: dict) -> Record:
     return Simulation(Scenario.model_validate(fields | {"events": [*stops, *others]})).run()
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_one_that_dies_as_the_other_goes_off_in_maintenance_is_paged(seed: int) -> None:
-    record = run("switch_off", "switch_down", seed, WORK)
-    assert [alert.switch for alert in record.firing] == ["spine-0-1"]
-    assert not findings_of(record).false_alerts
+@pytest.mark.parametrize(
+    ("first", "second", "seed", "work"),
+    [
+        pytest.param("switch_off", "switch_down", 1, WORK, id="that one is off"),
+        pytest.param("switch_off", "switch_down", 2, WORK, id="and on another seed"),
+        pytest.param("switch_down", "switch_off", 1, WORK, id="that one is dead"),
+        pytest.param("switch_down", "switch_off", 1, WORK | {"at": 3.5}, id="work begins on the dead one"),
+    ],
+)
+def test_with_one_in_maintenance_they_share_one_true_page(first, second, seed, work, causes_paged) -> None:
+    record = run(first, second, seed, work)
+    assert causes_paged(record) == [{("fault", "spine-0-0", "spine-0-1")}]
 
 
 def test_one_that_only_goes_off_with_it_is_not() -> None:
     assert not run("switch_off", "switch_off", 1, WORK).alerts
-
-
-def test_nor_is_the_one_that_is_off_once_work_begins_on_the_dead_one() -> None:
-    assert not run("switch_down", "switch_off", 1, WORK | {"at": 3.5}).alerts
-
-
-def test_nor_is_the_one_that_is_off_if_the_one_in_maintenance_dies() -> None:
-    assert "spine-0-1" not in {alert.switch for alert in run("switch_down", "switch_off", 1, WORK).alerts}
 
 
 @pytest.mark.parametrize("seed", [2, 8300001])
@@ -54,12 +53,12 @@ def at_the_top(kind: str, later_s: float) -> tuple[set[str], set[str]]:
     simulation = Simulation(
         Scenario.model_validate(fields | {"cluster": {"analyzers": 1}, "noise": NOISE, "events": stops})
     )
-    alerted = {alert.switch for alert in simulation.run().alerts}
+    alerted = {" or ".join(alert.suspects) for alert in simulation.run().alerts}
     return alerted, {switch for notice, switch in simulation.noticed if notice == "ambiguous_loss"}
 
 
-def test_a_top_switch_that_goes_off_as_another_dies_gets_a_notice_with_it_and_no_page() -> None:
-    assert at_the_top("switch_off", 0) == (set(), {"border-0", "border-1"})
+def test_a_top_switch_that_goes_off_as_another_dies_shares_a_notice_and_a_page_with_it() -> None:
+    assert at_the_top("switch_off", 0) == ({"border-0 or border-1"}, {"border-0", "border-1"})
 
 
 def test_one_that_goes_off_just_after_the_other_died_is_not_paged_and_the_other_is() -> None:

@@ -16,7 +16,16 @@ def test_a_queue_that_drops_most_of_a_run_is_not_taken_for_an_outage(drop: float
     assert not [(event.switch, event.kind) for _, event in simulation.ledger.alerts if event.kind != "congestion"]
 
 
-def test_nor_is_one_that_drops_all_of_it() -> None:
-    events = [{"at": 1, "kind": "congestion", "switch": "tor-*", "direction": "down", "rate": 0.005, "drop": 1}]
+@pytest.mark.parametrize(
+    "events",
+    [
+        pytest.param([{"kind": "congestion", "switch": "tor-*", "drop": 1}], id="full queues"),
+        pytest.param([{"kind": "loss", "switch": "tor-0-1", "stage": "egress", "burst_ms": 2}], id="outages"),
+    ],
+)
+def test_one_that_drops_all_of_it_is_listed_beside_outages(events: list[dict], causes_paged) -> None:
+    events = [event | {"at": 1, "direction": "down", "rate": 0.005} for event in events]
     fields = {"seed": 1, "duration": 6, "fabric": FABRIC | {"erspan": 2}, "cluster": {"analyzers": 1}, "events": events}
-    assert {alert.kind for alert in Simulation(Scenario.model_validate(fields)).run().alerts} <= {"congestion"}
+    record = (simulation := Simulation(Scenario.model_validate(fields))).run()
+    assert causes_paged(record) == [{("fault", it.switch), ("full_queue", it.switch)} for it in record.firing]
+    assert not any(event.congestion_ruled_out for _, event in simulation.ledger.alerts)

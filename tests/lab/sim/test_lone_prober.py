@@ -41,9 +41,11 @@ def test_without_egress_copies_loss_on_the_way_to_the_other_prober_is_told_from_
     assert named(0.01, loss | {"rate": 0.05}, mirror_egress=False) == switches
 
 
-def test_a_top_switchs_loss_on_its_way_down_is_not_put_on_its_link_to_the_only_prober() -> None:
+@pytest.mark.parametrize("part", [{}, {"peer": "prober-0"}], ids=["the switch", "the link"])
+def test_a_top_switch_is_listed_beside_its_link_to_the_only_prober(part: dict, causes_paged) -> None:
     loss = {"at": 1, "kind": "loss", "switch": "border-1", "rate": 0.13, "direction": "down", "eats_mirror": True}
+    loss |= part
     fabric = FABRIC | {"levels": 2, "pods": 1, "tors_per_pod": 6, "borders": 3}
     fields = {"seed": 1, "duration": 6, "fabric": fabric, "cluster": {"probers": 1, "analyzers": 1}, "events": [loss]}
-    firing = Simulation(Scenario.model_validate(fields)).run().firing
-    assert [(alert.switch, alert.peer) for alert in firing] == [("border-1", None)]
+    record = Simulation(Scenario.model_validate(fields)).run()
+    assert causes_paged(record) == [{("fault", "border-1"), ("link", "border-1", "prober-0")}]

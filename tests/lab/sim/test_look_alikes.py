@@ -45,8 +45,20 @@ def test_a_tor_that_still_forwards_is_not_paged(events: list[dict]) -> None:
     assert not [str(alert) for alert in run(14, *events).firing]
 
 
-def test_nor_is_one_whose_mirror_stops_just_as_its_hosts_drop_everything() -> None:
-    assert not run(14, NO_IP_IN_IP, STALL | {"drop": 1}, DARK).firing
+@pytest.mark.parametrize("events", [[STALL | {"drop": 1}, DARK], [DIES]], ids=["sound", "dead"])
+def test_a_mirror_that_stops_just_as_its_hosts_drop_everything_is_listed_beside_a_death(events, causes_paged) -> None:
+    assert causes_paged(run(14, NO_IP_IN_IP, *events)) == [{("fault", TOR), ("hosts_and_mirror", TOR)}]
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        pytest.param([REFUSES, {"at": 4, "kind": "host_off", "rack": TOR}], id="sound"),
+        pytest.param([{"at": 4, "kind": "loss", "switch": TOR, "rate": 1, "direction": "down"}], id="faulty"),
+    ],
+)
+def test_ip_in_ip_that_stops_just_as_the_rack_goes_off_is_listed_beside_total_loss(events, causes_paged) -> None:
+    assert causes_paged(run(14, *events)) == [{("fault", TOR), ("hosts_and_ip_in_ip", TOR)}]
 
 
 @pytest.mark.parametrize(

@@ -23,7 +23,7 @@ def run(*events: dict) -> Record:
 
 
 def paged(record: Record) -> set[str]:
-    return {alert.switch for alert in record.firing}
+    return {switch for alert in record.firing for switch in alert.suspects}
 
 
 @pytest.mark.parametrize("at", [pytest.param(5, id="dead before"), pytest.param(8.5, id="dies in the gap")])
@@ -43,8 +43,10 @@ def test_so_is_one_that_comes_back_dead_beside_its_dead_twin_while_it_is_watched
     assert paged(run(GOES_OFF | {"for": 6}, dies(OFF, 6), dies(TWIN, 3))) == {OFF, TWIN}
 
 
-def test_where_one_goes_off_and_the_other_dies_within_the_gap_the_dead_one_is_paged() -> None:
-    assert paged(run(GOES_OFF | {"at": 8.2, "switch": "border-0"}, dies("border-1", 8.9), RESTART)) == {"border-1"}
+@pytest.mark.parametrize(("off", "dead"), [("border-0", "border-1"), ("border-1", "border-0")])
+def test_where_one_goes_off_and_the_other_dies_within_the_gap_they_share_one_true_page(off, dead, causes_paged) -> None:
+    record = run(GOES_OFF | {"at": 8.2, "switch": off}, dies(dead, 8.9), RESTART)
+    assert causes_paged(record) == [{("fault", "border-0", "border-1")}]
 
 
 IN_WORK = {"at": 0, "kind": "maintenance", "switch": OFF}

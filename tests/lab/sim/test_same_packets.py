@@ -1,22 +1,29 @@
 """Pairs of causes, of which one must page and one must not, that bring hopsight the same bytes at the same times.
-No reading of its probes can tell them apart, so the page says what it could not rule out."""
+No reading of its probes can tell them apart, so the page lists both."""
 
 import hashlib
+from collections.abc import Sequence
 
 import numpy as np
 import pytest
 
+from hopsight.console.wording import describe_fault
+from hopsight.lab.network.clos import topology_of
 from hopsight.lab.scenario import Scenario
 from hopsight.lab.sim import ports
 from hopsight.lab.sim.simulation import ZERO, Simulation
+from hopsight.topology.schema import TopologyFile
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 TOR = "tor-0-1"
 
 
-def heard(duration: float, *events: dict, probers: int = 2, **fabric: object) -> tuple[str, str]:
-    """A digest of all the packets that came while the events lasted, and what the first alert ruled out."""
+def heard(
+    duration: float, *events: dict, probers: int = 2, mistakes: Sequence[dict] = (), **fabric: object
+) -> tuple[str, str]:
+    """A digest of all the packets that came while the events lasted, and what the first alert says."""
     fields = {"seed": 1, "fabric": FABRIC | fabric, "cluster": {"analyzers": 1, "probers": probers}, "events": events}
+    fields |= {"topology_mistakes": mistakes}
     simulation, digest = Simulation(Scenario.model_validate(fields | {"duration": duration})), hashlib.sha256()
     keep = ports._keep
 
@@ -28,16 +35,15 @@ def heard(duration: float, *events: dict, probers: int = 2, **fabric: object) ->
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(ports, "_keep", note)
+        patch.setattr(simulation, "_length_s", lambda: duration)  # what comes afterwards is not compared
         simulation.run()
-    return digest.hexdigest(), "\n".join(
-        cause for _, alert in simulation.ledger.alerts[:1] for cause in alert.ruled_out
-    )
+    return digest.hexdigest(), "".join(describe_fault(alert) for _, alert in simulation.ledger.alerts[:1])
 
 
 def test_a_dead_tor_and_one_that_is_off_in_a_fabric_of_two_levels() -> None:
     dead, off = (heard(4, {"at": 1, "kind": kind, "switch": TOR}, levels=2) for kind in ("switch_down", "switch_off"))
     assert dead == off
-    assert "switched off" in dead[1]
+    assert dead[1] == f"{TOR} and its rack are unreachable: it is dead, or it was switched off"
 
 
 def test_a_dead_tor_without_ip_in_ip_and_one_whose_mirror_stops_as_its_hosts_fall_silent() -> None:
@@ -45,7 +51,7 @@ def test_a_dead_tor_without_ip_in_ip_and_one_whose_mirror_stops_as_its_hosts_fal
     dies, dark = ({"at": 4, "kind": kind, "switch": TOR} for kind in ("switch_down", "mirror_off"))
     dead = heard(13, refusal, dies)
     assert dead == heard(13, refusal, dark, {"at": 4, "kind": "host_stall", "rack": TOR, "drop": 1})
-    assert "just as its mirror stopped" in dead[1]
+    assert "its mirror and its hosts stopped together" in dead[1]
 
 
 def test_either_of_the_only_two_spines_dead_and_the_other_off() -> None:
@@ -71,7 +77,7 @@ def test_outages_and_a_queue_that_drops_everything_while_it_is_full() -> None:
     spells = [{"at": at, "for": 0.002, "switch": TOR, "direction": "down"} for at in starts]
     outages = heard(6, *(spell | {"kind": "loss", "rate": 1, "stage": "egress"} for spell in spells))
     assert outages == heard(6, *(spell | {"kind": "congestion", "rate": 1, "drop": 1} for spell in spells))
-    assert "drops everything while it is full" in outages[1]
+    assert "drops nearly everything while it is full" in outages[1]
 
 
 def test_a_tor_that_drops_everything_and_one_that_stops_ending_ip_in_ip_as_its_rack_is_switched_off() -> None:
@@ -84,7 +90,7 @@ def test_a_tor_that_drops_everything_and_one_that_stops_ending_ip_in_ip_as_its_r
     }  # so the lab keeps time alike in both
     faulty = heard(14, idle, {"at": 4, "kind": "loss", "switch": TOR, "rate": 1, "direction": "down"})
     assert faulty == heard(14, idle, refusal, {"at": 4, "kind": "host_off", "rack": TOR})
-    assert faulty[1]
+    assert faulty[1].startswith(f"nothing leaves {TOR}: it drops everything, or ")
 
 
 def test_a_top_switchs_loss_on_its_way_down_and_that_of_its_link_to_the_only_prober() -> None:
@@ -100,3 +106,71 @@ def test_a_tor_that_eats_all_in_short_outages_and_one_whose_hosts_drop_all_while
     innocent = {"kind": "mirror_off", "switch": TOR}, {"kind": "host_down", "rack": TOR}
     faulty = heard(5, refusal, *(spell | eats for spell in spells))
     assert faulty == heard(5, refusal, *(spell | cause for spell in spells for cause in innocent))
+
+
+def drops(switches: list[str], direction: str, stage: str, **more: object) -> list[dict]:
+    return [{"kind": "loss", "switch": it, "rate": 1, "direction": direction, "stage": stage} | more for it in switches]
+
+
+HOST, LEAF, NO_EGRESS, EATS = "host-0-1-2", "leaf-0-0", {"mirror_egress": False}, {"eats_mirror": True}
+TORS, LEAVES, SPINES = ["tor-0-0", TOR, "tor-0-2"], [LEAF, "leaf-0-1"], ["spine-0-0", "spine-0-1"]
+PROBERS = [{"kind": "prober_loss", "prober": f"prober-{number}", "direction": "down", "rate": 1} for number in (0, 1)]
+# The cases of docs/outcomes.md that no design can decide, in its order: two causes, and the fabric.
+UNCOVERED = {
+    "a reply at a host's port": (drops([TOR], "up", "ingress", **EATS), [{"kind": "host_down", "rack": TOR}], {}),
+    "the way to a host": (drops([TOR], "down", "egress", peer=HOST), [{"kind": "host_down", "host": HOST}], NO_EGRESS),
+    "all for its hosts": (drops([TOR], "down", "egress"), [{"kind": "host_off", "rack": TOR}], {}),
+    "one host's port": (drops([TOR], "down", "egress", peer=HOST), [{"kind": "host_off", "host": HOST}], {}),
+    "no mirror": (
+        drops([LEAF], "down", "ingress"),
+        drops(SPINES, "down", "egress", peer=LEAF),
+        NO_EGRESS | {"unmirrored": [LEAF]},
+    ),
+    "the only top switch": (drops(["border-0"], "down", "ingress", **EATS), PROBERS[:1], {"probers": 1, "borders": 1}),
+    "a last uplink": (
+        [*drops([LEAF], "up", "egress"), dead := {"at": 0, "for": 3, "kind": "switch_down", "switch": SPINES[0]}],
+        [*drops([LEAF], "up", "egress", peer=SPINES[1]), dead],
+        {},
+    ),
+    "all top switches": (drops(["border-0", "border-1"], "down", "ingress", **EATS), PROBERS, {}),
+    "all of a pod": (drops(TORS, "down", "ingress", **EATS), drops(LEAVES, "down", "egress"), {}),
+    "a pod's large packets": (
+        drops(TORS, "down", "ingress", min_bytes=1000, **EATS),
+        drops(LEAVES, "down", "egress", min_bytes=1000),
+        {},
+    ),
+}
+
+
+def in_spells(events: list[dict]) -> list[dict]:
+    """Two events never draw the same packets by chance. So both causes take all, in the same moments."""
+    spells = [{"at": 0.5, "for": 0.01}, {"at": 0.8, "for": 0.002}, {"at": 1, "for": 1.2}]
+    return [spell | event for event in events for spell in spells[: 1 if "at" in event else None]]
+
+
+@pytest.mark.parametrize("case", UNCOVERED)
+def test_a_case_that_counts_as_uncovered(case: str) -> None:
+    first, second, fabric = UNCOVERED[case]
+    assert heard(3, *in_spells(first), **fabric) == heard(3, *in_spells(second), **fabric)
+
+
+def test_loss_at_a_switch_that_the_topology_lacks_and_on_its_neighbours_links_to_it(monkeypatch) -> None:
+    def as_told(scenario: Scenario) -> TopologyFile:
+        told = topology_of(scenario)
+        told.switches = [switch for switch in told.switches if switch.name != LEAF]
+        for switch in told.switches:
+            switch.ports = [peer for peer in switch.ports if peer != LEAF]
+            switch.chips = switch.chips[: len(switch.ports)]
+        return told
+
+    monkeypatch.setattr("hopsight.lab.sim.simulation.topology_as_told", as_told)
+    first, second, _ = UNCOVERED["no mirror"]
+    fields = NO_EGRESS | {"mistakes": [{"kind": "hosts_swapped", "name": "host-0-0-0", "other": "host-0-0-1"}]}
+    fields |= {"unmirrored": [LEAF]}
+    assert heard(3, *in_spells(first), **fields) == heard(3, *in_spells(second), **fields)
+
+
+def test_egress_copies_do_tell_a_tor_from_its_host() -> None:
+    """So the digest shows a difference where there is one."""
+    first, second, _ = UNCOVERED["the way to a host"]
+    assert heard(3, *in_spells(first))[0] != heard(3, *in_spells(second))[0]

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from hopsight.lab.drill.record import Record
 from hopsight.lab.network import clos
 from hopsight.lab.scenario import Scenario, load_scenario
 from hopsight.lab.sim.simulation import Simulation
@@ -14,10 +15,13 @@ FABRIC = {"pods": 1, "tors_per_pod": 4, "leaves_per_pod": 2, "spines_per_plane":
 NOISE = {"mirror_loss": 0.026, "mirror_delay_ms": [2, 100]}
 
 
-def alerts(duration: float, *events: dict, **fabric: object) -> list[str]:
+def run(duration: float, *events: dict, **fabric: object) -> Record:
     fields = {"fabric": FABRIC | fabric, "cluster": {"analyzers": 1}, "noise": NOISE, "seed": 1}
-    record = Simulation(Scenario.model_validate({"duration": duration, "events": events, **fields})).run()
-    return [str(alert) for alert in record.alerts]
+    return Simulation(Scenario.model_validate({"duration": duration, "events": events, **fields})).run()
+
+
+def alerts(duration: float, *events: dict, **fabric: object) -> list[str]:
+    return [str(alert) for alert in run(duration, *events, **fabric).alerts]
 
 
 def test_stalled_racks_whose_mirrors_mend_page_nobody() -> None:
@@ -45,12 +49,18 @@ def test_one_that_drops_everything_for_moments_at_a_time_does() -> None:
 
 
 def named(first: dict, second: dict) -> set[str]:
+    """Each by a page that lists no other cause."""
+    record = among_three(first, second)
+    assert not any(alert.either for alert in record.alerts)
+    return {alert.switch for alert in record.alerts}
+
+
+def among_three(first: dict, second: dict) -> Record:
     """Where each leaf has three spines, and each ToR three leaves."""
     fabric = FABRIC | {"pods": 2, "leaves_per_pod": 3, "spines_per_plane": 3, "hosts_per_tor": 12, "spine_chips": 2}
     noise = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
     fields = {"duration": 7, "seed": 1, "fabric": fabric, "cluster": {"analyzers": 1}, "noise": noise}
-    record = Simulation(Scenario.model_validate(fields | {"events": [first, second]})).run()
-    return {alert.switch for alert in record.alerts}
+    return Simulation(Scenario.model_validate(fields | {"events": [first, second]})).run()
 
 
 @pytest.mark.parametrize(
@@ -72,14 +82,14 @@ def test_a_twin_that_dies_too_is_named() -> None:
     assert named(first, second) == {"spine-0-0", "spine-0-1"}
 
 
-def test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_is_not_named() -> None:
+def test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_shares_one_true_page_with_it(causes_paged) -> None:
     for off, dead in permutations(["spine-0-0", "spine-0-1"]):
         events = {"at": 2.5, "kind": "switch_off", "switch": off}, {"at": 2.5, "kind": "switch_down", "switch": dead}
-        assert named(*events) == {dead}
+        assert causes_paged(among_three(*events)) == [{("fault", "spine-0-0", "spine-0-1")}]
 
 
 def stop_at_once(first: str, spines: int, seed: int, duration: float = 8) -> tuple[set[str], set[str]]:
-    """As spine-0-1 dies, spine-0-0 does that. Gives the switches that are alerted, and that get `ambiguous_loss`."""
+    """As spine-0-1 dies, spine-0-0 does that. Gives the switches that are paged alone, and those paged as a group."""
     fabric = FABRIC | {"pods": 2, "tors_per_pod": 3, "spines_per_plane": spines, "hosts_per_tor": 10}
     events = [
         {"at": 2.5, "kind": first, "switch": "spine-0-0"},
@@ -88,12 +98,14 @@ def stop_at_once(first: str, spines: int, seed: int, duration: float = 8) -> tup
     noise = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
     fields = {"duration": duration, "seed": seed, "fabric": fabric, "cluster": {"analyzers": 1}, "noise": noise}
     simulation = Simulation(Scenario.model_validate(fields | {"events": events}))
-    alerted = {alert.switch for alert in simulation.run().alerts}
-    return alerted, {switch for kind, switch in simulation.noticed if kind == "ambiguous_loss"}
+    claims = simulation.run().claims
+    together = {switch for alert in claims if alert.is_of_group for switch in alert.suspects}
+    assert not together or together == {switch for kind, switch in simulation.noticed if kind == "ambiguous_loss"}
+    return {alert.switch for alert in claims if not alert.is_of_group}, together
 
 
 @pytest.mark.parametrize(("spines", "seed"), [(2, 1), (3, 1), (3, 2)])
-def test_where_nothing_shows_which_is_off_both_get_a_notice_and_neither_a_page(spines: int, seed: int) -> None:
+def test_where_nothing_shows_which_is_off_both_get_a_notice_and_neither_is_paged_alone(spines: int, seed: int) -> None:
     assert stop_at_once("switch_off", spines, seed) == (set(), {"spine-0-0", "spine-0-1"})
 
 
@@ -144,11 +156,13 @@ def test_egress_copies_tell_racks_that_are_off_in_a_fabric_of_two_levels(event, 
     monkeypatch.setattr(clos, "_mirror", lambda shape, tier: Mirror(erspan=shape.erspan, egress="all"))
     found = alerts(5, *(event | {"at": 1, "switch": switch} for switch in switches), levels=2)
     assert bool(found) == is_named
-    assert all(switches[0] in alert for alert in found)
+    assert all(switches[0] in alert and "unreachable" not in alert for alert in found)
 
 
-def test_a_rack_that_is_off_there_is_not_paged_without_them() -> None:
-    assert not alerts(4, {"at": 1, "kind": "switch_off", "switch": "tor-0-1"}, levels=2)
+@pytest.mark.parametrize("kind", ["switch_off", "switch_down"])
+def test_without_them_the_page_says_that_the_tor_is_dead_or_off(kind: str, causes_paged) -> None:
+    record = run(4, {"at": 1, "kind": kind, "switch": "tor-0-1"}, levels=2)
+    assert causes_paged(record) == [{("fault", "tor-0-1"), ("switched_off", "tor-0-1")}]
 
 
 def test_a_chip_that_drops_all_between_two_pods_is_not_taken_for_a_link_that_flaps() -> None:

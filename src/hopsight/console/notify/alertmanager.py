@@ -337,6 +337,8 @@ def _annotations(alert: Alert) -> dict[str, str]:
         **claim.model_dump(
             include={"kind", "direction", "chip", "peer", "interface", "servers_affected", "traffic_class"}
         ),
+        "causes": claim.either and " ".join(dict.fromkeys(cause.kind for cause in claim.either.causes)),
+        "suspects": " ".join(claim.suspects) if claim.is_of_group else None,
         "grew": describe_growth(alert.raised),
         "congestion": describe_congestion(claim),
         "seq": alert.last.seq,

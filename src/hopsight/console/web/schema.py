@@ -6,7 +6,7 @@ from pydantic import BaseModel, Field
 
 from hopsight.console.schema import Stale, State, SwitchCoverage, Untested
 from hopsight.inputs import Strict
-from hopsight.records import Loss, Notice, Severity, Suspect
+from hopsight.records import Either, Loss, Notice, Severity, Suspect
 
 
 class Row(BaseModel):
@@ -124,6 +124,7 @@ class AlertView(BaseModel):
     curve: list[CurvePoint]
     ladders: list[Ladder]
     ruled_out: list[str]
+    either: Either | None = Field(description="the causes, if several give the same packets")
     history: list[Happening]
     others: list[AlertLine] = Field(description="the same switch's other recent alerts")
 

@@ -69,6 +69,7 @@ class Views:
             line=self._line(alert),
             **claim.model_dump(include=CLAIMED),
             peer_is_switch=claim.peer in self.atlas.fabric.number,
+            either=claim.either,
             bundle=claim.bundle,
             peer_interfaces=claim.peer_interfaces,
             parts=[

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cached_property
@@ -13,7 +14,7 @@ from pydantic import BaseModel, computed_field
 
 from hopsight.lab.drill.layout import Layout
 from hopsight.lab.scenario import Event, HostTrouble, MirrorTrouble, ProcessFailure, Scenario, SwitchFault
-from hopsight.records import AlertEvent, Evidence
+from hopsight.records import AlertEvent, Either, Evidence
 
 NULL = -1  # in a column of codes
 SAME_MOMENT_S = 0.1
@@ -111,6 +112,9 @@ class Alert:
     traffic_class: str | None = None
     large_packets: bool = False
     parts: tuple["Alert", ...] = ()  # if it has several, the same event as it would be with each alone
+    either: Either | None = None
+    is_of_group: bool = False
+    suspects: Sequence[str] = ()
 
     @classmethod
     def of(cls, event: AlertEvent, seen_at: float) -> "Alert":
@@ -129,6 +133,8 @@ class Alert:
 
     @property
     def says(self) -> str:
+        if self.either and self.either.seen:
+            return f"{self.severity} {self.kind}, {self.either.seen}"
         narrowed = f" chip {self.chip}" * (self.chip is not None) + f" with {self.peer}" * bool(self.peer)
         return f"{self.severity} {self.kind} on {self.switch}{narrowed}" + (f", {self.loss:.2g}" if self.loss else "")
 
@@ -294,7 +300,17 @@ class Record:
         return episode.spec.expect == "alert" and not self.is_hidden(episode)
 
     def open_alert(self, switch: str, at: float) -> Alert | None:
-        """What the switch's alert said at that moment, if one was open."""
+        """What the switch's alert said at that moment, if one was open; or else the page of a group that it is in."""
+        if own := self._own_alert(switch, at):
+            return own
+        pages = (self._own_alert(filed_under, at) for filed_under in self._with_group_pages)
+        return next((page for page in pages if page and page.is_of_group and switch in page.suspects), None)
+
+    @cached_property
+    def _with_group_pages(self) -> list[str]:
+        return sorted({alert.switch for alert in self.claims if alert.is_of_group})
+
+    def _own_alert(self, switch: str, at: float) -> Alert | None:
         last = next((alert for alert in reversed(self.history_of(switch)) if alert.seen_at <= at), None)
         return last if last and last.is_claim else None
 

@@ -5,6 +5,7 @@ import numpy as np
 from hopsight import messages
 from hopsight.jit import hot, inner, kernel
 from hopsight.localizer.evidence.baseline import Baselines
+from hopsight.localizer.evidence.cuts import Cuts
 from hopsight.localizer.evidence.flows import Flows
 from hopsight.localizer.evidence.gaps import Gaps
 from hopsight.localizer.evidence.history import History
@@ -57,6 +58,7 @@ class Evidence:
         self._uplinks = IdleUplinks(self.places, self.mirrors.in_view)
         self.gaps = Gaps(self.places, self.mirrors, self.links.ancestors, now)
         self.unplaced = Unplaced(self.places, now)
+        self.cuts = Cuts(site, self.mirrors, now)
         self.twins = Twins(site, self.links, self.places, now)
         self.pods = Pods(site, self.known, self.mirrors)
         self.avoided_at = np.full(site.nodes, -np.inf)  # when routing last went round each node, or may have
@@ -85,6 +87,7 @@ class Evidence:
             self.unplaced.allow_for(rows, now)
             explain(self.known, rows)
             self.flows.add(rows)
+            self.cuts.add(rows, now)
             self._background[0] += _count_background(rows)
             if len(kept := rows.take(_may_be_evidence(self.links.table, self.is_missed, rows))):
                 note_probing(self.places, self.links.table, kept, now)
@@ -121,7 +124,8 @@ class Evidence:
         And beside a dead twin, no more routed probes may die than that one accounts for."""
         graph = self.site.graph
         shown_at = self.links.table["shown_at"][graph.far_port[ports_of(graph, node, UPPER)]].max()
-        return bool(graph.level[node] == 0 or shown_at > now - ACTIVE_S) and node not in self.twins.not_off
+        may_be_dead = node in self.twins.not_off or node in self.cuts.beyond
+        return bool(graph.level[node] == 0 or shown_at > now - ACTIVE_S) and not may_be_dead
 
     def is_drained(self, node: int, port: int, now: float) -> bool:
         """Whether routing goes round that switch, or round the link at that port, or the link's far end is off or dead,
@@ -263,7 +267,8 @@ class Evidence:
         self.is_missed = self._has_vanished & ~self.can_loop & self._has_stayed_away(now)
         self.starved.review(now)
         self.gaps.review(self.can_loop, now)
-        self.is_missed[[*self.starved.tors, *self.gaps.dead]] = True
+        self.cuts.review(self.would_show_death, self.baselines.late_reply_at, now)
+        self.is_missed[[*self.starved.tors, *self.gaps.dead, *self.cuts.eating]] = True
 
     def _find_lifeless(self) -> list[int]:
         """Each is dead or off, or else nothing gets to it. Where loopbacks died long before, they do not say when."""
@@ -317,8 +322,8 @@ def _has_no_way_up(links, row):
 def _may_be_evidence(links, is_missed, rows):
     is_kept = np.zeros(len(rows), np.bool_)
     for number, row in enumerate(rows):
-        at_tor = row["loss"]["outward_hops"]
-        is_at_missed = row["seen_at"] + 1 == at_tor and is_missed[row["path"][at_tor]["node"]]
+        ahead = row["path"][row["seen_at"] + 1]["node"] if row["seen_at"] < row["loss"]["outward_hops"] else NONE
+        is_at_missed = ahead != NONE and is_missed[ahead]
         left_out = UNMARKED if is_at_missed else UNMARKED | SILENT_HOST
         is_kept[number] = not row["loss"]["flags"] & left_out and worst_link(links, row) != State.shut
         is_kept[number] &= not _has_no_way_up(links, row)

@@ -100,7 +100,7 @@ class Links:
         # such have got to it without a break.
         self._replied_at, self.reached_at, self._reached_since = np.full((3, site.nodes), -np.inf)
         self._routed_at = np.full(site.nodes, -np.inf)  # and when any was last sent to its hosts
-        self._began_at, self._stopped_tors = now, np.zeros(0, np.int64)  # see `_stopped_with_replies`
+        self._began_at, self.stopped_tors = now, np.zeros(0, np.int64)  # see `_stopped_with_replies`
         self._stops: dict[int, list[float]] = {}  # when its loopbacks and replies lately stopped together
         self.had_forwarded = np.zeros(site.nodes, bool)  # see `note_forwarding`
         self.were_off: list[int] = []  # by another localizer's word, and no loopback has got to them since
@@ -129,7 +129,7 @@ class Links:
         lost_one |= self._routed_at[tors] > np.maximum(self.reached_at[tors], self._began_at + ACTIVE_S) + SILENT_S
         self.had_forwarded[tors] |= (looped_at > 0) & np.isfinite(replied_at)
         self.had_forwarded[tors] &= ~lost_one
-        self.had_forwarded[self._stopped_tors] = True
+        self.had_forwarded[self.stopped_tors] = True
 
     def add(self, looped: np.ndarray, rows: np.ndarray, sent_at: float, has_vanished: np.ndarray) -> None:
         """`has_vanished` is for each node: see `Evidence._vanished`."""
@@ -292,7 +292,7 @@ class Links:
             is_so[tors == tor] &= np.isin(ports_of(graph, tor, UPPER), upward[is_blocked]).all()
             # A death is dated by its round's end and a reply by its round's start, so this order is certain.
             is_so[tors == tor] &= self._replied_at[tor] <= died_at[is_blocked & (tors == tor)].max()
-        self._stopped_tors = tors[is_so]
+        self.stopped_tors = tors[is_so]
         return is_so
 
     def _stop_again_with_replies(

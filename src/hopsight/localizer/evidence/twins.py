@@ -14,6 +14,7 @@ import numpy as np
 
 from hopsight.localizer.evidence.links import Links, State
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
+from hopsight.localizer.evidence.pods import TOLD_S
 from hopsight.localizer.tuning import DEAD_ODDS, FEW, RECENT_S, SHUT_S, SILENT_S
 from hopsight.messages import PINNED
 from hopsight.site import Site
@@ -32,11 +33,13 @@ class Twins:
         self._runs: dict[Pair, np.ndarray] = {}
         self.both_dead: set[Pair] = set()
         self.in_doubt: list[Pair] = []
+        self.stopped_at: dict[int, float] = {}
         self.not_off: list[int] = []  # of those that stopped long apart: so many die that routing must be using both
         self._apart, self._both_used = set[Pair](), set[Pair]()
         self._dead_since: dict[int, float] = {}  # the review in which a link to each that has stopped first read dead
         self._may_be_off: dict[Pair, list[int]] = {}  # of each, by the order in which they stopped
-        self._waiting: list[int] = []  # those that stopped just after their twin died
+        self._waiting: list[int] = []  # those that stopped just after their twin died, or whose twin is just back
+        self._left_at: dict[int, float] = {}  # when each one's twin came back, if the two were in doubt until then
         self.losing_at = np.full(site.nodes, -np.inf)  # when each was last of a pair that may not both have been off
 
     def nodes(self) -> list[int]:
@@ -60,7 +63,9 @@ class Twins:
 
     def review(self, now: float) -> None:
         """Before that of the links, which clears their counts."""
-        self._note_dead(stopped_at := self._stopped())
+        self.stopped_at = stopped_at = self._stopped()
+        self._note_dead(stopped_at)
+        self._judge_afresh(now)
         seconds, self._reviewed_at, table, runs = now - self._reviewed_at, now, self._links.table, {}
         apart = set[Pair]()
         for pair, working, is_together in self._pairs(stopped_at):
@@ -83,8 +88,21 @@ class Twins:
         self.in_doubt = [pair for pair in together if pair not in self.both_dead]
         # Once the first is proved, the second's links are judged beside its fault, and soon read as what they are.
         later = [node for pair in runs.keys() - {*together} - self.both_dead for node in self._may_be_off[pair]]
-        self._waiting = [node for node in later if now - stopped_at[node] < SILENT_S]
+        self._waiting = [node for node in later if now - stopped_at[node] < SILENT_S] + [*self._left_at]
         self.losing_at[[node for pair in together if runs[pair][0] >= runs[pair][1] / 2 for node in pair]] = now
+
+    def _judge_afresh(self, now: float) -> None:
+        """The deaths that made a switch's links read as dead may all have been its twin's. So once that is back they
+        are forgotten, with those that are still to be told of."""
+        graph, table = self._site.graph, self._links.table
+        for pair in self.in_doubt:
+            if len(left := self.stopped_at.keys() & {*pair}) == 1:
+                self._left_at[left.pop()] = now
+        self._left_at = {node: at for node, at in self._left_at.items() if now < at + TOLD_S}
+        for node in self._left_at:
+            ports = np.append(ports_of(graph, node), graph.far_port[ports_of(graph, node)])
+            table["odds"][ports] = table["odds"][ports].clip(max=0)
+            table["state"][ports[table["state"][ports] == State.dead]] = State.blocked
 
     def _note_dead(self, stopped: Iterable[int]) -> None:
         states, before = self._links.table["state"], self._dead_since
@@ -104,7 +122,7 @@ class Twins:
     def _pairs(self, stopped_at: dict[int, float]) -> Iterator[tuple[Pair, list[int], bool]]:
         """Each with the switches that share its traffic and still work, if any do; and whether they stopped at once."""
         for node, at in stopped_at.items() if len(stopped_at) > 1 else ():
-            alike = self._alike(node)
+            alike = self.alike(node)
             apart_s = {each: abs(stopped_at[each] - at) for each in alike if each in stopped_at}
             within_s = 2 * SHUT_S if len(apart_s) == 2 else RECENT_S / 2
             twins = [each for each in apart_s if apart_s[each] < within_s]
@@ -118,8 +136,10 @@ class Twins:
         """When loopbacks began to die on their way to each switch that none now reaches."""
         graph, fabric, table, found = self._site.graph, self._site.fabric, self._links.table, {}
         ports = self._links.troubled
-        nodes = np.unique(graph.peer[ports[graph.level[graph.peer[ports]] > graph.level[graph.owner[ports]]]])
-        for node in nodes[nodes < fabric.first_tor].tolist():
+        is_down = graph.level[graph.peer[ports]] > graph.level[graph.owner[ports]]
+        nodes = np.unique(graph.peer[ports[is_down]])
+        first_links = table[graph.far_port[graph.sides[2 * nodes]]]  # most switches with a troubled link pass on others
+        for node in nodes[(nodes < fabric.first_tor) & (first_links["deaths"] > 0)].tolist():
             down = self._links_down_to([node])
             has_copies = graph.level[node] > 0 and (fabric.egress[graph.owner[down]] == EGRESS_ALL).any()
             if (table["deaths"][down] > 0).all() and not has_copies:
@@ -130,7 +150,7 @@ class Twins:
         graph = self._site.graph
         return graph.far_port[[port for node in nodes for port in ports_of(graph, node, UPPER)]]
 
-    def _alike(self, node: int) -> list[int]:
+    def alike(self, node: int) -> list[int]:
         """With itself: those over which a switch above it spreads the same probes."""
         graph, ancestors = self._site.graph, self._links.ancestors
         beside = np.unique(graph.peer[ports_of(graph, graph.owner[self._links_down_to([node])[0]], LOWER)])

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from hopsight.lab.drill.checks.downtime import Spans
+from hopsight.lab.drill.checks.either import sound_gear_behind
 from hopsight.lab.drill.checks.evidence import false_alerts
 from hopsight.lab.drill.checks.limits import AFTERMATH_S
 from hopsight.lab.drill.record import Fate, Record, find
@@ -17,6 +18,7 @@ def no_host_alerts(record: Record) -> Iterator[str]:
     for alert in record.claims:
         listed = np.array([int(item.probe_id) for item in alert.evidence], np.uint64)
         rows, on_wire = find(listed, record.wire.probe_id)
+        on_wire &= ~np.isin(record.wire.event[rows], [episode.index for episode in sound_gear_behind(record, alert)])
         by_hosts = np.count_nonzero(np.isin(record.wire.fate[rows[on_wire]], (Fate.late, Fate.host_dropped)))
         if by_hosts > max(1, len(listed) / 10):
             yield f"{alert} rests on {by_hosts} probes that hosts delayed or dropped"

@@ -3,6 +3,7 @@
 from typing import Any
 
 from hopsight.lab.drill.checks.downtime import Downtime
+from hopsight.lab.drill.checks.either import is_total
 from hopsight.lab.drill.checks.limits import AFTERMATH_S, CRITICAL_RATE, QUIET_RATE
 from hopsight.lab.drill.record import Alert, Episode, Record
 
@@ -12,6 +13,8 @@ def names(alert: Alert, episode: Episode[Any]) -> bool:
     not be taken for each other."""
     if episode.spec.kind == "congestion":
         return alert.kind == "congestion" and alert.switch in episode.switches and episode.spec.rate > QUIET_RATE
+    if alert.is_of_group:
+        return episode.spec.switch in alert.suspects and is_total(episode)
     named = alert.peer if alert.switch == episode.peer else alert.switch
     return alert.kind != "congestion" and named == episode.spec.switch
 

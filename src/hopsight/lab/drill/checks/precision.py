@@ -90,7 +90,7 @@ def alert_kinds_true(record: Record) -> Iterator[str]:
         yield from (
             f"{alert} has the wrong kind for {fault}"
             for alert in alerts
-            if alert.kind not in _kinds(record, fault.spec)
+            if alert.kind not in _kinds(record, fault.spec) and not alert.is_of_group
         )
 
 
@@ -114,6 +114,9 @@ def wrong_part(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
         if {alert.switch, alert.peer} != {fault.switch, fault.peer}:
             return "does not name the link"
         return None if alert.chip is None or alert.chip == _chip_of_link(record, alert) else "names a sound chip"
+    causes = alert.either.causes if alert.either else []
+    if any((cause.kind, cause.switches) == ("fault", [fault.switch]) for cause in causes) and alert.peer:
+        return None  # it says that the fault is on that link, or anywhere in this switch
     if alert.peer and (fault.chip is None or _chip_of_link(record, alert) != fault.chip):
         return "puts it on one link"
     return None if alert.chip in (None, fault.chip) else "names a sound chip"
@@ -146,7 +149,7 @@ def _leaves_out(record: Record, alert: Alert, fault: SwitchFault, is_shared: boo
 
 
 def _wrong_kind(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
-    return None if alert.kind in {"loss", *_kinds(record, fault)} else "has the wrong kind"
+    return None if alert.kind in {"loss", *_kinds(record, fault)} or alert.is_of_group else "has the wrong kind"
 
 
 def _wrong_direction(record: Record, alert: Alert, fault: SwitchFault) -> str | None:

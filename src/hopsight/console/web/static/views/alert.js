@@ -12,6 +12,7 @@ const DIRECTIONS = { down: "Down, towards the servers", up: "Up, away from the s
 const MOST_LADDERS = 2;
 
 function summary({ line, loss, kind, chip, peer, direction, ...alert }) {
+  if (alert.either?.seen) return facts({ "Filed under": link("switch", line.switch) }); // it claims no loss there
   return facts({
     Switch: link("switch", line.switch),
     "Chip or link": [
@@ -38,6 +39,10 @@ const partRows = ({ line, parts }) => [
       `${count(part.servers_affected, "server")} affected`,
       peer && [" · ", link(part.peer_is_switch ? "switch" : "host", peer)]))))),
 ];
+
+const causesCard = ({ either }) => either && card("Possible causes",
+  quiet("Each of these gives the same packets, so hopsight cannot tell which it is."),
+  h("ul.rows", either.causes.map(({ text, switches }) => h("li", h("div", h("strong", text), quiet(switches.join(", ")))))));
 
 function lossCard(alert) {
   return card("Loss over time",
@@ -94,7 +99,7 @@ export function alertView(name, seq) {
     fill(about, alert.parts.length ? partRows(alert) : summary(alert));
     hand.draw(alert.line);
     by.hidden = alert.line.state !== "firing";
-    fill(left, lossCard(alert), laddersCard(alert));
+    fill(left, causesCard(alert), !alert.either?.seen && lossCard(alert), laddersCard(alert));
     fill(ruledOut, alert.ruled_out.length > 0 && card("Ruled out", h("ul.rows", alert.ruled_out.map((text) => {
       const [what, ...why] = text.split(": ");
       return h("li", h("div", h("strong", capital(what)), quiet(capital(why.join(": ")))));

@@ -1,0 +1,94 @@
+"""One page for a group of switches that have stopped, where nothing shows which is at fault.
+
+The ledger keeps alerts by switch, so the page is filed under the likeliest. No trial follows it, since nothing has been
+proved of that switch. If a fault is later proved there, `Alerting` updates the page, and follows it from then on.
+"""
+
+import math
+import time
+
+import structlog
+
+from hopsight.localizer.alerts import AlertWriter
+from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.inference.either import Group, groups
+from hopsight.localizer.tuning import ACTIVE_S, QUIET_S, RECENT_S, SILENT_S
+from hopsight.records import AlertEvent
+
+LASTING_S = 1.0  # chosen: a loud fault nearby, which could take the same probes, is proved in less
+LEAST_LISTED = 3  # given: an alert rests on several probes
+
+log = structlog.get_logger()
+
+
+class GroupPages:
+    def __init__(self, evidence: Evidence, events: Events, writer: AlertWriter) -> None:
+        self._site, self._evidence, self._events, self._writer = evidence.site, evidence, events, writer
+        self._found_since: dict[int, float] = {}  # for each switch of a group that is due a page
+        self._settled_since: dict[str, float] = {}  # for each open page whose switches are all accounted for
+        self._worked_at: dict[str, float] = {}  # when each switch was last in maintenance
+        self._reviewed_at = -math.inf
+        self.standing: set[str] = set()  # the pages that this localizer's own evidence bears out
+
+    def write(self, now: float, in_charge: bool) -> dict[str, str]:
+        """Returns the pages that are to be resolved, each with a note. A standby only keeps the same times."""
+        if now < self._reviewed_at + RECENT_S / 2:
+            return {}
+        self._reviewed_at, writer = now, self._writer
+        self._worked_at |= dict.fromkeys(writer.maintenance, now)
+        pages = [said for name in writer.open_switches() if (said := writer.open(name)) and said.is_of_group]
+        found = [group for group in groups(self._evidence, now) if self._site.scope.owned[group.suspects].any()]
+        due = [group for group in found if not self._is_planned(group, now)]
+        self._found_since = {node: self._found_since.get(node, now) for group in due for node in group.suspects}
+        suspects = {self._site.name_of(node) for group in found for node in group.suspects}
+        self.standing = {said.switch for said in pages if said.switch in suspects}
+        notes = {said.switch: note for said in pages if said.switch not in suspects and (note := self._end(said, now))}
+        self._settled_since = {name: self._settled_since.get(name, now) for name in notes}
+        if not in_charge:
+            return {}
+        for group in due:
+            if now - max(self._found_since[node] for node in group.suspects) >= LASTING_S:
+                self._page(group, pages, now)
+        return {name: text for name, (text, wait_s) in notes.items() if now - self._settled_since[name] > wait_s}
+
+    def _is_planned(self, group: Group, now: float) -> bool:
+        """Work on all of either side accounts for it. Its last losses are told of a little after it ends."""
+        return any(side and all(self._is_in_work(node, now) for node in side) for side in (group.stopped, group.above))
+
+    def _is_in_work(self, node: int, now: float) -> bool:
+        return now - self._worked_at.get(self._site.name_of(node), -math.inf) < SILENT_S
+
+    def _page(self, group: Group, pages: list[AlertEvent], now: float) -> None:
+        """A switch with an alert of its own keeps that, if another can carry the page."""
+        writer, nodes = self._writer, {self._site.name_of(node): node for node in group.suspects}
+        told = next((said for said in pages if said.switch in nodes), None)
+        if any(map(writer.is_writing, nodes)) or (told and nodes.keys() <= {*told.suspects}):
+            return
+        free = [name for name, node in nodes.items() if not self._is_in_work(node, now)]
+        name = told.switch if told else min(free, key=lambda name: writer.open(name) is not None)
+        if len(group.rows) < LEAST_LISTED or not self._site.scope.owned[nodes[name]]:
+            return
+        event = AlertEvent(switch=name, seq=0, state="firing", at=time.time(), page=1, **self._events.of_group(group))
+        if said := writer.open(name):
+            event.state, event.page, event.grew = "updated", max(said.page, 1) + (not told), None if told else "scope"
+        if writer.write(event, now):
+            log.info(event.state, switch=name, kind=event.kind, suspects=event.suspects)
+
+    def _end(self, said: AlertEvent, now: float) -> tuple[str, float] | None:
+        """Why the page is over, and how long that must have been so. A switch that is off shows nothing by itself."""
+        evidence, number = self._evidence, self._site.fabric.number
+        states: dict[str, list[str]] = {"paged for itself": [], "forwarding again": [], "out of service": []}
+        paged, passing, off = states.values()
+        for name in filter(number.__contains__, said.suspects):
+            own, node = self._writer.open(name), number[name]
+            if own and not own.is_of_group and own.share_lost > 1 / 2:
+                paged.append(name)
+            elif evidence.mirrors.passed_at[node] > now - SILENT_S:
+                passing.append(name)
+            elif node in evidence.unreachable and evidence.is_away(node, now) and evidence.is_shown_off(node, now):
+                off.append(name)
+            else:
+                return None
+        note = "; ".join(f"{state}: {', '.join(names)}" for state, names in states.items() if names)
+        return (note, ACTIVE_S if paged else QUIET_S) if paged or passing else None
